@@ -1,0 +1,2 @@
+/** Open-loop load generator that checks every answer. */
+package dev.mailrun.bench;

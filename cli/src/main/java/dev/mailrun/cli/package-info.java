@@ -1,0 +1,2 @@
+/** The mailrun command. */
+package dev.mailrun.cli;

@@ -1,0 +1,2 @@
+/** Cluster time, membership, placement and the controller. */
+package dev.mailrun.cluster;

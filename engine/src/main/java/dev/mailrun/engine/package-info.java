@@ -1,0 +1,2 @@
+/** Run state machine. */
+package dev.mailrun.engine;

@@ -1,0 +1,38 @@
+package dev.mailrun.engine.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking reads, safe from any thread. An I/O error or corruption is an unchecked exception. */
+public interface KeyValueReader {
+  byte @Nullable [] get(Table table, byte[] key);
+
+  /** Returns the values in the order of {@code keys}, with null for a missing key. */
+  default List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (byte[] key : keys) {
+      values.add(get(table, key));
+    }
+    return values;
+  }
+
+  /** Opens an unpositioned cursor over a consistent view of the keys below {@code endKey}. */
+  Cursor openCursor(Table table, byte[] endKey);
+
+  /** A forward iterator for one thread. */
+  interface Cursor extends AutoCloseable {
+    /** Moves to the first key at or after {@code key}, and returns whether one exists. */
+    boolean seek(byte[] key);
+
+    /** Moves to the next key, and returns whether one exists. */
+    boolean next();
+
+    byte[] getKey();
+
+    byte[] getValue();
+
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.mailrun.engine.store;
+
+/**
+ * The ordered key spaces of the store. Keys compare as unsigned bytes. Every key outside {@link
+ * #REPLICAS} starts with its slot as two big-endian bytes, so a partition is one range per table.
+ */
+public enum Table {
+  /** One record per run; point reads only. */
+  RUNS(1),
+  /** Events, reference IDs and history entries that do not fit the run record. */
+  OVERFLOW(2),
+  /** Payloads that do not fit the run record; point reads only. */
+  PAYLOADS(3),
+  /** Open waits by deadline. */
+  TIMERS(4),
+  /** Runs that need a worker, by workflow. */
+  RUNNABLE(5),
+  /** Parked runs by workflow and time of the next attempt. */
+  PARKED(6),
+  /** Runs with undelivered messages for other runs. */
+  OUTBOX(7),
+  /** Closed runs by time of their next purge. */
+  RETENTION(8),
+  /** Runs by status, workflow and start time. */
+  LISTING(9),
+  DEAD_LETTERS(10),
+  /** The applied position and configuration of each local replica. It is never in a snapshot. */
+  REPLICAS(11);
+
+  private final int formatId;
+
+  Table(int formatId) {
+    this.formatId = formatId;
+  }
+
+  /** Returns the number that identifies the table on disk and in snapshots. */
+  public int getFormatId() {
+    return formatId;
+  }
+}

@@ -1,0 +1,2 @@
+/** Example workflows. */
+package dev.mailrun.examples;

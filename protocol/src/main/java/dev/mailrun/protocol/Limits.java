@@ -1,0 +1,23 @@
+package dev.mailrun.protocol;
+
+/** Limits and reserved values that clients and nodes share. */
+public final class Limits {
+  public static final int MAX_PAYLOAD_BYTES = 1 << 20;
+
+  /** Applies to the UTF-8 form of run IDs, reference IDs and all names. */
+  public static final int MAX_NAME_BYTES = 512;
+
+  /** A page, a task or a batch outcome takes no further item once it has reached this size. */
+  public static final int PAGE_BYTES = 1 << 20;
+
+  public static final int MAX_COMMIT_BYTES = 4 << 20;
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** A node reassigns the tasks of a worker that has sent nothing for this long. */
+  public static final int WORKER_TIMEOUT_MILLIS = 2_500;
+
+  /** The prefix of the event names that carry a {@link ChildOutcome}. Clients cannot send them. */
+  public static final String CHILD_EVENT_PREFIX = "mailrun:child:";
+
+  private Limits() {}
+}

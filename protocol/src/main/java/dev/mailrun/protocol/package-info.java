@@ -1,0 +1,2 @@
+/** Wire and log messages, slots and limits. */
+package dev.mailrun.protocol;

@@ -1,0 +1,43 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.SlotRange;
+
+/** The local member of one Raft group, as its state machine sees it. Confined to the loop. */
+public interface Replica {
+  int getGroupId();
+
+  /** Returns the slots, which are constant for the life of the state machine. */
+  SlotRange getSlots();
+
+  long getTerm();
+
+  /** Returns the node that leads the group, or 0 if it is unknown. */
+  int getLeaderNodeId();
+
+  /**
+   * Appends an entry in the current term. {@link StateMachine#onAppend} follows before the entry is
+   * applied, but not within this call.
+   *
+   * @param data a non-empty command
+   * @return the index of the entry, or 0 if the replica does not accept proposals now
+   */
+  long propose(ByteString data);
+
+  /**
+   * Confirms leadership with a majority. The callback runs exactly once: with true when the state
+   * machine has applied every entry that was committed before this call, or else with false.
+   */
+  void confirmRead(ReadCallback callback);
+
+  /** Asks for another {@link StateMachine#apply} call after one that returned false. */
+  void resumeApply();
+
+  /** Asks for {@link StateMachine#drainWrites} as soon as no earlier checkpoint is in flight. */
+  void requestCheckpoint();
+
+  /** Receives the result of {@link #confirmRead}. */
+  interface ReadCallback {
+    void onRead(boolean confirmed);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.WriteBatch;
+
+/**
+ * The application of one Raft group, confined to the loop. Its state is the store's keys in the
+ * replica's slots, plus a small metadata value. A snapshot installation or a split closes the
+ * instance and creates new ones from the stored state.
+ */
+public interface StateMachine {
+  /**
+   * Announces an entry that may be applied later, so that its data can be prefetched. Calls come in
+   * index order, a bounded distance ahead of {@link #apply}. A call with an index that is not above
+   * the previous one replaces the announced entries from that index on. Entries that belong to Raft
+   * itself are neither announced nor applied, so indexes have gaps.
+   */
+  void onAppend(long index, long term, ByteString data);
+
+  /**
+   * Applies a committed entry, which was announced before.
+   *
+   * @return false if the entry was not applied because its data is still loading; the state machine
+   *     then calls {@link Replica#resumeApply} later
+   */
+  boolean apply(long index, long term, ByteString data);
+
+  /** The replica leads in {@code term}, and has applied every entry of earlier terms. */
+  void onLeadershipStart(long term);
+
+  /** Ends the leadership. Entries that were proposed may still be applied, or be replaced. */
+  void onLeadershipEnd();
+
+  /** Returns the approximate size of the changes since the last {@link #drainWrites}. */
+  long getDirtyBytes();
+
+  /**
+   * Starts a checkpoint: adds all changes since the previous one to {@code batch}. At most one
+   * checkpoint is in flight.
+   *
+   * @return the metadata to store with the applied index; both halves of a split inherit it
+   */
+  ByteString drainWrites(WriteBatch batch);
+
+  /** The batch of the last {@link #drainWrites} is now visible in the store. */
+  void onWritesStored();
+
+  /** Releases the instance, after {@link #onLeadershipEnd} if it was leading. */
+  void close();
+
+  /** Creates the state machine of a replica. */
+  interface Factory {
+    /** The metadata is that of the last checkpoint, or the initial value of a new group. */
+    StateMachine create(Replica replica, ByteString metadata);
+  }
+}

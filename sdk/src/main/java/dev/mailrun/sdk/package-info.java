@@ -1,0 +1,2 @@
+/** Java client and worker. */
+package dev.mailrun.sdk;

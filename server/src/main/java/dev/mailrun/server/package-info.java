@@ -1,0 +1,2 @@
+/** Node: partitions, timers, task dispatch and the HTTP API. */
+package dev.mailrun.server;

@@ -1,0 +1,2 @@
+/** Deterministic simulation of a whole cluster. */
+package dev.mailrun.simulator;

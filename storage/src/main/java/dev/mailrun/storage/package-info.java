@@ -1,0 +1,2 @@
+/** Write-ahead log, RocksDB store and data directory. */
+package dev.mailrun.storage;

@@ -1,0 +1,18 @@
+package dev.mailrun.transport;
+
+import com.google.protobuf.MessageLite;
+
+/** An ordered stream of frames in both directions. It is confined to its {@link EventLoop}. */
+public interface Connection {
+  /** Writes and flushes one frame. Does nothing once the connection is closed. */
+  void send(MessageLite frame);
+
+  /** Returns false while the outbound buffer is above its high-water mark. */
+  boolean isWritable();
+
+  /** Stops or resumes reading, to push back on the sender. */
+  void setReading(boolean enabled);
+
+  /** Closes the connection. {@link ConnectionHandler#onClose} follows in a later task. */
+  void close();
+}

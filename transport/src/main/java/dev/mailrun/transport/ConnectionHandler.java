@@ -1,0 +1,23 @@
+package dev.mailrun.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the events of one {@link Connection}, on its loop. */
+public interface ConnectionHandler {
+  /** Called once the connection is established, before any frame. */
+  default void onOpen(Connection connection) {}
+
+  /**
+   * Receives one frame. The handler owns the array.
+   *
+   * @throws InvalidProtocolBufferException to close the connection as malformed
+   */
+  void onFrame(Connection connection, byte[] frame) throws InvalidProtocolBufferException;
+
+  /** Called when {@link Connection#isWritable} becomes true again. */
+  default void onWritable(Connection connection) {}
+
+  /** Called exactly once, also for a connection that never opened. */
+  void onClose(Connection connection, @Nullable Throwable cause);
+}

@@ -1,0 +1,20 @@
+package dev.mailrun.transport;
+
+import java.util.concurrent.Executor;
+
+/**
+ * A single thread and its monotonic clock. Objects that are confined to a loop need no locks. Only
+ * {@link #execute} may be called from other threads; it never runs the task in the caller's frame.
+ */
+public interface EventLoop extends Executor {
+  /** Returns monotonic time from an arbitrary origin. */
+  long getNanoTime();
+
+  /** Runs {@code task} on the loop after at least {@code delayNanos}. */
+  ScheduledTask schedule(long delayNanos, Runnable task);
+
+  /** A task that has been scheduled. */
+  interface ScheduledTask {
+    void cancel();
+  }
+}

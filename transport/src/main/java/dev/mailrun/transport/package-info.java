@@ -1,0 +1,2 @@
+/** Event loop, framed connections and request routing. */
+package dev.mailrun.transport;

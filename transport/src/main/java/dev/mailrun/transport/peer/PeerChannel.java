@@ -1,0 +1,19 @@
+package dev.mailrun.transport.peer;
+
+/** The components that share the connection between two nodes. */
+public enum PeerChannel {
+  REPLICATION(1),
+  CLOCK(2),
+  CONTROL(3),
+  DISPATCH(4);
+
+  private final int wireId;
+
+  PeerChannel(int wireId) {
+    this.wireId = wireId;
+  }
+
+  public int getWireId() {
+    return wireId;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.mailrun.transport.peer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+
+/**
+ * Best-effort messages between the nodes of one cluster, confined to the node's loop. A message may
+ * be lost, and across reconnections delayed, repeated or reordered.
+ */
+public interface PeerMessenger {
+  void register(PeerChannel channel, Receiver receiver);
+
+  /**
+   * Queues a message for the next SEND phase, and connects if necessary. Drops the message if the
+   * peer is unknown or unreachable, or if its queue is full.
+   */
+  void send(int nodeId, PeerChannel channel, MessageLite message);
+
+  /** Sends without waiting for the next turn, for messages that measure a round trip. */
+  void sendNow(int nodeId, PeerChannel channel, MessageLite message);
+
+  /** Returns false while bulk data for the peer should be held back. */
+  boolean isWritable(int nodeId);
+
+  /** Receives the messages of one channel. */
+  interface Receiver {
+    void onMessage(int nodeId, ByteString message) throws InvalidProtocolBufferException;
+
+    /** Reports that a connection with the peer closed or failed, so messages may be lost. */
+    default void onDisconnect(int nodeId) {}
+  }
+}

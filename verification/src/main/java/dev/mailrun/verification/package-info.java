@@ -1,0 +1,2 @@
+/** Fault runner and history checker for real processes. */
+package dev.mailrun.verification;
