@@ -1,0 +1,69 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.SlotRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates, inspects and reconfigures the replicas of one node. Confined to the loop.
+ *
+ * <p>A change returns whether it was started, and may still be lost with the leadership. The caller
+ * compares {@link #getStatus} with its goal and repeats the call. A change is refused unless the
+ * local replica leads and has no other membership change or split in progress.
+ *
+ * <p>A replica that a node lacks, because it is a new learner or its disk was emptied, is created
+ * and filled by the group's leader without any call on that node.
+ */
+public interface ReplicaManager {
+  /**
+   * Creates the local replica of a new group, unless it exists or has existed on this disk. Call it
+   * with equal arguments on at least a majority of {@code voters}, and never on a node whose disk
+   * was replaced after the group was planned: the replica votes at once.
+   *
+   * @param voters node IDs; the first one campaigns first
+   */
+  void bootstrapGroup(int groupId, SlotRange slots, List<Integer> voters, ByteString metadata);
+
+  /** Returns the replicas that have state, ordered by group ID. */
+  List<ReplicaStatus> listReplicas();
+
+  /** Returns null if the node has no state for the group. */
+  @Nullable ReplicaStatus getStatus(int groupId);
+
+  /** Runs {@code listener} after a replica's existence, leader, members or slots changed. */
+  void addChangeListener(Runnable listener);
+
+  boolean addLearner(int groupId, int nodeId);
+
+  /** Makes a learner a voter. Refused until the learner has caught up. */
+  boolean promoteLearner(int groupId, int nodeId);
+
+  /** Removes a voter or a learner other than the leader, which must transfer leadership first. */
+  boolean removeMember(int groupId, int nodeId);
+
+  boolean transferLeadership(int groupId, int nodeId);
+
+  /** Moves the slots from {@code splitSlot} on to a new group with the same members. */
+  boolean splitGroup(int groupId, int splitSlot, int newGroupId);
+
+  /**
+   * Deletes the local replica of a group that has removed this node. It needs no leadership.
+   *
+   * @param configurationVersion the version of a committed configuration that lacks this node; the
+   *     call is refused if the replica knows a later one that includes it
+   */
+  boolean destroyReplica(int groupId, long configurationVersion);
+
+  /**
+   * Makes the local replica the only voter of a group that has lost its majority permanently.
+   * Entries that this replica lacks are lost, even acknowledged ones. It needs no leadership.
+   */
+  boolean forceSingleVoter(int groupId);
+
+  /**
+   * Transfers every leadership, checkpoints and flushes, and then runs {@code onStopped} on the
+   * loop. No transfer is awaited for longer than one election timeout.
+   */
+  void shutDown(Runnable onStopped);
+}
