@@ -1,0 +1,29 @@
+package dev.mailrun.cluster;
+
+import java.util.List;
+
+/**
+ * How one node takes part in a cluster. Addresses have the form host:port, and all but {@code
+ * peerListenAddress} are advertised to other nodes and to clients.
+ *
+ * @param name identifies the node after its data directory was emptied
+ * @param zone the failure domain, or empty
+ * @param seedAddresses peer addresses, equal on all founding nodes; empty means only this node
+ */
+public record MemberSettings(
+    String name,
+    String zone,
+    String peerListenAddress,
+    String peerAddress,
+    String clientAddress,
+    String httpAddress,
+    List<String> seedAddresses,
+    ClusterTimeouts timeouts) {
+
+  public MemberSettings {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("The node name must not be empty");
+    }
+    seedAddresses = seedAddresses.isEmpty() ? List.of(peerAddress) : List.copyOf(seedAddresses);
+  }
+}
