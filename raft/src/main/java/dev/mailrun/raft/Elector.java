@@ -1,0 +1,193 @@
+package dev.mailrun.raft;
+
+import dev.mailrun.raft.Message.VoteReply;
+import dev.mailrun.raft.Message.VoteRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The election timer, campaigns and votes of a replica.
+ *
+ * <p>Elections must finish even if an fsync takes longer than the election timeout. So the timer
+ * stops while a vote is being synced, pre-votes are refused in that time, and a candidate still
+ * counts late votes while it runs the pre-vote for its next term.
+ */
+final class Elector {
+  private static final int SPLIT_VOTE_RETRY_TICKS = 2;
+
+  private final ReplicaState state;
+  private @Nullable Ballot preVotes;
+  private @Nullable Ballot votes;
+  private boolean electable = true;
+  private int leaderId;
+  private int elapsedTicks;
+  private int timeoutTicks;
+
+  Elector(ReplicaState state) {
+    this.state = state;
+    restartTimer();
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  Role getRole() {
+    if (preVotes != null) {
+      return Role.PRE_CANDIDATE;
+    }
+    return votes != null ? Role.CANDIDATE : Role.FOLLOWER;
+  }
+
+  void setElectable(boolean electable) {
+    this.electable = electable;
+    if (!electable) {
+      preVotes = null;
+      votes = null;
+    }
+  }
+
+  /** Ends any campaign and restarts the timer. A {@code newLeaderId} of 0 means unknown. */
+  void follow(int newLeaderId) {
+    preVotes = null;
+    votes = null;
+    elapsedTicks = 0;
+    if (newLeaderId != leaderId || newLeaderId == 0) {
+      leaderId = newLeaderId;
+      restartTimer();
+    }
+  }
+
+  private void restartTimer() {
+    RaftSettings settings = state.settings;
+    elapsedTicks = 0;
+    timeoutTicks =
+        state.random.nextInt(settings.minElectionTicks(), settings.maxElectionTicks() + 1);
+  }
+
+  void tick() {
+    if (!state.isHardStateDurable()) {
+      return;
+    }
+    if (++elapsedTicks >= timeoutTicks) {
+      startPreVote();
+    } else if (preVotes != null) {
+      requestPreVotes(preVotes);
+    }
+  }
+
+  /** The remaining voters campaign one tick apart, in the order of their IDs. */
+  void onLeaderDisconnected() {
+    long rank =
+        state.getMembership().voters().stream()
+            .filter(id -> id != leaderId && id < state.nodeId)
+            .count();
+    leaderId = 0;
+    if (rank == 0) {
+      startPreVote();
+    } else {
+      elapsedTicks = Math.max(elapsedTicks, timeoutTicks - 1 - (int) rank);
+    }
+  }
+
+  /**
+   * A replica whose removal is not yet committed may hold the longest log, so it can be the only
+   * one that is able to win.
+   */
+  private boolean canCampaign() {
+    return electable
+        && (state.getMembership().isVoter(state.nodeId)
+            || state.getCommittedMembership().isVoter(state.nodeId));
+  }
+
+  void startPreVote() {
+    leaderId = 0;
+    restartTimer();
+    if (canCampaign()) {
+      Ballot ballot = new Ballot();
+      preVotes = ballot;
+      requestPreVotes(ballot);
+      addPreVote(ballot, state.nodeId, state.isSuspect());
+    }
+  }
+
+  private void requestPreVotes(Ballot ballot) {
+    VoteRequest request = createRequest(state.getTerm() + 1, true);
+    for (int voterId : state.getMembership().voters()) {
+      if (voterId != state.nodeId && !ballot.hasGrant(voterId)) {
+        state.host.send(voterId, request);
+      }
+    }
+  }
+
+  private void addPreVote(Ballot ballot, int voterId, boolean suspect) {
+    ballot.addGrant(voterId, suspect);
+    if (ballot.isWon(state.getMembership(), state.isSuspect())) {
+      startElection();
+    }
+  }
+
+  void startElection() {
+    if (!canCampaign()) {
+      return;
+    }
+    follow(0);
+    state.saveVote(state.getTerm() + 1, state.nodeId);
+    votes = new Ballot();
+    votes.addGrant(state.nodeId, state.isSuspect());
+    state.sendAfterSync(state.getMembership().voters(), createRequest(state.getTerm(), false));
+  }
+
+  private VoteRequest createRequest(long term, boolean preVote) {
+    return new VoteRequest(term, preVote, state.log.getLastIndex(), state.getLastTerm());
+  }
+
+  boolean hasWon() {
+    return votes != null
+        && state.isHardStateDurable()
+        && votes.isWon(state.getMembership(), state.isSuspect());
+  }
+
+  void onPreVoteRequest(int candidateId, VoteRequest request) {
+    // Two ticks of slack cover the phase difference between the nodes' timers.
+    boolean hasLeader = leaderId != 0 && elapsedTicks < state.settings.minElectionTicks() - 2;
+    boolean available = !hasLeader && state.isHardStateDurable();
+    boolean logSufficient = compareLogs(request) >= 0;
+    boolean granted = available && logSufficient && request.term() > state.getTerm();
+    long term = granted ? request.term() : state.getTerm();
+    state.host.send(candidateId, new VoteReply(term, true, granted, state.isSuspect()));
+    if (available && !logSufficient && getRole() == Role.FOLLOWER) {
+      startPreVote();
+    }
+  }
+
+  /** Handles a request of the current term. */
+  void onVoteRequest(int candidateId, VoteRequest request) {
+    int votedFor = state.getVotedFor();
+    int comparison = compareLogs(request);
+    if (comparison >= 0 && (votedFor == candidateId || (votedFor == 0 && leaderId == 0))) {
+      state.saveVote(state.getTerm(), candidateId);
+      follow(leaderId);
+      state.sendAfterSync(
+          candidateId, new VoteReply(state.getTerm(), false, true, state.isSuspect()));
+    } else if (votes != null
+        && (comparison < 0 || (comparison == 0 && state.nodeId < candidateId))) {
+      elapsedTicks = Math.max(elapsedTicks, timeoutTicks - SPLIT_VOTE_RETRY_TICKS);
+    }
+  }
+
+  void onVoteGranted(int voterId, VoteReply reply) {
+    if (reply.preVote() && preVotes != null && reply.term() == state.getTerm() + 1) {
+      addPreVote(preVotes, voterId, reply.suspect());
+    } else if (!reply.preVote() && votes != null && reply.term() == state.getTerm()) {
+      votes.addGrant(voterId, reply.suspect());
+    }
+  }
+
+  /** Returns a positive number if the candidate's log is more up to date than the local one. */
+  private int compareLogs(VoteRequest request) {
+    int termComparison = Long.compare(request.lastTerm(), state.getLastTerm());
+    return termComparison != 0
+        ? termComparison
+        : Long.compare(request.lastIndex(), state.log.getLastIndex());
+  }
+}

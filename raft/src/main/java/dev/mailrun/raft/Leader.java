@@ -1,0 +1,275 @@
+package dev.mailrun.raft;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.raft.Message.AppendAccepted;
+import dev.mailrun.raft.Message.AppendRejected;
+import dev.mailrun.raft.Message.Heartbeat;
+import dev.mailrun.raft.Message.HeartbeatReply;
+import dev.mailrun.raft.Message.Recovered;
+import dev.mailrun.raft.Message.TimeoutNow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership: commitment, reads, membership changes, transfer and recovery.
+ *
+ * <p>When a follower reports that it is suspect, the leader appends a new entry. The follower has
+ * recovered once it holds that entry, and the entry is committed without it or is on every voter. A
+ * round of heartbeats would not be enough: the entry also makes the other voters refuse any
+ * candidate that still holds a vote which the follower has forgotten.
+ */
+final class Leader {
+  private final ReplicaState state;
+  private final long firstIndex;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private FollowerProgress[] votingFollowers = {};
+  private long[] quorumValues = {};
+  private long sentReadId;
+  private long confirmedReadId;
+  private boolean readRequested;
+  private boolean heartbeatDue = true;
+  private int transferTargetId;
+  private int transferTicks;
+
+  Leader(ReplicaState state) {
+    this.state = state;
+    firstIndex = state.log.getLastIndex() + 1;
+    updateFollowers();
+    append(Entry.Type.NO_OP, ByteString.EMPTY);
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  long getConfirmedReadId() {
+    return confirmedReadId;
+  }
+
+  boolean isTransferring() {
+    return transferTargetId != 0;
+  }
+
+  @Nullable FollowerProgress findFollower(int nodeId) {
+    for (FollowerProgress follower : followers) {
+      if (follower.nodeId == nodeId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  long append(Entry.Type type, ByteString data) {
+    long index = state.log.getLastIndex() + 1;
+    state.append(new Entry(index, state.getTerm(), type, data));
+    return index;
+  }
+
+  long changeMembership(Membership membership) {
+    if (state.getCommitIndex() < firstIndex || !state.isMembershipCommitted() || isTransferring()) {
+      return 0;
+    }
+    if (membership.voters().isEmpty() || membership.countVoterChanges(state.getMembership()) > 1) {
+      throw new IllegalArgumentException(
+          "membership %s must have a voter and differ from %s by at most one voter"
+              .formatted(membership, state.getMembership()));
+    }
+    long index = append(Entry.Type.MEMBERSHIP, membership.encode());
+    updateFollowers();
+    return index;
+  }
+
+  private void updateFollowers() {
+    Membership membership = state.getMembership();
+    followers.removeIf(follower -> !membership.contains(follower.nodeId));
+    for (int nodeId : membership.getMembers()) {
+      if (nodeId != state.nodeId && findFollower(nodeId) == null) {
+        followers.add(
+            new FollowerProgress(state, nodeId, Math.max(firstIndex, state.log.getLastIndex())));
+      }
+    }
+    votingFollowers =
+        followers.stream()
+            .filter(follower -> membership.isVoter(follower.nodeId))
+            .toArray(FollowerProgress[]::new);
+    quorumValues = new long[membership.voters().size()];
+  }
+
+  long requestRead() {
+    readRequested = true;
+    return sentReadId + 1;
+  }
+
+  void requestHeartbeat() {
+    heartbeatDue = true;
+  }
+
+  boolean startTransfer(int nodeId) {
+    FollowerProgress target = findFollower(nodeId);
+    if (target == null || !state.getMembership().isVoter(nodeId) || !isResponsive(target)) {
+      return false;
+    }
+    if (!isTransferring()) {
+      transferTargetId = nodeId;
+      transferTicks = 0;
+      continueTransfer(target);
+    }
+    return transferTargetId == nodeId;
+  }
+
+  private void continueTransfer(FollowerProgress follower) {
+    if (follower.nodeId == transferTargetId
+        && follower.getMatchIndex() == state.log.getLastIndex()) {
+      state.host.send(follower.nodeId, new TimeoutNow(state.getTerm()));
+    }
+  }
+
+  /** Tells the voter with the longest log to campaign, before this leader steps down. */
+  void nominateSuccessor() {
+    Arrays.stream(votingFollowers)
+        .filter(this::isResponsive)
+        .max((left, right) -> Long.compare(left.getMatchIndex(), right.getMatchIndex()))
+        .ifPresent(successor -> state.host.send(successor.nodeId, new TimeoutNow(state.getTerm())));
+  }
+
+  boolean isResponsive(FollowerProgress follower) {
+    return !follower.isSuspect()
+        && follower.isReplicating()
+        && follower.getMatchIndex() > 0
+        && follower.silentTicks < state.settings.minElectionTicks() / 2;
+  }
+
+  void tick() {
+    heartbeatDue = true;
+    for (FollowerProgress follower : followers) {
+      follower.tick();
+    }
+    if (isTransferring() && ++transferTicks >= state.settings.minElectionTicks()) {
+      transferTargetId = 0;
+    }
+  }
+
+  /** Returns whether a quorum, or else every voter including the suspect ones, replied lately. */
+  boolean hasQuorumContact() {
+    int timeoutTicks = state.settings.maxElectionTicks();
+    return getQuorumValue(1, follower -> follower.silentTicks < timeoutTicks ? 1 : 0) == 1
+        || Arrays.stream(votingFollowers).allMatch(follower -> follower.silentTicks < timeoutTicks);
+  }
+
+  void flush() {
+    if (readRequested) {
+      readRequested = false;
+      heartbeatDue = true;
+      sentReadId++;
+      confirmReads();
+    }
+    for (FollowerProgress follower : followers) {
+      follower.flush();
+      if (heartbeatDue) {
+        state.host.send(
+            follower.nodeId,
+            new Heartbeat(
+                state.getTerm(), state.getCommitIndex(), follower.getMatchIndex(), sentReadId));
+      }
+    }
+    heartbeatDue = false;
+  }
+
+  void onAccepted(int senderId, AppendAccepted reply) {
+    FollowerProgress follower = recordReply(senderId, reply.recoveryId());
+    if (follower != null) {
+      follower.onAccepted(reply.matchIndex());
+      advanceCommitIndex();
+      continueTransfer(follower);
+    }
+  }
+
+  void onRejected(int senderId, AppendRejected reply) {
+    FollowerProgress follower = recordReply(senderId, reply.recoveryId());
+    if (follower != null) {
+      follower.onRejected(reply);
+    }
+  }
+
+  void onHeartbeatReply(int senderId, HeartbeatReply reply) {
+    FollowerProgress follower = recordReply(senderId, reply.recoveryId());
+    if (follower == null) {
+      return;
+    }
+    follower.onHeartbeatReply();
+    if (reply.recoveryId() != 0 && !follower.isSuspect()) {
+      sendRecovered(follower);
+    }
+    if (reply.readId() > follower.confirmedReadId) {
+      follower.confirmedReadId = reply.readId();
+      confirmReads();
+    }
+  }
+
+  private @Nullable FollowerProgress recordReply(int senderId, long recoveryId) {
+    FollowerProgress follower = findFollower(senderId);
+    if (follower != null) {
+      follower.silentTicks = 0;
+      if (recoveryId != 0 && recoveryId != follower.recoveryId) {
+        follower.startRecovery(recoveryId, append(Entry.Type.NO_OP, ByteString.EMPTY));
+      }
+    }
+    return follower;
+  }
+
+  void advanceCommitIndex() {
+    commitQuorumIndex();
+    for (FollowerProgress follower : followers) {
+      if (follower.isSuspect() && hasRecovered(follower)) {
+        follower.recoveryIndex = 0;
+        follower.confirmedReadId = 0;
+        sendRecovered(follower);
+        commitQuorumIndex();
+      }
+    }
+  }
+
+  private void commitQuorumIndex() {
+    long index = getQuorumValue(state.getDurableIndex(), FollowerProgress::getMatchIndex);
+    if (index >= firstIndex && index > state.getCommitIndex()) {
+      state.advanceCommitIndex(index);
+      confirmReads();
+    }
+  }
+
+  private boolean hasRecovered(FollowerProgress follower) {
+    long index = follower.recoveryIndex;
+    return follower.getMatchIndex() >= index
+        && (state.getCommitIndex() >= index
+            || (state.getDurableIndex() >= index
+                && Arrays.stream(votingFollowers)
+                    .allMatch(voter -> voter.getMatchIndex() >= index)));
+  }
+
+  private void sendRecovered(FollowerProgress follower) {
+    state.host.send(follower.nodeId, new Recovered(state.getTerm(), follower.recoveryId));
+  }
+
+  private void confirmReads() {
+    if (confirmedReadId < sentReadId && state.getCommitIndex() >= firstIndex) {
+      confirmedReadId =
+          Math.max(
+              confirmedReadId, getQuorumValue(sentReadId, follower -> follower.confirmedReadId));
+    }
+  }
+
+  /** Returns the highest value that a majority of voters has reached. Suspects count as zero. */
+  private long getQuorumValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
+    // The last element is overwritten if the leader has been removed from the voters.
+    quorumValues[quorumValues.length - 1] = ownValue;
+    for (int i = 0; i < votingFollowers.length; i++) {
+      FollowerProgress follower = votingFollowers[i];
+      quorumValues[i] = follower.isSuspect() ? 0 : getValue.applyAsLong(follower);
+    }
+    Arrays.sort(quorumValues);
+    return quorumValues[(quorumValues.length - 1) / 2];
+  }
+}

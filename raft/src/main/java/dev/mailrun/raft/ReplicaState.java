@@ -1,0 +1,248 @@
+package dev.mailrun.raft;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * The state that all roles share: hard state, log, commit index and membership. Every write passes
+ * through this class, which therefore knows what is durable and which messages must wait.
+ */
+final class ReplicaState {
+  final int nodeId;
+  final RaftLog log;
+  final RaftHost host;
+  final RaftSettings settings;
+  final RandomGenerator random;
+
+  /** By log index: the last committed membership and all later ones. */
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+
+  private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
+  private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
+  private Membership membership;
+  private HardState hardState;
+  private long recoveryId;
+  private long commitIndex;
+  private long durableIndex;
+  private long writeSequence;
+  private long hardStateSequence;
+  private long syncedSequence;
+
+  ReplicaState(
+      int nodeId,
+      RaftSettings settings,
+      RestoredState restored,
+      RaftLog log,
+      RaftHost host,
+      RandomGenerator random) {
+    this.nodeId = nodeId;
+    this.settings = settings;
+    this.log = log;
+    this.host = host;
+    this.random = random;
+    hardState = restored.hardState();
+    commitIndex = restored.appliedIndex();
+    durableIndex = log.getLastIndex();
+    if (commitIndex < log.getBaseIndex() || commitIndex > durableIndex) {
+      throw new IllegalArgumentException(
+          "appliedIndex %d is outside the log [%d, %d]"
+              .formatted(commitIndex, log.getBaseIndex(), durableIndex));
+    }
+    memberships.put(commitIndex, restored.membership());
+    for (Entry entry : restored.membershipEntries()) {
+      memberships.put(entry.index(), Membership.decode(entry.data()));
+    }
+    membership = memberships.lastEntry().getValue();
+    updateRecoveryId();
+  }
+
+  long getTerm() {
+    return hardState.term();
+  }
+
+  int getVotedFor() {
+    return hardState.votedFor();
+  }
+
+  boolean isSuspect() {
+    return hardState.suspect();
+  }
+
+  long getRecoveryId() {
+    return recoveryId;
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  long getLastTerm() {
+    return log.getTerm(log.getLastIndex());
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  Membership getCommittedMembership() {
+    return memberships.firstEntry().getValue();
+  }
+
+  boolean isMembershipCommitted() {
+    return memberships.size() == 1;
+  }
+
+  boolean isHardStateDurable() {
+    return hardStateSequence <= syncedSequence;
+  }
+
+  void saveVote(long term, int votedFor) {
+    saveHardState(new HardState(term, votedFor, isSuspect()));
+  }
+
+  void saveHardState(HardState newState) {
+    if (newState.equals(hardState)) {
+      return;
+    }
+    hardState = newState;
+    hardStateSequence = ++writeSequence;
+    updateRecoveryId();
+    host.saveHardState(newState);
+  }
+
+  private void updateRecoveryId() {
+    if (!hardState.suspect()) {
+      recoveryId = 0;
+    } else if (recoveryId == 0) {
+      recoveryId = random.nextLong(1, Long.MAX_VALUE);
+    }
+  }
+
+  void append(Entry entry) {
+    log.append(entry);
+    writeSequence++;
+    if (entry.type() == Entry.Type.MEMBERSHIP) {
+      membership = Membership.decode(entry.data());
+      memberships.put(entry.index(), membership);
+    }
+  }
+
+  /** Returns whether the entry at a retained index differs, and throws if it is committed. */
+  boolean hasConflict(long index, long leaderTerm) {
+    long localTerm = log.getTerm(index);
+    if (localTerm != leaderTerm && index <= commitIndex) {
+      throw new DivergenceException(index, localTerm, leaderTerm);
+    }
+    return localTerm != leaderTerm;
+  }
+
+  void truncate(long fromIndex) {
+    log.truncate(fromIndex);
+    forgetFrom(fromIndex);
+  }
+
+  /** Continues after a snapshot, and keeps the later entries if the log contains its last one. */
+  void installSnapshot(long index, long term, Membership snapshotMembership) {
+    if (index < log.getBaseIndex()) {
+      return;
+    }
+    if (index > log.getLastIndex() || hasConflict(index, term)) {
+      log.reset(index, term);
+      memberships.put(index, snapshotMembership);
+      forgetFrom(index + 1);
+      durableIndex = index;
+    }
+    advanceCommitIndex(index);
+  }
+
+  private void forgetFrom(long fromIndex) {
+    writeSequence++;
+    memberships.tailMap(fromIndex, true).clear();
+    membership = memberships.lastEntry().getValue();
+    durableIndex = Math.min(durableIndex, fromIndex - 1);
+    for (PendingSync sync : pendingSyncs) {
+      sync.lastIndex = Math.min(sync.lastIndex, fromIndex - 1);
+    }
+  }
+
+  void advanceCommitIndex(long index) {
+    commitIndex = Math.max(commitIndex, index);
+    while (memberships.size() > 1 && memberships.higherKey(memberships.firstKey()) <= commitIndex) {
+      memberships.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Returns the highest index up to {@code maxIndex} whose term is at most {@code maxTerm}, or an
+   * index below the base index if no retained entry qualifies.
+   */
+  long findLastIndexWithTermAtMost(long maxIndex, long maxTerm) {
+    long low = log.getBaseIndex();
+    long high = Math.min(maxIndex, log.getLastIndex());
+    while (low <= high) {
+      long middle = (low + high) >>> 1;
+      if (log.getTerm(middle) <= maxTerm) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return high;
+  }
+
+  /** Sends a message once all earlier writes are durable. */
+  void sendAfterSync(int receiverId, Message message) {
+    if (writeSequence == syncedSequence) {
+      host.send(receiverId, message);
+      return;
+    }
+    HeldMessage held = new HeldMessage(writeSequence, receiverId, message);
+    // Retransmissions during a disk stall must not grow the queue.
+    if (!held.equals(heldMessages.peekLast())) {
+      heldMessages.add(held);
+    }
+  }
+
+  void sendAfterSync(List<Integer> receiverIds, Message message) {
+    for (int receiverId : receiverIds) {
+      if (receiverId != nodeId) {
+        sendAfterSync(receiverId, message);
+      }
+    }
+  }
+
+  long beginSync() {
+    pendingSyncs.add(new PendingSync(writeSequence, log.getLastIndex()));
+    return writeSequence;
+  }
+
+  void onSynced(long sequence) {
+    syncedSequence = Math.max(syncedSequence, sequence);
+    while (!pendingSyncs.isEmpty() && pendingSyncs.getFirst().sequence <= sequence) {
+      durableIndex = Math.max(durableIndex, pendingSyncs.removeFirst().lastIndex);
+    }
+    while (!heldMessages.isEmpty() && heldMessages.getFirst().sequence() <= sequence) {
+      HeldMessage held = heldMessages.removeFirst();
+      host.send(held.receiverId(), held.message());
+    }
+  }
+
+  private record HeldMessage(long sequence, int receiverId, Message message) {}
+
+  private static final class PendingSync {
+    final long sequence;
+    long lastIndex;
+
+    PendingSync(long sequence, long lastIndex) {
+      this.sequence = sequence;
+      this.lastIndex = lastIndex;
+    }
+  }
+}
