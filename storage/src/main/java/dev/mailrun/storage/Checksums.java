@@ -1,0 +1,36 @@
+package dev.mailrun.storage;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Frames a small value as a CRC32C followed by its bytes. */
+final class Checksums {
+  static final int BYTES = Integer.BYTES;
+
+  private Checksums() {}
+
+  static ByteBuffer addChecksum(ByteBuffer body) {
+    return ByteBuffer.allocate(BYTES + body.remaining())
+        .putInt(computeChecksum(body))
+        .put(body)
+        .flip();
+  }
+
+  /** Reads the frame in the first {@code frameBytes} of {@code file}; null if it is invalid. */
+  static @Nullable ByteBuffer readVerified(Disk.OpenFile file, int frameBytes) {
+    ByteBuffer frame = ByteBuffer.allocate(frameBytes);
+    if (frameBytes < BYTES || !file.read(0, frame)) {
+      return null;
+    }
+    int expected = frame.flip().getInt();
+    return computeChecksum(frame) == expected ? frame : null;
+  }
+
+  /** Inverts the CRC so that four zero bytes are not a valid empty frame. */
+  private static int computeChecksum(ByteBuffer body) {
+    CRC32C crc = new CRC32C();
+    crc.update(body.duplicate());
+    return ~(int) crc.getValue();
+  }
+}

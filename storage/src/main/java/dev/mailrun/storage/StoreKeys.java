@@ -1,0 +1,30 @@
+package dev.mailrun.storage;
+
+import dev.mailrun.engine.store.Table;
+import java.util.Arrays;
+import java.util.List;
+
+/** Maps all tables to one key space: a stored key is the table's format ID, then the key. */
+final class StoreKeys {
+  /** The tables whose keys start with a slot. */
+  static final List<Table> SLOTTED_TABLES =
+      Arrays.stream(Table.values()).filter(table -> table != Table.REPLICAS).toList();
+
+  private StoreKeys() {}
+
+  static byte[] encodeKey(Table table, byte[] key) {
+    byte[] storedKey = new byte[1 + key.length];
+    storedKey[0] = (byte) table.getFormatId();
+    System.arraycopy(key, 0, storedKey, 1, key.length);
+    return storedKey;
+  }
+
+  static byte[] decodeKey(byte[] storedKey) {
+    return Arrays.copyOfRange(storedKey, 1, storedKey.length);
+  }
+
+  /** Returns the least stored key of {@code slot}. */
+  static byte[] encodeSlotStart(Table table, int slot) {
+    return new byte[] {(byte) table.getFormatId(), (byte) (slot >>> 8), (byte) slot};
+  }
+}
