@@ -61,8 +61,8 @@ public final class MemoryStateStore implements StateStore {
       tree =
           MemoryTree.removeRange(
               tree,
-              StoreKeys.encodeSlotStart(table, slots.start()),
-              StoreKeys.encodeSlotStart(table, slots.end()));
+              StoreKeys.encodeSlotStart(table, slots.firstSlot()),
+              StoreKeys.encodeSlotStart(table, slots.endSlot()));
     }
     addVersion(tree);
   }
@@ -91,8 +91,8 @@ public final class MemoryStateStore implements StateStore {
   public synchronized long estimateSizeBytes(SlotRange slots) {
     long sizeBytes = 0;
     for (Table table : StoreKeys.SLOTTED_TABLES) {
-      byte[] startKey = StoreKeys.decodeKey(StoreKeys.encodeSlotStart(table, slots.start()));
-      byte[] endKey = StoreKeys.decodeKey(StoreKeys.encodeSlotStart(table, slots.end()));
+      byte[] startKey = StoreKeys.decodeKey(StoreKeys.encodeSlotStart(table, slots.firstSlot()));
+      byte[] endKey = StoreKeys.decodeKey(StoreKeys.encodeSlotStart(table, slots.endSlot()));
       try (Cursor cursor = openCursor(table, endKey)) {
         for (boolean found = cursor.seek(startKey); found; found = cursor.next()) {
           sizeBytes += cursor.getKey().length + cursor.getValue().length;

@@ -32,7 +32,8 @@ record WalRecord(long position, int nonce, boolean endsBatch, ByteString payload
     int start = buffer.position();
     buffer.putInt(0).putInt(payload.size() | (endsBatch ? ENDS_BATCH_FLAG : 0)).putInt(nonce);
     payload.copyTo(buffer);
-    buffer.putInt(start, computeChecksum(position, buffer.array(), start, buffer.position()));
+    int offset = buffer.arrayOffset();
+    buffer.putInt(start, computeChecksum(position, buffer.array(), offset + start, offset + buffer.position()));
   }
 
   /** Returns the record of {@code position} at {@code offset}, or null if there is no valid one. */

@@ -1,0 +1,78 @@
+package dev.mailrun.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB's configuration, and the owner of the native objects that express it. */
+final class RocksOptions implements AutoCloseable {
+  private final List<AbstractNativeReference> ownedObjects = new ArrayList<>();
+  private final StoreSettings settings;
+  private final Cache blockCache;
+
+  final DBOptions database;
+  final List<ColumnFamilyDescriptor> families;
+  final ReadOptions read = own(new ReadOptions());
+  final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
+  final FlushOptions flush = own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
+
+  RocksOptions(StoreSettings settings) {
+    this.settings = settings;
+    this.blockCache = own(new HyperClockCache(settings.blockCacheBytes(), 0, -1, false));
+    this.database = createDatabaseOptions();
+    this.families = Arrays.stream(ColumnFamily.values()).map(this::createDescriptor).toList();
+  }
+
+  @Override
+  public void close() {
+    ownedObjects.reversed().forEach(AbstractNativeReference::close);
+  }
+
+  private DBOptions createDatabaseOptions() {
+    return own(new DBOptions())
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        // Without RocksDB's WAL, only this keeps the column families at the same write.
+        .setAtomicFlush(true)
+        .setMaxBackgroundJobs(2)
+        .setBytesPerSync(1 << 20)
+        .setMaxLogFileSize(4 << 20)
+        .setKeepLogFileNum(3)
+        .setStatsDumpPeriodSec(0);
+  }
+
+  private ColumnFamilyDescriptor createDescriptor(ColumnFamily family) {
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true)
+            .setFilterPolicy(own(new BloomFilter(10)));
+    long memtableBytes = settings.memtableBytes() / (family == ColumnFamily.RECORDS ? 1 : 2);
+    ColumnFamilyOptions options =
+        own(new ColumnFamilyOptions())
+            .setWriteBufferSize(memtableBytes)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setTableFormatConfig(table);
+    return new ColumnFamilyDescriptor(family.getStoredName().getBytes(UTF_8), options);
+  }
+
+  private <T extends AbstractNativeReference> T own(T object) {
+    ownedObjects.add(object);
+    return object;
+  }
+}

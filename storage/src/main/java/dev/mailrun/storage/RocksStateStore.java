@@ -1,0 +1,219 @@
+package dev.mailrun.storage;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.util.Environment;
+
+/**
+ * The store on RocksDB, without RocksDB's own log: the Raft log covers unflushed writes. Damaged
+ * data is a {@link CorruptionException}, and any other error an {@link UncheckedIOException}.
+ */
+public final class RocksStateStore implements StateStore {
+  private static final String CURRENT_FILE = "CURRENT";
+
+  private final NativeGuard guard = new NativeGuard();
+  private final RocksOptions options;
+  private final RocksDB database;
+  private final List<ColumnFamilyHandle> families;
+  private final int[] familyIds;
+
+  private RocksStateStore(
+      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families) {
+    this.options = options;
+    this.database = database;
+    this.families = families;
+    this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+  }
+
+  /** Opens the store in {@code directory}, and creates it if there is none. */
+  public static RocksStateStore open(Path directory, StoreSettings settings) {
+    Disk disk = new FileSystemDisk(directory);
+    // RocksDB would create an empty database and delete the other files.
+    if (!disk.exists(CURRENT_FILE) && disk.list("").stream().anyMatch(n -> n.endsWith(".sst"))) {
+      throw new CorruptionException(directory.resolve(CURRENT_FILE) + " is missing");
+    }
+    loadLibrary(directory);
+    RocksOptions options = new RocksOptions(settings);
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    try {
+      RocksDB database =
+          RocksDB.open(options.database, directory.toString(), options.families, families);
+      return new RocksStateStore(options, database, families);
+    } catch (RocksDBException e) {
+      options.close();
+      throw NativeGuard.translateError(e);
+    }
+  }
+
+  /** Deletes the files of a closed store. If interrupted, the store is reported as corrupt. */
+  public static void destroy(Path directory) {
+    Disk disk = new FileSystemDisk(directory);
+    disk.delete(CURRENT_FILE);
+    disk.syncDirectory("");
+    disk.list("").forEach(disk::delete);
+    disk.syncDirectory("");
+  }
+
+  /** Extracts the library under a fixed name and unlinks it, so a killed process leaves no copy. */
+  private static void loadLibrary(Path directory) {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+      RocksDB.loadLibrary();
+      Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot extract RocksDB's library to " + directory, e);
+    }
+  }
+
+  @Override
+  public void write(WriteBatch batch) {
+    byte[] encoded = RocksBatchEncoder.encode(batch, familyIds);
+    guard.run(
+        () -> {
+          try (var nativeBatch = new org.rocksdb.WriteBatch(encoded)) {
+            database.write(options.write, nativeBatch);
+          }
+        });
+  }
+
+  @Override
+  public void deleteSlots(SlotRange slots) {
+    guard.run(
+        () -> {
+          try (var nativeBatch = new org.rocksdb.WriteBatch()) {
+            for (Table table : StoreKeys.SLOTTED_TABLES) {
+              nativeBatch.deleteRange(
+                  getFamily(table),
+                  StoreKeys.encodeSlotStart(table, slots.firstSlot()),
+                  StoreKeys.encodeSlotStart(table, slots.endSlot()));
+            }
+            database.write(options.write, nativeBatch);
+          }
+        });
+  }
+
+  @Override
+  public void flush() {
+    guard.run(() -> database.flush(options.flush, families));
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return guard.<byte @Nullable []>call(() -> readValue(options.read, table, key));
+  }
+
+  @Override
+  public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
+    return guard.call(() -> readValues(options.read, table, keys));
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    return guard.call(() -> createCursor(options.read, table, endKey));
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return guard.call(RocksSnapshot::new);
+  }
+
+  @Override
+  public long estimateSizeBytes(SlotRange slots) {
+    return guard.call(
+        () -> StoreKeys.SLOTTED_TABLES.stream().mapToLong(t -> estimateTableBytes(t, slots)).sum());
+  }
+
+  /** Flushes, and closes all cursors and snapshots. */
+  @Override
+  public void close() {
+    guard.close(
+        () -> {
+          try (options) {
+            database.closeE();
+          }
+        });
+  }
+
+  private byte @Nullable [] readValue(ReadOptions readOptions, Table table, byte[] key)
+      throws RocksDBException {
+    return database.get(getFamily(table), readOptions, StoreKeys.encodeKey(table, key));
+  }
+
+  /** Reads key by key: RocksJava's multiGetAsList reports a failed read as a missing key. */
+  private List<byte @Nullable []> readValues(
+      ReadOptions readOptions, Table table, List<byte[]> keys) throws RocksDBException {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (byte[] key : keys) {
+      values.add(readValue(readOptions, table, key));
+    }
+    return values;
+  }
+
+  private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey) {
+    return new RocksCursor(guard, database, getFamily(table), readOptions, table, endKey);
+  }
+
+  private long estimateTableBytes(Table table, SlotRange slots) {
+    try (Slice start = new Slice(StoreKeys.encodeSlotStart(table, slots.firstSlot()));
+        Slice end = new Slice(StoreKeys.encodeSlotStart(table, slots.endSlot()))) {
+      return database
+          .getApproximateSizes(
+              getFamily(table),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
+  }
+
+  private ColumnFamilyHandle getFamily(Table table) {
+    return families.get(ColumnFamily.forTable(table).ordinal());
+  }
+
+  private final class RocksSnapshot implements Snapshot {
+    private final ReadOptions readOptions;
+    private final NativeGuard.Resource resource;
+
+    RocksSnapshot() {
+      org.rocksdb.Snapshot snapshot = database.getSnapshot();
+      // A snapshot is read once in full, which must not evict the working set.
+      this.readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+      this.resource =
+          guard.register(
+              () -> {
+                readOptions.close();
+                database.releaseSnapshot(snapshot);
+              });
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return resource.<byte @Nullable []>call(() -> readValue(readOptions, table, key));
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] endKey) {
+      return resource.call(() -> createCursor(readOptions, table, endKey));
+    }
+
+    @Override
+    public void close() {
+      resource.close();
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.mailrun.storage;
+
+/**
+ * The memory budget of {@link RocksStateStore}, outside the Java heap. Its total is the cache plus
+ * about four times {@code memtableBytes}.
+ *
+ * @param blockCacheBytes the cache of data, index and filter blocks
+ * @param memtableBytes the size at which buffered writes are flushed to a file
+ */
+public record StoreSettings(long blockCacheBytes, long memtableBytes) {
+  public static final StoreSettings DEFAULT = new StoreSettings(256L << 20, 128L << 20);
+
+  private static final long MIN_BYTES = 1 << 20;
+
+  public StoreSettings {
+    if (blockCacheBytes < MIN_BYTES || memtableBytes < MIN_BYTES) {
+      throw new IllegalArgumentException(
+          "blockCacheBytes=%d and memtableBytes=%d must be at least %d"
+              .formatted(blockCacheBytes, memtableBytes, MIN_BYTES));
+    }
+  }
+}
