@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -20,7 +19,7 @@ final class NativeGuard {
   private final Set<Resource> openResources = ConcurrentHashMap.newKeySet();
   private boolean closed;
 
-  interface Call<T extends @Nullable Object> {
+  interface Call<T> {
     T call() throws RocksDBException;
   }
 
@@ -28,7 +27,7 @@ final class NativeGuard {
     void run() throws RocksDBException;
   }
 
-  <T extends @Nullable Object> T call(Call<T> call) {
+  <T> T call(Call<T> call) {
     lock.readLock().lock();
     try {
       if (closed) {
@@ -94,7 +93,7 @@ final class NativeGuard {
       this.release = release;
     }
 
-    <T extends @Nullable Object> T call(Call<T> call) {
+    <T> T call(Call<T> call) {
       if (released) {
         throw new IllegalStateException("the cursor or snapshot is closed");
       }

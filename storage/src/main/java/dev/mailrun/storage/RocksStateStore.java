@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
@@ -115,7 +116,7 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return guard.<byte @Nullable []>call(() -> readValue(options.read, table, key));
+    return guard.call(() -> Optional.ofNullable(readValue(options.read, table, key))).orElse(null);
   }
 
   @Override
@@ -181,6 +182,7 @@ public final class RocksStateStore implements StateStore {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal") // Indexes a list in memory only.
   private ColumnFamilyHandle getFamily(Table table) {
     return families.get(ColumnFamily.forTable(table).ordinal());
   }
@@ -203,7 +205,9 @@ public final class RocksStateStore implements StateStore {
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-      return resource.<byte @Nullable []>call(() -> readValue(readOptions, table, key));
+      return resource
+          .call(() -> Optional.ofNullable(readValue(readOptions, table, key)))
+          .orElse(null);
     }
 
     @Override

@@ -33,7 +33,9 @@ record WalRecord(long position, int nonce, boolean endsBatch, ByteString payload
     buffer.putInt(0).putInt(payload.size() | (endsBatch ? ENDS_BATCH_FLAG : 0)).putInt(nonce);
     payload.copyTo(buffer);
     int offset = buffer.arrayOffset();
-    buffer.putInt(start, computeChecksum(position, buffer.array(), offset + start, offset + buffer.position()));
+    buffer.putInt(
+        start,
+        computeChecksum(position, buffer.array(), offset + start, offset + buffer.position()));
   }
 
   /** Returns the record of {@code position} at {@code offset}, or null if there is no valid one. */
