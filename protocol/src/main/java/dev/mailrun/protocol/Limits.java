@@ -7,10 +7,17 @@ public final class Limits {
   /** Applies to the UTF-8 form of run IDs, reference IDs and all names. */
   public static final int MAX_NAME_BYTES = 512;
 
+  /** The most event names in one wait, and in the discarded names of a workflow. */
+  public static final int MAX_NAME_COUNT = 256;
+
+  /** The most events in one outcome. A batch wait that asks for more receives this many. */
+  public static final int MAX_OUTCOME_EVENTS = 1000;
+
   /** A page, a task or a batch outcome takes no further item once it has reached this size. */
   public static final int PAGE_BYTES = 1 << 20;
 
   public static final int MAX_COMMIT_BYTES = 4 << 20;
+  public static final int MAX_COMMIT_ENTRIES = 10_000;
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
   /** A node reassigns the tasks of a worker that has sent nothing for this long. */

@@ -1,0 +1,52 @@
+package dev.mailrun.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The key format of TIMERS, RUNNABLE, PARKED, OUTBOX and RETENTION: slot, length-prefixed workflow,
+ * due time, run ID. The workflow is empty except in RUNNABLE and PARKED. Values are empty.
+ */
+public final class DueIndex {
+  private static final int WORKFLOW_OFFSET = RunKeys.SLOT_BYTES + Short.BYTES;
+
+  /** A decoded key. */
+  public record Entry(int slot, String workflow, long dueTime, String runId) {}
+
+  private DueIndex() {}
+
+  /** Returns the prefix of all keys with {@code slot} and {@code workflow}. */
+  public static byte[] encodePrefix(int slot, String workflow) {
+    return allocateKey(slot, workflow, 0).array();
+  }
+
+  /** Returns a key just below the entries that are due at {@code dueTime} or later. */
+  public static byte[] encodeSeekKey(int slot, String workflow, long dueTime) {
+    return allocateKey(slot, workflow, Long.BYTES).putLong(Math.max(dueTime, 0)).array();
+  }
+
+  public static Entry decodeKey(byte[] key) {
+    ByteBuffer buffer = ByteBuffer.wrap(key);
+    int workflowLength = buffer.getShort(RunKeys.SLOT_BYTES);
+    int runIdOffset = WORKFLOW_OFFSET + workflowLength + Long.BYTES;
+    return new Entry(
+        RunKeys.decodeSlot(key),
+        new String(key, WORKFLOW_OFFSET, workflowLength, UTF_8),
+        buffer.getLong(WORKFLOW_OFFSET + workflowLength),
+        new String(key, runIdOffset, key.length - runIdOffset, UTF_8));
+  }
+
+  static byte[] encodeKey(byte[] runKey, String workflow, long dueTime) {
+    return RunKeys.appendRunId(
+        encodeSeekKey(RunKeys.decodeSlot(runKey), workflow, dueTime), runKey);
+  }
+
+  private static ByteBuffer allocateKey(int slot, String workflow, int suffixLength) {
+    byte[] workflowUtf8 = workflow.getBytes(UTF_8);
+    return ByteBuffer.allocate(WORKFLOW_OFFSET + workflowUtf8.length + suffixLength)
+        .putShort((short) slot)
+        .putShort((short) workflowUtf8.length)
+        .put(workflowUtf8);
+  }
+}

@@ -1,0 +1,189 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEntry;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MailboxEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The entries of a run's current generation. An outcome refers to its events by sequence, so their
+ * payloads are stored once. The open entry is a field of the record until it has an outcome.
+ */
+final class History {
+  /** Bounds the store reads of one page, counting entries and their events. */
+  private static final int MAX_PAGE_ITEMS = 1024;
+
+  private final RunRecord.Builder record;
+  private final PayloadStore payloads;
+  private final Mailbox mailbox;
+  private final ItemList entries;
+
+  History(
+      RunRecord.Builder record,
+      RunItems items,
+      PayloadStore payloads,
+      Mailbox mailbox,
+      InlineLimits limits) {
+    this.record = record;
+    this.payloads = payloads;
+    this.mailbox = mailbox;
+    this.entries =
+        new ItemList(
+            record.getHistoryBuilder(), items, RunItems.Kind.HISTORY_ENTRY, limits.listBytes());
+  }
+
+  boolean hasOpenEntry() {
+    return record.hasOpenWait() || record.hasOpenDelivery();
+  }
+
+  /** Returns the number of entries, including an open one. */
+  int getLength() {
+    return Math.toIntExact(entries.size() + (hasOpenEntry() ? 1 : 0));
+  }
+
+  /** Appends an entry whose outcome holds the events with {@code eventSequences}. */
+  void append(HistoryEntry.Builder entry, List<Long> eventSequences, long now) {
+    HistoryEntry recorded = entry.setRecordedAt(now).build();
+    entries.add(toStoredEntry(recorded).addAllEventSequences(eventSequences).build());
+    record.setHistoryBytes(record.getHistoryBytes() + recorded.getSerializedSize());
+    record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
+  }
+
+  void openDelivery(HistoryEntry entry) {
+    record.setOpenDelivery(toStoredEntry(entry));
+  }
+
+  HistoryEntry getOpenDelivery() {
+    return loadEntry(record.getOpenDelivery());
+  }
+
+  void resolveDelivery(HistoryEntry.Builder resolved, long now) {
+    release(record.getOpenDelivery());
+    record.clearOpenDelivery();
+    append(resolved, List.of(), now);
+  }
+
+  /** Returns the events of the last outcome if no commit has followed it. */
+  List<Long> getUncommittedSequences() {
+    return record.getLastOutcomeUncommitted()
+        ? getStoredEntry(entries.size() - 1).getEventSequencesList()
+        : List.of();
+  }
+
+  HistoryEntry getEntry(int position, boolean includePayloads) {
+    if (position == entries.size()) {
+      return record.hasOpenWait()
+          ? HistoryEntry.newBuilder().setWait(record.getOpenWait()).build()
+          : filterPayload(getOpenDelivery(), includePayloads);
+    }
+    StoredEntry stored = getStoredEntry(position);
+    HistoryEntry entry = loadEntry(stored);
+    if (stored.getEventSequencesCount() == 0) {
+      return filterPayload(entry, includePayloads);
+    }
+    List<MailboxEvent> events = new ArrayList<>(stored.getEventSequencesCount());
+    for (long sequence : stored.getEventSequencesList()) {
+      events.add(
+          mailbox.toMailboxEvent(sequence, mailbox.getEvent(sequence), includePayloads).build());
+    }
+    return entry.hasWait()
+        ? entry.toBuilder().setWait(entry.getWait().toBuilder().addAllEvents(events)).build()
+        : entry.toBuilder()
+            .setCloseMailbox(entry.getCloseMailbox().toBuilder().addAllEvents(events))
+            .build();
+  }
+
+  /** Returns at most {@code maxEntryCount} entries, and at least one if any exists. */
+  List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, boolean includePayloads) {
+    List<HistoryEntry> page = new ArrayList<>();
+    int entryCount = Math.min(getLength() - fromPosition, maxEntryCount);
+    long pageBytes = 0;
+    int itemCount = 0;
+    while (page.size() < entryCount
+        && pageBytes < Limits.PAGE_BYTES
+        && itemCount < MAX_PAGE_ITEMS) {
+      HistoryEntry entry = getEntry(fromPosition + page.size(), includePayloads);
+      page.add(entry);
+      pageBytes += entry.getSerializedSize();
+      itemCount += 1 + entry.getWait().getEventsCount() + entry.getCloseMailbox().getEventsCount();
+    }
+    return page;
+  }
+
+  /** Empties the history. Spilled entries await {@link #deleteDiscarded}. */
+  void discardAll() {
+    for (ByteString item : entries.discardAll()) {
+      deleteReferencedData(item);
+    }
+    record.clearHistoryBytes().clearReadBytes().clearLastOutcomeUncommitted();
+  }
+
+  boolean hasDiscarded() {
+    return entries.hasDiscarded();
+  }
+
+  /** Deletes discarded entries until it has touched {@code maxItemCount} entries and events. */
+  void deleteDiscarded(int maxItemCount) {
+    int itemCount = 0;
+    while (itemCount < maxItemCount && entries.hasDiscarded()) {
+      itemCount += 1 + deleteReferencedData(entries.removeDiscarded());
+    }
+  }
+
+  /** Deletes the payloads that only this entry needed, and returns the number of its events. */
+  private int deleteReferencedData(ByteString item) {
+    StoredEntry stored = StoredMessages.parse(StoredEntry.parser(), item);
+    release(stored);
+    for (long sequence : stored.getEventSequencesList()) {
+      StoredEvent event = mailbox.getEvent(sequence);
+      if (event.getState() == EVENT_STATE_READ) {
+        mailbox.purgePayload(sequence, event);
+      }
+    }
+    return stored.getEventSequencesCount();
+  }
+
+  private StoredEntry getStoredEntry(long position) {
+    return StoredMessages.parse(StoredEntry.parser(), entries.get(position));
+  }
+
+  private StoredEntry.Builder toStoredEntry(HistoryEntry entry) {
+    return payloads.fitsInline(entry.getSerializedSize())
+        ? StoredEntry.newBuilder().setEntry(entry)
+        : StoredEntry.newBuilder().setExternalId(payloads.storeExternal(entry.toByteArray()));
+  }
+
+  private HistoryEntry loadEntry(StoredEntry stored) {
+    return stored.hasEntry()
+        ? stored.getEntry()
+        : StoredMessages.parse(
+            HistoryEntry.parser(), payloads.loadExternal(stored.getExternalId()));
+  }
+
+  private void release(StoredEntry stored) {
+    if (stored.hasExternalId()) {
+      payloads.deleteExternal(stored.getExternalId());
+    }
+  }
+
+  private static HistoryEntry filterPayload(HistoryEntry entry, boolean includePayload) {
+    if (includePayload) {
+      return entry;
+    }
+    HistoryEntry.Builder filtered = entry.toBuilder();
+    switch (entry.getKindCase()) {
+      case STEP -> filtered.getStepBuilder().clearResult();
+      case START_CHILD -> filtered.getStartChildBuilder().clearInput();
+      case SEND_EVENT -> filtered.getSendEventBuilder().clearPayload();
+      default -> {}
+    }
+    return filtered.build();
+  }
+}

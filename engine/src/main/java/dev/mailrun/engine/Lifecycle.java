@@ -1,0 +1,128 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_DELIVERED;
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
+
+import dev.mailrun.protocol.CancelRun;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.TerminateRun;
+import java.util.List;
+
+/** Starts, cancels and closes runs. */
+final class Lifecycle {
+  private Lifecycle() {}
+
+  static void initializeRun(Run run, StartRun start, long instanceId, long now) {
+    run.record
+        .setWorkflow(start.getWorkflow())
+        .setInstanceId(instanceId)
+        .setStartedAt(now)
+        .setDispatchAt(now)
+        .setRequestToken(start.getRequestToken())
+        .setParentRunId(start.getParentRunId())
+        .setParentInstanceId(start.getParentInstanceId());
+    if (start.hasInput()) {
+      run.record.setInput(run.payloads.store(start.getInput()));
+    }
+  }
+
+  /** Answers a start of a run that exists. */
+  static CommandResult repeatStart(Run run, StartRun start) {
+    boolean isRetry =
+        start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
+    return Results.createBuilder(isRetry ? RESULT_CODE_STARTED : RESULT_CODE_ALREADY_EXISTS, run)
+        .build();
+  }
+
+  static CommandResult cancelRun(Run run, CancelRun cancel, long now) {
+    if (run.isClosed()) {
+      return Results.createRunClosed(run);
+    }
+    if (run.record.getCancellation() == CANCELLATION_NONE) {
+      run.record
+          .setCancellation(CANCELLATION_REQUESTED)
+          .setMailboxClosed(true)
+          .clearAwaitingForwards();
+      setFailure(
+          run, Failure.newBuilder().setType("Cancelled").setMessage(cancel.getReason()).build());
+      cancelOpenWait(run, now);
+    }
+    return Results.createSuccess(run);
+  }
+
+  static CommandResult terminateRun(Run run, TerminateRun terminate, long now) {
+    if (run.isClosed()) {
+      return Results.createRunClosed(run);
+    }
+    UnreadEvents.reclaimUncommittedEvents(run);
+    cancelOpenWait(run, now);
+    run.record.setTerminated(true);
+    setFailure(
+        run, Failure.newBuilder().setType("Terminated").setMessage(terminate.getReason()).build());
+    closeRun(run, RUN_STATUS_CANCELLED, now);
+    return Results.createSuccess(run);
+  }
+
+  static void completeRun(Run run, Payload result, long now) {
+    run.record.setResult(run.payloads.store(result));
+    if (isCancellationDelivered(run)) {
+      closeRun(run, RUN_STATUS_CANCELLED, now);
+    } else {
+      run.payloads.release(run.record.getFailure());
+      run.record.clearFailure();
+      closeRun(run, RUN_STATUS_COMPLETED, now);
+    }
+  }
+
+  static void failRun(Run run, Failure failure, long now) {
+    setFailure(run, failure);
+    closeRun(run, isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED, now);
+  }
+
+  /** Starts the next generation with an empty history and the same mailbox. */
+  static void continueAsNew(Run run, Payload input, long now) {
+    run.history.discardAll();
+    run.record
+        .setGeneration(run.record.getGeneration() + 1)
+        .setInput(run.payloads.replace(run.record.getInput(), input))
+        .setDispatchAt(now);
+    if (isCancellationDelivered(run)) {
+      run.record.setCancellation(CANCELLATION_REQUESTED);
+    }
+  }
+
+  static void closeRun(Run run, RunStatus status, long now) {
+    Parking.clearFailures(run);
+    run.record
+        .setFinalStatus(status)
+        .setClosedAt(now)
+        .clearDispatchAt()
+        .setParentNotificationPending(!run.record.getParentRunId().isEmpty());
+    UnreadEvents.applyPolicy(run);
+  }
+
+  private static boolean isCancellationDelivered(Run run) {
+    return run.record.getCancellation() == CANCELLATION_DELIVERED;
+  }
+
+  private static void cancelOpenWait(Run run, long now) {
+    if (run.record.hasOpenWait()) {
+      Waits.resolveOpenWait(run, WAIT_RESOLUTION_CANCELLED, List.of(), now);
+    }
+  }
+
+  private static void setFailure(Run run, Failure failure) {
+    run.record.setFailure(run.payloads.replaceFailure(run.record.getFailure(), failure));
+  }
+}

@@ -1,0 +1,17 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.PartitionPolicy;
+
+/**
+ * The inputs of a command besides the command and its run.
+ *
+ * @param now the log time, a lower bound on true time
+ * @param latest an upper bound on true time at the proposal, from which timeouts start
+ */
+record LogContext(long now, long latest, PartitionPolicy policy) {
+  /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */
+  static long addSaturated(long time, long durationMillis) {
+    long sum = time + durationMillis;
+    return sum < 0 ? Long.MAX_VALUE : sum;
+  }
+}

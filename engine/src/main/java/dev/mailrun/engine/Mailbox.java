@@ -1,0 +1,202 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.NameQueue;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.SendEvent;
+
+/**
+ * The events of a run by sequence, by reference ID, and as one queue of unread events per name.
+ * Every operation touches a constant number of keys.
+ */
+final class Mailbox {
+  /** What an event costs in the quota besides its payload, name and reference ID. */
+  private static final int EVENT_OVERHEAD_BYTES = 32;
+
+  private final RunRecord.Builder record;
+  private final RunItems items;
+  private final PayloadStore payloads;
+  private final ItemList events;
+  private final NameQueues queues;
+
+  Mailbox(RunRecord.Builder record, RunItems items, PayloadStore payloads, InlineLimits limits) {
+    this.record = record;
+    this.items = items;
+    this.payloads = payloads;
+    this.events =
+        new ItemList(record.getEventsBuilder(), items, RunItems.Kind.EVENT, limits.listBytes());
+    this.queues = new NameQueues(record, items, limits.nameCount());
+  }
+
+  static boolean isChildOutcomeName(String name) {
+    return name.startsWith(Limits.CHILD_EVENT_PREFIX);
+  }
+
+  static long computeQuotaBytes(SendEvent send) {
+    return computeQuotaBytes(
+        send.getName(), send.getReferenceId(), send.getPayload().getData().size());
+  }
+
+  private static long computeQuotaBytes(String name, String referenceId, int payloadSize) {
+    return (long) EVENT_OVERHEAD_BYTES + name.length() + referenceId.length() + payloadSize;
+  }
+
+  long getEventCount() {
+    return events.size();
+  }
+
+  StoredEvent getEvent(long sequence) {
+    return StoredMessages.parse(StoredEvent.parser(), events.get(sequence - 1));
+  }
+
+  void setEvent(long sequence, StoredEvent.Builder event) {
+    events.set(sequence - 1, event.build());
+  }
+
+  NameQueue getQueue(String name) {
+    return queues.get(name);
+  }
+
+  /** Returns the sequence of the event with {@code referenceId}, or 0. */
+  long findSequence(String referenceId) {
+    if (events.getInlineCount() > 0) {
+      ByteString prefix =
+          StoredEvent.newBuilder().setReferenceId(referenceId).build().toByteString();
+      for (int index = 0; index < events.getInlineCount(); index++) {
+        if (events.get(index).startsWith(prefix)) {
+          return index + 1L;
+        }
+      }
+    }
+    ByteString spilled =
+        events.getSpilledCount() == 0 ? null : items.find(RunItems.Kind.REFERENCE, referenceId);
+    return spilled == null ? 0 : spilled.asReadOnlyByteBuffer().getLong();
+  }
+
+  /** Appends an event that the open wait reads at once, and returns its sequence. */
+  long appendRead(SendEvent send, long now) {
+    long sequence = append(send, EVENT_STATE_READ, now);
+    recordRead(sequence, computeQuotaBytes(send));
+    return sequence;
+  }
+
+  /** Appends an event to the queue of its name, and returns its sequence. */
+  long appendUnread(SendEvent send, long now) {
+    long sequence = append(send, EVENT_STATE_UNREAD, now);
+    NameQueue.Builder queue = queues.get(send.getName()).toBuilder().setName(send.getName());
+    if (queue.getUnreadCount() == 0) {
+      queue.setHeadSequence(sequence);
+    } else {
+      long tailSequence = queue.getTailSequence();
+      setEvent(tailSequence, getEvent(tailSequence).toBuilder().setNextSequence(sequence));
+    }
+    queues.put(queue.setTailSequence(sequence).setUnreadCount(queue.getUnreadCount() + 1).build());
+    addUnread(send.getName(), 1, computeQuotaBytes(send));
+    return sequence;
+  }
+
+  /** Marks the first event of a non-empty queue as read, and returns its quota bytes. */
+  long readHead(NameQueue queue) {
+    long sequence = queue.getHeadSequence();
+    StoredEvent event = getEvent(sequence);
+    setEvent(sequence, event.toBuilder().setState(EVENT_STATE_READ).clearNextSequence());
+    queues.put(
+        queue.toBuilder()
+            .setHeadSequence(event.getNextSequence())
+            .setUnreadCount(queue.getUnreadCount() - 1)
+            .build());
+    long quotaBytes =
+        computeQuotaBytes(
+            event.getName(), event.getReferenceId(), PayloadStore.getSize(event.getPayload()));
+    addUnread(event.getName(), -1, -quotaBytes);
+    recordRead(sequence, quotaBytes);
+    return quotaBytes;
+  }
+
+  void closeName(String name) {
+    queues.put(queues.get(name).toBuilder().setName(name).setClosed(true).build());
+  }
+
+  /** Returns whether a later send of {@code name} could be accepted. */
+  boolean isNameOpen(String name) {
+    return isChildOutcomeName(name)
+        || (!record.getMailboxClosed() && !queues.get(name).getClosed());
+  }
+
+  void purgePayload(long sequence, StoredEvent event) {
+    if (!event.getPayload().getPurged()) {
+      setEvent(sequence, event.toBuilder().setPayload(payloads.purge(event.getPayload())));
+    }
+  }
+
+  /** Returns the event as handlers see it, which excludes its state. */
+  MailboxEvent.Builder toMailboxEvent(long sequence, StoredEvent event, boolean includePayload) {
+    var mailboxEvent =
+        MailboxEvent.newBuilder()
+            .setSequence(sequence)
+            .setName(event.getName())
+            .setReferenceId(event.getReferenceId())
+            .setAcceptedAt(event.getAcceptedAt());
+    if (includePayload && !event.getPayload().getPurged()) {
+      mailboxEvent.setPayload(payloads.load(event.getPayload()));
+    }
+    return mailboxEvent;
+  }
+
+  /** Deletes at most {@code maxItemCount} spilled items, and returns whether none remains. */
+  boolean deleteAll(int maxItemCount) {
+    for (ByteString item : events.discardAll()) {
+      payloads.release(StoredMessages.parse(StoredEvent.parser(), item).getPayload());
+    }
+    for (int itemCount = 0; itemCount < maxItemCount; itemCount++) {
+      if (events.hasDiscarded()) {
+        StoredEvent event = StoredMessages.parse(StoredEvent.parser(), events.removeDiscarded());
+        payloads.release(event.getPayload());
+        items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
+      } else if (!queues.deleteSpilledQueue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long append(SendEvent send, EventState state, long now) {
+    events.add(
+        StoredEvent.newBuilder()
+            .setReferenceId(send.getReferenceId())
+            .setName(send.getName())
+            .setAcceptedAt(now)
+            .setPayload(payloads.store(send.getPayload()))
+            .setState(state)
+            .build());
+    long sequence = events.size();
+    if (events.getSpilledCount() > 0) {
+      items.put(RunItems.Kind.REFERENCE, send.getReferenceId(), RunItems.encodeNumber(sequence));
+    }
+    return sequence;
+  }
+
+  private void addUnread(String name, int countDelta, long bytesDelta) {
+    record.setUnreadCount(record.getUnreadCount() + countDelta);
+    record.setUnreadBytes(record.getUnreadBytes() + bytesDelta);
+    if (isChildOutcomeName(name)) {
+      record.setUnreadChildOutcomeCount(record.getUnreadChildOutcomeCount() + countDelta);
+    }
+  }
+
+  private void recordRead(long sequence, long quotaBytes) {
+    record.setReadBytes(record.getReadBytes() + quotaBytes);
+    if (record.getUnreadCount() == 0) {
+      record.setReadPrefixLength(events.size());
+    } else if (sequence == record.getReadPrefixLength() + 1) {
+      record.setReadPrefixLength(sequence);
+    }
+  }
+}

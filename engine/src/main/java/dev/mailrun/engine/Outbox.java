@@ -1,0 +1,174 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+
+import dev.mailrun.engine.format.Forwarding;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.ChildOutcome;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SendEventEntry;
+import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.protocol.StartRun;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of a run for other runs. They are derived from its state instead of queued: first
+ * the open history entry, then the outcome for the parent, then the events for the follow-up run.
+ * The first message stays the same until its answer is recorded.
+ */
+final class Outbox {
+  private Outbox() {}
+
+  static boolean hasMessage(Run run) {
+    return run.record.hasOpenDelivery()
+        || run.record.getParentNotificationPending()
+        || run.record.getForwarding().getNextFound();
+  }
+
+  /** Updates the time of the run's OUTBOX entry after a change. */
+  static void updateSchedule(Run run, long now) {
+    if (!hasMessage(run)) {
+      run.record.clearOutboxSince();
+    } else if (run.record.getOutboxSince() == 0) {
+      run.record.setOutboxSince(now);
+    }
+  }
+
+  static @Nullable Delivery getNextDelivery(Run run) {
+    if (!hasMessage(run)) {
+      return null;
+    }
+    Command.Builder command;
+    if (run.record.hasOpenDelivery()) {
+      HistoryEntry entry = run.history.getOpenDelivery();
+      command =
+          entry.hasStartChild()
+              ? buildChildStart(run, entry.getStartChild())
+              : buildSend(run, entry.getSendEvent());
+    } else if (run.record.getParentNotificationPending()) {
+      command = buildParentNotification(run);
+    } else {
+      command = buildForward(run);
+    }
+    return new Delivery(run.record.getInstanceId(), getDeliveryId(run), command.build());
+  }
+
+  static CommandResult completeDelivery(Run run, CompleteDelivery completion, long now) {
+    RunRecord.Builder record = run.record;
+    if (!hasMessage(run)
+        || completion.getInstanceId() != record.getInstanceId()
+        || completion.getDeliveryId() != getDeliveryId(run)) {
+      return Results.createRefusal(RESULT_CODE_TASK_LOST, "The delivery was already completed");
+    }
+    CommandResult answer = completion.getResult();
+    if (record.hasOpenDelivery()) {
+      resolveOpenEntry(run, answer, now);
+    } else if (record.getParentNotificationPending()) {
+      record.clearParentNotificationPending();
+    } else {
+      UnreadEvents.completeForward(run, isStored(answer));
+    }
+    record.setCompletedDeliveryCount(completion.getDeliveryId());
+    return Results.OK;
+  }
+
+  static String getFollowUpRunId(Run run) {
+    return Identifiers.formatFollowUpRunId(run.runId, run.record.getInstanceId());
+  }
+
+  private static long getDeliveryId(Run run) {
+    return run.record.getCompletedDeliveryCount() + 1;
+  }
+
+  private static boolean isStored(CommandResult answer) {
+    return answer.getCode() == RESULT_CODE_ACCEPTED
+        || (answer.getCode() == RESULT_CODE_DUPLICATE && !answer.getConflict());
+  }
+
+  private static void resolveOpenEntry(Run run, CommandResult answer, long now) {
+    HistoryEntry.Builder entry = run.history.getOpenDelivery().toBuilder();
+    if (entry.hasStartChild()) {
+      entry.getStartChildBuilder().setResult(answer.getCode());
+    } else {
+      entry
+          .getSendEventBuilder()
+          .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
+          .setSequence(answer.getSequence());
+    }
+    run.history.resolveDelivery(entry, now);
+    run.record.setDispatchAt(now);
+  }
+
+  private static Command.Builder buildChildStart(Run run, StartChildEntry child) {
+    long instanceId = run.record.getInstanceId();
+    var start =
+        StartRun.newBuilder()
+            .setWorkflow(child.getWorkflow())
+            .setInput(child.getInput())
+            .setRequestToken(Identifiers.computeDeliveryToken(instanceId, getDeliveryId(run)))
+            .setParentRunId(run.runId)
+            .setParentInstanceId(instanceId);
+    return Command.newBuilder().setRunId(child.getRunId()).setStart(start);
+  }
+
+  private static Command.Builder buildSend(Run run, SendEventEntry entry) {
+    return Command.newBuilder()
+        .setRunId(entry.getRunId())
+        .setSend(createSend(run, entry.getName(), entry.getPayload()));
+  }
+
+  private static Command.Builder buildParentNotification(Run run) {
+    RunRecord.Builder record = run.record;
+    ChildOutcome.Builder outcome = ChildOutcome.newBuilder().setStatus(run.getStatus());
+    if (record.hasResult()) {
+      outcome.setResult(run.payloads.load(record.getResult()));
+    }
+    if (record.hasFailure()) {
+      outcome.setFailure(run.payloads.loadFailure(record.getFailure()));
+    }
+    Payload payload =
+        Payload.newBuilder()
+            .setData(outcome.build().toByteString())
+            .setContentType("application/x-protobuf")
+            .build();
+    SendEvent.Builder send =
+        createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload)
+            .setTargetInstanceId(record.getParentInstanceId());
+    return Command.newBuilder().setRunId(record.getParentRunId()).setSend(send);
+  }
+
+  private static Command.Builder buildForward(Run run) {
+    Forwarding forwarding = run.record.getForwarding();
+    StoredEvent event = run.mailbox.getEvent(forwarding.getNextSequence());
+    SendEvent.Builder send =
+        SendEvent.newBuilder()
+            .setName(event.getName())
+            .setReferenceId(event.getReferenceId())
+            .setPayload(run.payloads.load(event.getPayload()))
+            .setRemainingForwardCount(forwarding.getRemainingCount());
+    if (!forwarding.getFollowUpStarted()) {
+      send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
+      if (run.record.hasInput()) {
+        send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));
+      }
+    }
+    return Command.newBuilder().setRunId(getFollowUpRunId(run)).setSend(send);
+  }
+
+  private static SendEvent.Builder createSend(Run run, String name, Payload payload) {
+    return SendEvent.newBuilder()
+        .setName(name)
+        .setReferenceId(
+            Identifiers.formatDeliveryReferenceId(run.record.getInstanceId(), getDeliveryId(run)))
+        .setPayload(payload);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Failure;
+
+/**
+ * Retries failed tasks with exponential backoff, and parks a run that keeps failing. A parked run
+ * is still retried, from its own index and with longer delays, so that it cannot slow healthy runs.
+ */
+final class Parking {
+  static final int MAX_CONSECUTIVE_FAILURES = 5;
+  private static final long FIRST_RETRY_DELAY_MILLIS = 100;
+  private static final long FIRST_PARKED_DELAY_MILLIS = 10_000;
+  private static final int MAX_PARKED_DOUBLINGS = 6;
+
+  private Parking() {}
+
+  static void recordFailure(Run run, Failure cause, boolean parkAtOnce, long now) {
+    int failureCount =
+        Math.max(run.record.getTaskFailureCount() + 1, parkAtOnce ? MAX_CONSECUTIVE_FAILURES : 0);
+    int parkedAttemptCount =
+        Math.min(failureCount - MAX_CONSECUTIVE_FAILURES, MAX_PARKED_DOUBLINGS);
+    boolean parked = parkedAttemptCount >= 0;
+    long delayMillis =
+        parked
+            ? FIRST_PARKED_DELAY_MILLIS << parkedAttemptCount
+            : FIRST_RETRY_DELAY_MILLIS << (failureCount - 1);
+    run.record
+        .setTaskFailure(run.payloads.replaceFailure(run.record.getTaskFailure(), cause))
+        .setTaskFailureCount(failureCount)
+        .setParked(parked)
+        .setDispatchAt(now + delayMillis);
+  }
+
+  static void clearFailures(Run run) {
+    if (run.record.getTaskFailureCount() > 0) {
+      run.payloads.release(run.record.getTaskFailure());
+      run.record.clearTaskFailure().clearTaskFailureCount().clearParked();
+    }
+  }
+
+  static CommandResult resumeRun(Run run, long now) {
+    if (run.isClosed()) {
+      return Results.createRunClosed(run);
+    }
+    if (run.record.getParked()) {
+      clearFailures(run);
+      run.record.setDispatchAt(now);
+    }
+    return Results.createSuccess(run);
+  }
+}

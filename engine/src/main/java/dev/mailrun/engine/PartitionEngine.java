@@ -1,0 +1,306 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Task;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine of the runs in one range of slots, confined to one thread.
+ *
+ * <p>Results and stored state depend only on the sequence of batches, never on the cache or on the
+ * timing of checkpoints. The engine fires no timers: every command first expires the overdue wait
+ * of its run, and the leader proposes commands for the entries of the due indexes. Commands must
+ * have passed {@link CommandValidator}.
+ */
+public final class PartitionEngine {
+  public static final int STATE_MACHINE_VERSION = 1;
+  public static final PartitionPolicy DEFAULT_POLICY =
+      PartitionPolicy.newBuilder()
+          .setStateMachineVersion(STATE_MACHINE_VERSION)
+          .setRunRetentionMs(Duration.ofDays(30).toMillis())
+          .setHistoryRetentionMs(Duration.ofDays(3).toMillis())
+          .setRunQuotaBytes(1L << 30)
+          .build();
+
+  private final SlotRange slots;
+  private final RunCache cache;
+  private final RunListener listener;
+  private LogContext context;
+  private long startedRunCount;
+
+  /**
+   * Opens a partition.
+   *
+   * @param metadata the value of the last stored {@link #drainWrites}, or empty for a new partition
+   * @param cacheBytes the heap for runs that are neither pinned nor dirty
+   */
+  public PartitionEngine(
+      SlotRange slots,
+      ByteString metadata,
+      KeyValueReader store,
+      long cacheBytes,
+      RunListener listener) {
+    this(slots, metadata, new RunCache(store, cacheBytes, InlineLimits.DEFAULT), listener);
+  }
+
+  PartitionEngine(SlotRange slots, ByteString metadata, RunCache cache, RunListener listener) {
+    PartitionMetadata stored = StoredMessages.parse(PartitionMetadata.parser(), metadata);
+    PartitionPolicy policy = stored.hasPolicy() ? checkVersion(stored.getPolicy()) : DEFAULT_POLICY;
+    this.slots = slots;
+    this.cache = cache;
+    this.listener = listener;
+    this.context = new LogContext(stored.getLogTime(), stored.getLogTime(), policy);
+    this.startedRunCount = stored.getStartedRunCount();
+  }
+
+  /** Returns the handle of {@code runId} without I/O. The caller must unpin it. */
+  public RunHandle pinRun(String runId) {
+    return cache.pin(runId);
+  }
+
+  /** Changes the heap for runs that are neither pinned nor dirty, and evicts the excess. */
+  public void setCacheBytes(long cacheBytes) {
+    cache.setCapacityBytes(cacheBytes);
+  }
+
+  /** Advances log time and adopts the policy for the commands of {@code batch}. */
+  public void beginBatch(CommandBatch batch) {
+    long now = Math.max(context.now(), batch.getEarliest());
+    PartitionPolicy policy = batch.hasPolicy() ? checkVersion(batch.getPolicy()) : context.policy();
+    context = new LogContext(now, Math.max(now, batch.getLatest()), policy);
+  }
+
+  public long getLogTime() {
+    return context.now();
+  }
+
+  public PartitionPolicy getPolicy() {
+    return context.policy();
+  }
+
+  /** Applies a command of the current batch to the pinned handle of its run. */
+  public CommandResult apply(RunHandle handle, Command command) {
+    if (!slots.contains(handle.getSlot())) {
+      return Results.SLOT_MOVED;
+    }
+    IndexEntries previous = handle.getIndexEntries();
+    Run run = handle.getRun();
+    CommandResult result;
+    if (run != null && command.hasPurge()) {
+      commitChange(handle, Retention.purgeRun(run, context) ? null : run);
+      result = Results.OK;
+    } else if (run == null || !run.isVisible()) {
+      result = applyToAbsentRun(handle, command);
+    } else {
+      result = applyToRun(handle, run, command);
+    }
+    notifyListener(handle, previous, command, result);
+    return result;
+  }
+
+  /** Answers a query of one run from applied state. An overdue wait still appears open. */
+  public QueryResult query(RunHandle handle, Query query) {
+    if (!slots.contains(handle.getSlot())) {
+      return Results.toQueryResult(Results.SLOT_MOVED);
+    }
+    Run run = handle.getRun();
+    return run == null || !run.isVisible()
+        ? Results.toQueryResult(Results.RUN_NOT_FOUND)
+        : RunQueries.answerQuery(run, query);
+  }
+
+  /**
+   * Returns a task without its token, or null if the handler has no work. Its page of history
+   * starts at {@code cachedPosition} if the run is still in {@code cachedGeneration}, and otherwise
+   * at 0.
+   */
+  public Task.@Nullable Builder buildTask(
+      RunHandle handle, int cachedGeneration, int cachedPosition) {
+    Run run = handle.getRun();
+    return run == null || !run.hasHandlerWork()
+        ? null
+        : Tasks.buildTask(run, cachedGeneration, cachedPosition);
+  }
+
+  /** Returns the first message in the run's outbox, or null if it is empty. */
+  public @Nullable Delivery getNextDelivery(RunHandle handle) {
+    Run run = handle.getRun();
+    return run == null ? null : Outbox.getNextDelivery(run);
+  }
+
+  /** Returns the approximate heap that changes since the last {@link #drainWrites} occupy. */
+  public long getDirtyBytes() {
+    return cache.getDirtyBytes();
+  }
+
+  /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
+  public ByteString drainWrites(WriteBatch batch) {
+    cache.drainWrites(batch);
+    return PartitionMetadata.newBuilder()
+        .setLogTime(context.now())
+        .setPolicy(context.policy())
+        .setStartedRunCount(startedRunCount)
+        .build()
+        .toByteString();
+  }
+
+  /** Reports that the batch of the last {@link #drainWrites} is visible in the store. */
+  public void onWritesStored() {
+    cache.onWritesStored();
+  }
+
+  /** Calls {@link RunListener#onDue} for every entry that a scan of the store could miss. */
+  public void announceUnstoredRuns() {
+    for (RunHandle handle : cache.getUnstoredRuns()) {
+      for (Table index : IndexEntries.DUE_INDEXES) {
+        long dueTime = handle.getDueTime(index);
+        if (dueTime != IndexEntries.ABSENT) {
+          listener.onDue(index, handle, dueTime);
+        }
+      }
+    }
+  }
+
+  private CommandResult applyToAbsentRun(RunHandle handle, Command command) {
+    SendEvent send = command.getSend();
+    if (!command.hasStart() && !send.hasStart()) {
+      return command.hasCommit() || command.hasFailTask() ? Tasks.TASK_LOST : Results.RUN_NOT_FOUND;
+    }
+    if (handle.getRun() != null) {
+      return Results.createRefusal(
+          RESULT_CODE_UNAVAILABLE, "An expired run with this ID is still being deleted");
+    }
+    CommandResult refusal = command.hasSend() ? Sends.checkQuota(0, send, context.policy()) : null;
+    if (refusal != null) {
+      return refusal;
+    }
+    Run run = cache.createRun(handle);
+    long instanceId =
+        Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
+    Lifecycle.initializeRun(
+        run, command.hasStart() ? command.getStart() : send.getStart(), instanceId, context.now());
+    if (send.getRemainingForwardCount() > 0) {
+      run.record.setIsFollowUp(true).setAwaitingForwards(true);
+    }
+    CommandResult result =
+        command.hasStart()
+            ? Results.createBuilder(RESULT_CODE_STARTED, run).build()
+            : Sends.applySend(run, send, context);
+    commitChange(handle, run);
+    return result;
+  }
+
+  private CommandResult applyToRun(RunHandle handle, Run run, Command command) {
+    long latenessMillis = context.now() - Waits.getDeadline(run);
+    if (latenessMillis >= 0) {
+      Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
+      listener.onTimeout(latenessMillis);
+    }
+    CommandResult result = executeCommand(run, command);
+    boolean changed =
+        result.getCode() == RESULT_CODE_ACCEPTED
+            || (result.getCode() == RESULT_CODE_OK && !command.hasExpire());
+    if (changed || latenessMillis >= 0) {
+      commitChange(handle, run);
+    }
+    return result;
+  }
+
+  /** Executes a command, which modifies {@code run} only if the result is OK or ACCEPTED. */
+  private CommandResult executeCommand(Run run, Command command) {
+    long now = context.now();
+    return switch (command.getKindCase()) {
+      case START -> Lifecycle.repeatStart(run, command.getStart());
+      case SEND -> Sends.applySend(run, command.getSend(), context);
+      case CANCEL -> Lifecycle.cancelRun(run, command.getCancel(), now);
+      case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), now);
+      case RESUME -> Parking.resumeRun(run, now);
+      case ACKNOWLEDGE_DEAD_LETTER ->
+          UnreadEvents.acknowledgeDeadLetter(run, command.getAcknowledgeDeadLetter().getSequence());
+      case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
+      case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), now);
+      case COMPLETE_DELIVERY -> Outbox.completeDelivery(run, command.getCompleteDelivery(), now);
+      case EXPIRE -> Results.OK;
+      default ->
+          Results.createRefusal(RESULT_CODE_INVALID_ARGUMENT, "The command has no known kind");
+    };
+  }
+
+  private void commitChange(RunHandle handle, @Nullable Run run) {
+    if (run != null) {
+      Outbox.updateSchedule(run, context.now());
+      Retention.updateSchedule(run, context);
+    }
+    handle.update(run);
+  }
+
+  private void notifyListener(
+      RunHandle handle, IndexEntries previous, Command command, CommandResult result) {
+    IndexEntries current = handle.getIndexEntries();
+    for (Table index : IndexEntries.DUE_INDEXES) {
+      long dueTime = current.getDueTime(index);
+      if (dueTime != IndexEntries.ABSENT
+          && (dueTime != previous.getDueTime(index) || endsWorkOfIndex(index, command, result))) {
+        listener.onDue(index, handle, dueTime);
+      }
+    }
+    if (current.deadLetterCount() != previous.deadLetterCount()) {
+      listener.onDeadLetters(current.deadLetterCount() - previous.deadLetterCount());
+    }
+    if (current.status() != previous.status()) {
+      if (current.status() == RUN_STATUS_PARKED) {
+        listener.onParked(handle);
+      } else if (current.isClosed()) {
+        listener.onClosed(handle);
+      }
+    }
+  }
+
+  /** Returns whether the command ended one unit of the work that an entry of the index requests. */
+  private static boolean endsWorkOfIndex(Table index, Command command, CommandResult result) {
+    if (result.getCode() != RESULT_CODE_OK) {
+      return false;
+    }
+    return switch (index) {
+      case RUNNABLE, PARKED ->
+          command.hasFailTask() || (command.hasCommit() && !result.getTaskContinues());
+      case OUTBOX -> command.hasCompleteDelivery();
+      case RETENTION -> command.hasPurge();
+      default -> false;
+    };
+  }
+
+  private static PartitionPolicy checkVersion(PartitionPolicy policy) {
+    int version = policy.getStateMachineVersion();
+    if (version < 1 || version > STATE_MACHINE_VERSION) {
+      throw new IllegalStateException(
+          "The partition uses state machine version "
+              + version
+              + ", but this release supports 1 to "
+              + STATE_MACHINE_VERSION);
+    }
+    return policy;
+  }
+}

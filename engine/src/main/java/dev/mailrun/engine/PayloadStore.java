@@ -1,0 +1,120 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredPayload;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.Payload;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** Stores each payload of a run once: inline if it is small, and otherwise in PAYLOADS. */
+final class PayloadStore {
+  private final RunRecord.Builder record;
+  private final RunItems items;
+  private final int maxInlineBytes;
+
+  PayloadStore(RunRecord.Builder record, RunItems items, int maxInlineBytes) {
+    this.record = record;
+    this.items = items;
+    this.maxInlineBytes = maxInlineBytes;
+  }
+
+  StoredPayload store(Payload payload) {
+    ByteString data = payload.getData();
+    var stored = StoredPayload.newBuilder().setContentType(payload.getContentType());
+    if (fitsInline(data.size())) {
+      return stored.setData(data).build();
+    }
+    byte[] bytes = data.toByteArray();
+    return stored
+        .setExternalId(storeExternal(bytes))
+        .setSize(bytes.length)
+        .setDigest(computeDigest(bytes))
+        .build();
+  }
+
+  Payload load(StoredPayload stored) {
+    long externalId = stored.getExternalId();
+    return Payload.newBuilder()
+        .setData(externalId == 0 ? stored.getData() : loadExternal(externalId))
+        .setContentType(stored.getContentType())
+        .build();
+  }
+
+  /** Deletes the external data of {@code stored}, if it has any. */
+  void release(StoredPayload stored) {
+    if (stored.getExternalId() != 0) {
+      deleteExternal(stored.getExternalId());
+    }
+  }
+
+  StoredPayload replace(StoredPayload previous, Payload payload) {
+    release(previous);
+    return store(payload);
+  }
+
+  StoredPayload replaceFailure(StoredPayload previous, Failure failure) {
+    return replace(previous, Payload.newBuilder().setData(failure.toByteString()).build());
+  }
+
+  Failure loadFailure(StoredPayload stored) {
+    return StoredMessages.parse(Failure.parser(), load(stored).getData());
+  }
+
+  /** Deletes the data, and returns what {@link #matchesData} still needs. */
+  StoredPayload purge(StoredPayload stored) {
+    release(stored);
+    long digest =
+        isInline(stored) ? computeDigest(stored.getData().toByteArray()) : stored.getDigest();
+    return StoredPayload.newBuilder()
+        .setSize(getSize(stored))
+        .setDigest(digest)
+        .setPurged(true)
+        .build();
+  }
+
+  boolean fitsInline(int sizeBytes) {
+    return sizeBytes <= maxInlineBytes;
+  }
+
+  long storeExternal(byte[] value) {
+    long externalId = record.getLastExternalId() + 1;
+    record.setLastExternalId(externalId);
+    items.put(RunItems.Kind.EXTERNAL_VALUE, externalId, value);
+    return externalId;
+  }
+
+  ByteString loadExternal(long externalId) {
+    return items.get(RunItems.Kind.EXTERNAL_VALUE, externalId);
+  }
+
+  void deleteExternal(long externalId) {
+    items.delete(RunItems.Kind.EXTERNAL_VALUE, externalId);
+  }
+
+  /** Compares without a store read, by size and 64-bit digest if the data is not inline. */
+  static boolean matchesData(StoredPayload stored, ByteString data) {
+    return isInline(stored)
+        ? stored.getData().equals(data)
+        : stored.getSize() == data.size()
+            && stored.getDigest() == computeDigest(data.toByteArray());
+  }
+
+  static int getSize(StoredPayload stored) {
+    return isInline(stored) ? stored.getData().size() : stored.getSize();
+  }
+
+  private static boolean isInline(StoredPayload stored) {
+    return stored.getExternalId() == 0 && !stored.getPurged();
+  }
+
+  /** Joins two CRCs with different polynomials, both of which the JVM computes in hardware. */
+  private static long computeDigest(byte[] data) {
+    var high = new CRC32C();
+    high.update(data, 0, data.length);
+    var low = new CRC32();
+    low.update(data, 0, data.length);
+    return high.getValue() << Integer.SIZE | low.getValue();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.PurgeRun;
+
+/**
+ * The paced background work of a run, done a bounded amount per {@link PurgeRun}: deleting earlier
+ * generations, then the history and payloads after the history retention, and at last the run.
+ */
+final class Retention {
+  private static final int MAX_ITEMS_PER_STAGE = 256;
+
+  private Retention() {}
+
+  /** Updates the time of the run's RETENTION entry after a change. */
+  static void updateSchedule(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    long purgeAt =
+        hasUnfinishedWork(run)
+            ? Math.min(getPurgeTime(run), context.now())
+            : computeExpiryTime(run, context.policy());
+    if (purgeAt == Long.MAX_VALUE) {
+      record.clearPurgeAt();
+    } else {
+      record.setPurgeAt(purgeAt);
+    }
+  }
+
+  static long getPurgeTime(Run run) {
+    return run.record.hasPurgeAt() ? run.record.getPurgeAt() : Long.MAX_VALUE;
+  }
+
+  /** Does the work that is due, and returns whether only the record remains to be deleted. */
+  static boolean purgeRun(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    UnreadEvents.findNextForward(run);
+    if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context.policy())) {
+      run.history.discardAll();
+      run.payloads.release(record.getInput());
+      record.clearInput().setHistoryPurged(true);
+    }
+    run.history.deleteDiscarded(MAX_ITEMS_PER_STAGE);
+    if (!record.getHistoryPurged() || run.history.hasDiscarded()) {
+      return false;
+    }
+    if (!record.getDeleting() && context.now() < computeExpiryTime(run, context.policy())) {
+      purgePayloads(run);
+      return false;
+    }
+    return deleteItems(run);
+  }
+
+  private static boolean hasUnfinishedWork(Run run) {
+    return run.history.hasDiscarded()
+        || run.record.getDeleting()
+        || hasUnpurgedPayloads(run)
+        || UnreadEvents.isSearchingForForward(run);
+  }
+
+  /** Returns when the history expires or, if it is already purged, when the run does. */
+  private static long computeExpiryTime(Run run, PartitionPolicy policy) {
+    RunRecord.Builder record = run.record;
+    if (!run.isClosed() || Outbox.hasMessage(run) || UnreadEvents.isSearchingForForward(run)) {
+      return Long.MAX_VALUE;
+    }
+    if (!record.getHistoryPurged()) {
+      return LogContext.addSaturated(
+          record.getClosedAt(),
+          Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
+    }
+    return record.getDeadLetterCount() > 0
+        ? Long.MAX_VALUE
+        : LogContext.addSaturated(record.getClosedAt(), policy.getRunRetentionMs());
+  }
+
+  private static boolean hasUnpurgedPayloads(Run run) {
+    return run.record.getHistoryPurged()
+        && run.record.getPurgedSequence() < run.mailbox.getEventCount();
+  }
+
+  private static void purgePayloads(Run run) {
+    for (int count = 0; count < MAX_ITEMS_PER_STAGE && hasUnpurgedPayloads(run); count++) {
+      long sequence = run.record.getPurgedSequence() + 1;
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      if (!UnreadEvents.isUnacknowledgedDeadLetter(run, event)) {
+        run.mailbox.purgePayload(sequence, event);
+      }
+      run.record.setPurgedSequence(sequence);
+    }
+  }
+
+  private static boolean deleteItems(Run run) {
+    run.record.setDeleting(true);
+    if (!run.mailbox.deleteAll(MAX_ITEMS_PER_STAGE)) {
+      return false;
+    }
+    run.payloads.release(run.record.getResult());
+    run.payloads.release(run.record.getFailure());
+    run.payloads.release(run.record.getStatusValue());
+    return true;
+  }
+}

@@ -1,0 +1,174 @@
+package dev.mailrun.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write-behind cache of a partition. A dirty run holds a pin until the store shows its record.
+ * Unpinned entries are kept in encoded form and evicted in LRU order above the capacity.
+ */
+final class RunCache {
+  /** The heap of an idle entry besides its record and its two copies of the run ID. */
+  private static final int IDLE_OVERHEAD_BYTES = 180;
+
+  /** The heap of a decoded run besides the contents of its record. */
+  private static final int DECODED_OVERHEAD_BYTES = 1024;
+
+  private final KeyValueReader store;
+  private final WriteBuffer writeBuffer;
+  private final InlineLimits limits;
+  private long capacityBytes;
+  private final Map<String, RunHandle> handles = new HashMap<>();
+  private List<RunHandle> dirtyHandles = new ArrayList<>();
+  private @Nullable List<RunHandle> inFlightHandles;
+  private long dirtyBytes;
+  private long idleBytes;
+  private @Nullable RunHandle oldestIdle;
+  private @Nullable RunHandle newestIdle;
+
+  RunCache(KeyValueReader store, long capacityBytes, InlineLimits limits) {
+    this.store = store;
+    this.writeBuffer = new WriteBuffer(store);
+    this.capacityBytes = capacityBytes;
+    this.limits = limits;
+  }
+
+  RunHandle pin(String runId) {
+    RunHandle handle = handles.get(runId);
+    if (handle == null) {
+      handle = new RunHandle(this, runId);
+      handles.put(runId, handle);
+    } else if (handle.pinCount == 0) {
+      unlinkIdle(handle);
+    }
+    handle.pinCount++;
+    return handle;
+  }
+
+  void unpin(RunHandle handle) {
+    checkPinned(handle);
+    if (--handle.pinCount > 0) {
+      return;
+    }
+    if (!handle.isLoaded()) {
+      handles.remove(handle.getRunId());
+      return;
+    }
+    handle.dropDecodedState();
+    linkIdle(handle);
+    evictExcess();
+  }
+
+  void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    evictExcess();
+  }
+
+  private void evictExcess() {
+    while (idleBytes > capacityBytes && oldestIdle != null) {
+      handles.remove(oldestIdle.getRunId());
+      unlinkIdle(oldestIdle);
+    }
+  }
+
+  byte @Nullable [] readRecord(byte[] runKey) {
+    return store.get(Table.RUNS, runKey);
+  }
+
+  Run decodeRun(RunHandle handle, byte[] encoded) {
+    return Run.decode(
+        handle.getRunId(), encoded, new RunItems(handle.getKey(), writeBuffer), limits);
+  }
+
+  Run createRun(RunHandle handle) {
+    return Run.createEmpty(handle.getRunId(), new RunItems(handle.getKey(), writeBuffer), limits);
+  }
+
+  void addDirty(RunHandle handle) {
+    checkPinned(handle);
+    handle.pinCount++;
+    dirtyHandles.add(handle);
+    dirtyBytes += DECODED_OVERHEAD_BYTES + handle.getEncodedSize();
+  }
+
+  long getDirtyBytes() {
+    return dirtyBytes + writeBuffer.getDirtyBytes();
+  }
+
+  void drainWrites(WriteBatch batch) {
+    if (inFlightHandles != null) {
+      throw new IllegalStateException("drainWrites was called again before onWritesStored");
+    }
+    for (RunHandle handle : dirtyHandles) {
+      handle.drainWrites(batch);
+    }
+    writeBuffer.drainWrites(batch);
+    inFlightHandles = dirtyHandles;
+    dirtyHandles = new ArrayList<>();
+    dirtyBytes = 0;
+  }
+
+  void onWritesStored() {
+    requireNonNull(inFlightHandles, "onWritesStored was called without drainWrites")
+        .forEach(this::unpin);
+    inFlightHandles = null;
+    writeBuffer.onWritesStored();
+  }
+
+  /** Returns the runs whose current state is not visible in the store. */
+  Set<RunHandle> getUnstoredRuns() {
+    Set<RunHandle> unstored = new LinkedHashSet<>(dirtyHandles);
+    if (inFlightHandles != null) {
+      unstored.addAll(inFlightHandles);
+    }
+    return unstored;
+  }
+
+  private static void checkPinned(RunHandle handle) {
+    if (handle.pinCount <= 0) {
+      throw new IllegalStateException(
+          "A run handle of slot " + handle.getSlot() + " is not pinned");
+    }
+  }
+
+  private void linkIdle(RunHandle handle) {
+    handle.older = newestIdle;
+    if (newestIdle == null) {
+      oldestIdle = handle;
+    } else {
+      newestIdle.newer = handle;
+    }
+    newestIdle = handle;
+    idleBytes += estimateIdleBytes(handle);
+  }
+
+  private void unlinkIdle(RunHandle handle) {
+    if (handle.older == null) {
+      oldestIdle = handle.newer;
+    } else {
+      handle.older.newer = handle.newer;
+    }
+    if (handle.newer == null) {
+      newestIdle = handle.older;
+    } else {
+      handle.newer.older = handle.older;
+    }
+    handle.older = null;
+    handle.newer = null;
+    idleBytes -= estimateIdleBytes(handle);
+  }
+
+  private static long estimateIdleBytes(RunHandle handle) {
+    return IDLE_OVERHEAD_BYTES + 2L * handle.getKey().length + handle.getEncodedSize();
+  }
+}

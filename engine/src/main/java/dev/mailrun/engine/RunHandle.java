@@ -1,0 +1,151 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.RunStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache entry of one run ID, whether or not the run exists. It is valid from {@link
+ * PartitionEngine#pinRun} to the matching {@link #unpin}. Methods that describe the run read the
+ * store synchronously if the handle is not loaded.
+ */
+public final class RunHandle {
+  private final RunCache cache;
+  private final String runId;
+  private final byte[] key;
+  private boolean loadBegun;
+  private boolean loaded;
+
+  /** The record as of the last checkpoint, or null if the run did not exist. */
+  private byte @Nullable [] encoded;
+
+  /** Present only while the handle is in use, so that an idle entry is a few flat objects. */
+  private @Nullable Run run;
+
+  private @Nullable IndexEntries indexEntries;
+
+  /** The index entries of {@link #encoded}; present exactly while the handle is dirty. */
+  private @Nullable IndexEntries storedIndexEntries;
+
+  int pinCount;
+  @Nullable RunHandle older;
+  @Nullable RunHandle newer;
+
+  RunHandle(RunCache cache, String runId) {
+    this.cache = cache;
+    this.runId = runId;
+    this.key = RunKeys.encodeRunKey(runId);
+  }
+
+  public String getRunId() {
+    return runId;
+  }
+
+  public int getSlot() {
+    return RunKeys.decodeSlot(key);
+  }
+
+  /** Returns the key in {@link Table#RUNS}, which the caller must not modify. */
+  public byte[] getKey() {
+    return key;
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  /** Returns true for the one caller that should read the key and call {@link #completeLoad}. */
+  public boolean beginLoad() {
+    boolean first = !loaded && !loadBegun;
+    loadBegun = true;
+    return first;
+  }
+
+  /** Supplies the stored record, or null if there is none. A loaded handle ignores it. */
+  public void completeLoad(byte @Nullable [] value) {
+    if (!loaded) {
+      loaded = true;
+      encoded = value;
+    }
+  }
+
+  public void unpin() {
+    cache.unpin(this);
+  }
+
+  public boolean exists() {
+    return getStatus() != RUN_STATUS_UNSPECIFIED;
+  }
+
+  public boolean isClosed() {
+    return getIndexEntries().isClosed();
+  }
+
+  /** Returns the status, which is unspecified if the run does not exist. */
+  public RunStatus getStatus() {
+    return getIndexEntries().status();
+  }
+
+  /** Returns the workflow, which is empty if the run does not exist. */
+  public String getWorkflow() {
+    return getIndexEntries().workflow();
+  }
+
+  /** Returns the time of the run's entry in a due index, or {@link Long#MAX_VALUE}. */
+  public long getDueTime(Table index) {
+    return getIndexEntries().getDueTime(index);
+  }
+
+  IndexEntries getIndexEntries() {
+    if (indexEntries == null) {
+      if (!loaded) {
+        completeLoad(cache.readRecord(key));
+      }
+      run = encoded == null ? null : cache.decodeRun(this, encoded);
+      indexEntries = IndexEntries.derive(run);
+    }
+    return indexEntries;
+  }
+
+  @Nullable Run getRun() {
+    getIndexEntries();
+    return run;
+  }
+
+  /** Records that the run was modified, created, or deleted if {@code updatedRun} is null. */
+  void update(@Nullable Run updatedRun) {
+    if (storedIndexEntries == null) {
+      storedIndexEntries = getIndexEntries();
+      cache.addDirty(this);
+    }
+    run = updatedRun;
+    indexEntries = IndexEntries.derive(updatedRun);
+  }
+
+  /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
+  void drainWrites(WriteBatch batch) {
+    getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
+    if (run == null) {
+      encoded = null;
+      batch.delete(Table.RUNS, key);
+    } else {
+      encoded = run.encode();
+      batch.put(Table.RUNS, key, encoded);
+    }
+    storedIndexEntries = null;
+    dropDecodedState();
+  }
+
+  void dropDecodedState() {
+    run = null;
+    indexEntries = null;
+  }
+
+  int getEncodedSize() {
+    return encoded == null ? 0 : encoded.length;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.mailrun.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.store.Table;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one run outside its record: slot, length-prefixed run ID, kind, suffix. The record is
+ * deleted last, so a later run with the same ID finds none of them.
+ */
+final class RunItems {
+  enum Kind {
+    EVENT(1, Table.OVERFLOW),
+    REFERENCE(2, Table.OVERFLOW),
+    HISTORY_ENTRY(3, Table.OVERFLOW),
+    NAME_QUEUE(4, Table.OVERFLOW),
+    /** The names of the NAME_QUEUE items by number, which lets a purge find them. */
+    NAME(5, Table.OVERFLOW),
+    EXTERNAL_VALUE(6, Table.PAYLOADS);
+
+    private final byte formatId;
+    private final Table table;
+
+    Kind(int formatId, Table table) {
+      this.formatId = (byte) formatId;
+      this.table = table;
+    }
+  }
+
+  private final byte[] runKey;
+  private final WriteBuffer buffer;
+
+  RunItems(byte[] runKey, WriteBuffer buffer) {
+    this.runKey = runKey;
+    this.buffer = buffer;
+  }
+
+  /** Returns an item that the record refers to, and that therefore exists. */
+  ByteString get(Kind kind, long number) {
+    byte[] value = buffer.get(kind.table, encodeKey(kind, encodeNumber(number)));
+    if (value == null) {
+      throw new IllegalStateException(
+          "The store lacks item "
+              + kind
+              + " "
+              + number
+              + " of key "
+              + HexFormat.of().formatHex(runKey));
+    }
+    return UnsafeByteOperations.unsafeWrap(value);
+  }
+
+  @Nullable ByteString find(Kind kind, String name) {
+    byte[] value = buffer.get(kind.table, encodeKey(kind, name.getBytes(UTF_8)));
+    return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+  }
+
+  void put(Kind kind, long number, byte[] value) {
+    buffer.write(kind.table, encodeKey(kind, encodeNumber(number)), value);
+  }
+
+  void put(Kind kind, String name, byte[] value) {
+    buffer.write(kind.table, encodeKey(kind, name.getBytes(UTF_8)), value);
+  }
+
+  void delete(Kind kind, long number) {
+    buffer.write(kind.table, encodeKey(kind, encodeNumber(number)), null);
+  }
+
+  void delete(Kind kind, String name) {
+    buffer.write(kind.table, encodeKey(kind, name.getBytes(UTF_8)), null);
+  }
+
+  static byte[] encodeNumber(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  private byte[] encodeKey(Kind kind, byte[] suffix) {
+    int runIdLength = runKey.length - RunKeys.SLOT_BYTES;
+    return ByteBuffer.allocate(runKey.length + Short.BYTES + 1 + suffix.length)
+        .put(runKey, 0, RunKeys.SLOT_BYTES)
+        .putShort((short) runIdLength)
+        .put(runKey, RunKeys.SLOT_BYTES, runIdLength)
+        .put(kind.formatId)
+        .put(suffix)
+        .array();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.mailrun.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mailrun.protocol.Slots;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The key of a run in RUNS and DEAD_LETTERS: the slot, then the run ID in UTF-8. */
+final class RunKeys {
+  static final int SLOT_BYTES = Short.BYTES;
+
+  private RunKeys() {}
+
+  static byte[] encodeRunKey(String runId) {
+    byte[] runIdUtf8 = runId.getBytes(UTF_8);
+    return ByteBuffer.allocate(SLOT_BYTES + runIdUtf8.length)
+        .putShort((short) Slots.computeSlot(runIdUtf8))
+        .put(runIdUtf8)
+        .array();
+  }
+
+  /** Returns the smallest key of {@code slot} in any table. */
+  static byte[] encodeSlot(int slot) {
+    return ByteBuffer.allocate(SLOT_BYTES).putShort((short) slot).array();
+  }
+
+  /** Returns the slot of a key of any table. */
+  static int decodeSlot(byte[] key) {
+    return (key[0] & 0xFF) << Byte.SIZE | (key[1] & 0xFF);
+  }
+
+  static String decodeRunId(byte[] runKey) {
+    return new String(runKey, SLOT_BYTES, runKey.length - SLOT_BYTES, UTF_8);
+  }
+
+  /** Returns {@code prefix} followed by the run ID of {@code runKey}. */
+  static byte[] appendRunId(byte[] prefix, byte[] runKey) {
+    int runIdLength = runKey.length - SLOT_BYTES;
+    byte[] key = Arrays.copyOf(prefix, prefix.length + runIdLength);
+    System.arraycopy(runKey, SLOT_BYTES, key, prefix.length, runIdLength);
+    return key;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.SendEvent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts, deduplicates or refuses an event. */
+final class Sends {
+  private Sends() {}
+
+  static CommandResult applySend(Run run, SendEvent send, LogContext context) {
+    long targetInstanceId = send.getTargetInstanceId();
+    if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
+      return Results.RUN_NOT_FOUND;
+    }
+    long originalSequence = run.mailbox.findSequence(send.getReferenceId());
+    if (originalSequence != 0) {
+      return describeDuplicate(run, send, originalSequence);
+    }
+    CommandResult refusal = checkAdmission(run, send, context.policy());
+    if (refusal != null) {
+      return refusal;
+    }
+    long sequence = acceptEvent(run, send, context.now());
+    return Results.createBuilder(RESULT_CODE_ACCEPTED, run).setSequence(sequence).build();
+  }
+
+  /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */
+  static @Nullable CommandResult checkQuota(
+      long usedBytes, SendEvent send, PartitionPolicy policy) {
+    // Child outcomes and forwarded events were already accepted elsewhere.
+    if (usedBytes + Mailbox.computeQuotaBytes(send) <= policy.getRunQuotaBytes()
+        || Mailbox.isChildOutcomeName(send.getName())
+        || send.getRemainingForwardCount() > 0) {
+      return null;
+    }
+    return Results.createRefusal(
+        RESULT_CODE_QUOTA_EXCEEDED,
+        "The event does not fit: the run uses "
+            + usedBytes
+            + " of its quota of "
+            + policy.getRunQuotaBytes()
+            + " bytes");
+  }
+
+  private static CommandResult describeDuplicate(Run run, SendEvent send, long sequence) {
+    StoredEvent original = run.mailbox.getEvent(sequence);
+    boolean identical =
+        original.getName().equals(send.getName())
+            && PayloadStore.matchesData(original.getPayload(), send.getPayload().getData());
+    return Results.createBuilder(RESULT_CODE_DUPLICATE, run)
+        .setSequence(sequence)
+        .setConflict(!identical)
+        .build();
+  }
+
+  private static @Nullable CommandResult checkAdmission(
+      Run run, SendEvent send, PartitionPolicy policy) {
+    RunRecord.Builder record = run.record;
+    if (run.isClosed()) {
+      return Results.createRunClosed(run);
+    }
+    if (!run.mailbox.isNameOpen(send.getName())) {
+      return record.getMailboxClosed()
+          ? Results.createRefusal(RESULT_CODE_RUN_CLOSED, "The mailbox of the run is closed", run)
+          : Results.createRefusal(RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
+    }
+    return checkQuota(
+        record.getUnreadBytes() + record.getReadBytes() + record.getHistoryBytes(), send, policy);
+  }
+
+  private static long acceptEvent(Run run, SendEvent send, long now) {
+    if (send.getRemainingForwardCount() == 1) {
+      run.record.clearAwaitingForwards();
+    }
+    if (!Waits.isWaitingFor(run, send.getName())) {
+      return run.mailbox.appendUnread(send, now);
+    }
+    long sequence = run.mailbox.appendRead(send, now);
+    Waits.resolveOpenWait(run, WAIT_RESOLUTION_EVENTS, List.of(sequence), now);
+    return sequence;
+  }
+}

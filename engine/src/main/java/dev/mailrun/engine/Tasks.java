@@ -1,0 +1,151 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Task;
+import java.util.List;
+
+/**
+ * Builds tasks and applies what workers report. The instance, generation and history position fence
+ * a stale worker. Sends change none of them, so an arriving event never fails a commit.
+ */
+final class Tasks {
+  static final CommandResult TASK_LOST =
+      Results.createRefusal(
+          RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
+
+  private Tasks() {}
+
+  static Task.Builder buildTask(Run run, int cachedGeneration, int cachedPosition) {
+    RunRecord.Builder record = run.record;
+    int historyLength = run.history.getLength();
+    boolean cacheUsable =
+        cachedGeneration == record.getGeneration()
+            && cachedPosition >= 0
+            && cachedPosition <= historyLength;
+    int firstPosition = cacheUsable ? cachedPosition : 0;
+    Task.Builder task =
+        Task.newBuilder()
+            .setRunId(run.runId)
+            .setWorkflow(record.getWorkflow())
+            .setInstanceId(record.getInstanceId())
+            .setGeneration(record.getGeneration())
+            .setStartedAt(record.getStartedAt())
+            .setHistoryLength(historyLength)
+            .setFirstPosition(firstPosition)
+            .addAllHistory(run.history.readPage(firstPosition, Integer.MAX_VALUE, true));
+    if (record.hasInput()) {
+      task.setInput(run.payloads.load(record.getInput()));
+    }
+    if (record.hasUnreadEventPolicy()) {
+      task.setUnreadEventPolicy(record.getUnreadEventPolicy());
+    }
+    return task;
+  }
+
+  static CommandResult failTask(Run run, FailTask failure, long now) {
+    if (!isCurrent(run, failure.getInstanceId(), failure.getGeneration(), failure.getPosition())) {
+      return TASK_LOST;
+    }
+    Parking.recordFailure(run, failure.getCause(), failure.getPark(), now);
+    return Results.createSuccess(run);
+  }
+
+  static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
+    if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
+      return TASK_LOST;
+    }
+    boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
+    // A commit without progress neither proves the handler healthy nor acts on the last outcome.
+    if (endsGeneration || commit.getEntriesCount() > 0) {
+      Parking.clearFailures(run);
+      run.record.clearLastOutcomeUncommitted();
+    }
+    updateAttributes(run, commit);
+    boolean lastEntryResolved = false;
+    for (HistoryEntry entry : commit.getEntriesList()) {
+      lastEntryResolved = appendEntry(run, entry, context);
+    }
+    endGeneration(run, commit, context.now());
+    boolean overQuota = parkIfOverQuota(run, context);
+    CommandResult.Builder result =
+        Results.createBuilder(RESULT_CODE_OK, run)
+            .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !overQuota);
+    if (lastEntryResolved) {
+      result.setResolvedEntry(run.history.getEntry(run.history.getLength() - 1, true));
+    }
+    return result.build();
+  }
+
+  private static boolean isCurrent(Run run, long instanceId, int generation, int position) {
+    return run.hasHandlerWork()
+        && instanceId == run.record.getInstanceId()
+        && generation == run.record.getGeneration()
+        && position == run.history.getLength();
+  }
+
+  private static void updateAttributes(Run run, CommitTask commit) {
+    RunRecord.Builder record = run.record;
+    if (commit.hasStatusValue()) {
+      record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));
+    }
+    if (commit.hasUnreadEventPolicy()) {
+      record.clearUnreadEventPolicy();
+      if (commit.getUnreadEventPolicy().getSerializedSize() > 0) {
+        record.setUnreadEventPolicy(commit.getUnreadEventPolicy());
+      }
+    }
+  }
+
+  /** Returns whether the state machine gave the entry an outcome. */
+  private static boolean appendEntry(Run run, HistoryEntry entry, LogContext context) {
+    switch (entry.getKindCase()) {
+      case WAIT -> {
+        return Waits.openWait(run, entry.getWait(), context);
+      }
+      case CLOSE_MAILBOX -> {
+        Waits.closeMailbox(run, context.now());
+        return true;
+      }
+      case START_CHILD, SEND_EVENT -> run.history.openDelivery(entry);
+      default -> run.history.append(entry.toBuilder(), List.of(), context.now());
+    }
+    return false;
+  }
+
+  private static void endGeneration(Run run, CommitTask commit, long now) {
+    switch (commit.getEndCase()) {
+      case COMPLETE -> Lifecycle.completeRun(run, commit.getComplete(), now);
+      case FAIL -> Lifecycle.failRun(run, commit.getFail(), now);
+      case CANCELLED -> Lifecycle.closeRun(run, RUN_STATUS_CANCELLED, now);
+      case CONTINUE_AS_NEW -> Lifecycle.continueAsNew(run, commit.getContinueAsNew(), now);
+      case END_NOT_SET -> {}
+    }
+  }
+
+  /** Refusing the commit would repeat its step, so a history above the quota parks the run. */
+  private static boolean parkIfOverQuota(Run run, LogContext context) {
+    long historyBytes = run.record.getHistoryBytes();
+    long quotaBytes = context.policy().getRunQuotaBytes();
+    if (historyBytes <= quotaBytes || run.isClosed()) {
+      return false;
+    }
+    String message =
+        "The history has "
+            + historyBytes
+            + " bytes, above the run quota of "
+            + quotaBytes
+            + "; continue as new or raise the quota";
+    Failure cause = Failure.newBuilder().setType("QuotaExceeded").setMessage(message).build();
+    Parking.recordFailure(run, cause, true, context.now());
+    return true;
+  }
+}

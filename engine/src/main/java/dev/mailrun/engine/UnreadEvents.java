@@ -1,0 +1,131 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
+
+import dev.mailrun.engine.format.Forwarding;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.UnreadEventPolicy;
+import java.util.HashSet;
+
+/**
+ * Accounts for the events that are unread when a run closes. Closing rewrites none of them: their
+ * state is derived from the run's policy when it is read, so the cost is independent of their
+ * count.
+ */
+final class UnreadEvents {
+  private static final int MAX_SCANNED_EVENTS = 1000;
+
+  private UnreadEvents() {}
+
+  static EventState getState(Run run, StoredEvent event) {
+    if (event.getState() != EVENT_STATE_UNREAD || !run.isClosed()) {
+      return event.getState();
+    }
+    if (Mailbox.isChildOutcomeName(event.getName())
+        || run.record.getUnreadEventPolicy().getDiscardedNamesList().contains(event.getName())) {
+      return EVENT_STATE_DISCARDED;
+    }
+    return run.record.hasForwarding() ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
+  }
+
+  static boolean isUnacknowledgedDeadLetter(Run run, StoredEvent event) {
+    return !event.getAcknowledged() && getState(run, event) == EVENT_STATE_DEAD_LETTER;
+  }
+
+  /** Makes dead letters of the events in an outcome that no commit followed. */
+  static void reclaimUncommittedEvents(Run run) {
+    for (long sequence : run.history.getUncommittedSequences()) {
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      if (Mailbox.isChildOutcomeName(event.getName())) {
+        run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DISCARDED));
+      } else {
+        addDeadLetter(run, sequence, event);
+        run.record.setReadPrefixLength(Math.min(run.record.getReadPrefixLength(), sequence - 1));
+      }
+    }
+  }
+
+  /** Counts the dead letters of a run that has just closed, or begins to forward its events. */
+  static void applyPolicy(Run run) {
+    RunRecord.Builder record = run.record;
+    UnreadEventPolicy policy = record.getUnreadEventPolicy();
+    long retainedCount = record.getUnreadCount() - record.getUnreadChildOutcomeCount();
+    if (retainedCount > 0) {
+      for (String name : new HashSet<>(policy.getDiscardedNamesList())) {
+        retainedCount -= run.mailbox.getQueue(name).getUnreadCount();
+      }
+    }
+    // A follow-up run never forwards, or an event that nobody reads could start runs forever.
+    if (retainedCount == 0 || policy.getFollowUpWorkflow().isEmpty() || record.getIsFollowUp()) {
+      record.setDeadLetterCount(record.getDeadLetterCount() + retainedCount);
+    } else {
+      record
+          .getForwardingBuilder()
+          .setRemainingCount(retainedCount)
+          .setNextSequence(record.getReadPrefixLength() + 1);
+      findNextForward(run);
+    }
+  }
+
+  /** Returns whether {@link #findNextForward} must run again before the next event is known. */
+  static boolean isSearchingForForward(Run run) {
+    Forwarding forwarding = run.record.getForwarding();
+    return forwarding.getRemainingCount() > 0 && !forwarding.getNextFound();
+  }
+
+  /** Scans a bounded number of events for the next one to forward. */
+  static void findNextForward(Run run) {
+    for (int count = 0; count < MAX_SCANNED_EVENTS && isSearchingForForward(run); count++) {
+      Forwarding.Builder forwarding = run.record.getForwardingBuilder();
+      StoredEvent event = run.mailbox.getEvent(forwarding.getNextSequence());
+      if (getState(run, event) == EVENT_STATE_UNREAD) {
+        forwarding.setNextFound(true);
+      } else {
+        forwarding.setNextSequence(forwarding.getNextSequence() + 1);
+      }
+    }
+  }
+
+  static void completeForward(Run run, boolean accepted) {
+    Forwarding.Builder forwarding = run.record.getForwardingBuilder();
+    long sequence = forwarding.getNextSequence();
+    StoredEvent event = run.mailbox.getEvent(sequence);
+    if (accepted) {
+      run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_FORWARDED));
+      forwarding.setFollowUpStarted(true);
+    } else {
+      addDeadLetter(run, sequence, event);
+    }
+    forwarding
+        .setRemainingCount(forwarding.getRemainingCount() - 1)
+        .setNextSequence(sequence + 1)
+        .clearNextFound();
+    findNextForward(run);
+  }
+
+  static CommandResult acknowledgeDeadLetter(Run run, long sequence) {
+    boolean exists = sequence >= 1 && sequence <= run.mailbox.getEventCount();
+    StoredEvent event = exists ? run.mailbox.getEvent(sequence) : null;
+    if (event == null || getState(run, event) != EVENT_STATE_DEAD_LETTER) {
+      return Results.createRefusal(
+          RESULT_CODE_EVENT_NOT_FOUND, "The run has no dead letter with sequence " + sequence, run);
+    }
+    if (!event.getAcknowledged()) {
+      run.mailbox.setEvent(sequence, event.toBuilder().setAcknowledged(true));
+      run.record.setDeadLetterCount(run.record.getDeadLetterCount() - 1);
+    }
+    return Results.createSuccess(run);
+  }
+
+  private static void addDeadLetter(Run run, long sequence, StoredEvent event) {
+    run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER));
+    run.record.setDeadLetterCount(run.record.getDeadLetterCount() + 1);
+  }
+}

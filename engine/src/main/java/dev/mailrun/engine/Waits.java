@@ -1,0 +1,162 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_DELIVERED;
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_OPEN;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
+
+import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.format.NameQueue;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.CloseMailboxEntry;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.protocol.WaitResolution;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides the one outcome of each wait. The decision depends only on log order and log time: an
+ * event wins if it is unread when the wait opens or arrives while log time is below the deadline.
+ */
+final class Waits {
+  private Waits() {}
+
+  /** Opens a wait, and returns whether it received its outcome at once. */
+  static boolean openWait(Run run, WaitEntry request, LogContext context) {
+    WaitEntry.Builder wait =
+        request.toBuilder().clearEvents().clearResolution().setOpenedAt(context.now());
+    if (request.hasTimeoutMs()) {
+      long deadline =
+          request.getTimeoutMs() == 0
+              ? context.now()
+              : LogContext.addSaturated(context.latest(), request.getTimeoutMs());
+      wait.setDeadline(
+          request.hasDeadline() ? Math.min(deadline, request.getDeadline()) : deadline);
+    }
+    List<Long> sequences = readMatchingEvents(run, request);
+    WaitResolution resolution =
+        sequences.isEmpty()
+            ? resolveWithoutEvents(run, wait, context.now())
+            : WAIT_RESOLUTION_EVENTS;
+    if (resolution == WAIT_RESOLUTION_OPEN) {
+      run.record.setOpenWait(wait);
+      return false;
+    }
+    recordOutcome(run, wait, resolution, sequences, context.now());
+    return true;
+  }
+
+  /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. */
+  static long getDeadline(Run run) {
+    WaitEntry wait = run.record.getOpenWait();
+    return wait.hasDeadline() ? wait.getDeadline() : Long.MAX_VALUE;
+  }
+
+  static boolean isWaitingFor(Run run, String name) {
+    return run.record.getOpenWait().getNamesList().contains(name);
+  }
+
+  /** Records the outcome of the open wait, and makes the run runnable. */
+  static void resolveOpenWait(Run run, WaitResolution resolution, List<Long> sequences, long now) {
+    WaitEntry.Builder wait = run.record.getOpenWait().toBuilder();
+    run.record.clearOpenWait().setDispatchAt(now);
+    recordOutcome(run, wait, resolution, sequences, now);
+  }
+
+  /** Closes the mailbox, and records the next page of its unread events. */
+  static void closeMailbox(Run run, long now) {
+    RunRecord.Builder record = run.record.setMailboxClosed(true);
+    List<Long> sequences = new ArrayList<>();
+    long outcomeBytes = 0;
+    // An unread child outcome ends the read prefix, so this scan keeps its own cursor.
+    long sequence = Math.max(record.getReadPrefixLength(), record.getDrainedSequence());
+    long lastSequence = sequence + Limits.MAX_OUTCOME_EVENTS;
+    while (hasUnreadSentEvents(record)
+        && sequence < lastSequence
+        && outcomeBytes < Limits.PAGE_BYTES) {
+      sequence++;
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      if (event.getState() == EVENT_STATE_UNREAD && !Mailbox.isChildOutcomeName(event.getName())) {
+        outcomeBytes += run.mailbox.readHead(run.mailbox.getQueue(event.getName()));
+        sequences.add(sequence);
+      }
+    }
+    record.setDrainedSequence(sequence);
+    var outcome = CloseMailboxEntry.newBuilder().setHasMore(hasUnreadSentEvents(record));
+    run.history.append(HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, now);
+  }
+
+  private static boolean hasUnreadSentEvents(RunRecord.Builder record) {
+    return record.getUnreadCount() > record.getUnreadChildOutcomeCount();
+  }
+
+  /** Reads the matching unread events with the lowest sequences. */
+  private static List<Long> readMatchingEvents(Run run, WaitEntry wait) {
+    if (run.record.getUnreadCount() == 0) {
+      return List.of();
+    }
+    var queuesByHead = new TreeMap<Long, NameQueue>();
+    for (String name : wait.getNamesList()) {
+      addIfNotEmpty(queuesByHead, run.mailbox.getQueue(name));
+    }
+    int maxEventCount = Math.clamp(wait.getMaxEvents(), 1, Limits.MAX_OUTCOME_EVENTS);
+    List<Long> sequences = new ArrayList<>();
+    long outcomeBytes = 0;
+    while (!queuesByHead.isEmpty()
+        && sequences.size() < maxEventCount
+        && outcomeBytes < Limits.PAGE_BYTES) {
+      NameQueue queue = queuesByHead.pollFirstEntry().getValue();
+      sequences.add(queue.getHeadSequence());
+      outcomeBytes += run.mailbox.readHead(queue);
+      addIfNotEmpty(queuesByHead, run.mailbox.getQueue(queue.getName()));
+    }
+    return sequences;
+  }
+
+  private static void addIfNotEmpty(Map<Long, NameQueue> queuesByHead, NameQueue queue) {
+    if (queue.getUnreadCount() > 0) {
+      queuesByHead.put(queue.getHeadSequence(), queue);
+    }
+  }
+
+  private static WaitResolution resolveWithoutEvents(Run run, WaitEntry.Builder wait, long now) {
+    Cancellation cancellation = run.record.getCancellation();
+    // Once delivered, a cancellation spares sleeps and child outcomes, which compensation needs.
+    if (cancellation == CANCELLATION_REQUESTED
+        || (cancellation == CANCELLATION_DELIVERED && hasOnlyClosedNames(run, wait))) {
+      return WAIT_RESOLUTION_CANCELLED;
+    }
+    // Without a deadline, a wait that no event can end would stay open forever.
+    boolean timedOut =
+        wait.hasDeadline() ? now >= wait.getDeadline() : hasOnlyClosedNames(run, wait);
+    return timedOut ? WAIT_RESOLUTION_TIMEOUT : WAIT_RESOLUTION_OPEN;
+  }
+
+  private static boolean hasOnlyClosedNames(Run run, WaitEntry.Builder wait) {
+    for (int index = 0; index < wait.getNamesCount(); index++) {
+      if (run.mailbox.isNameOpen(wait.getNames(index))) {
+        return false;
+      }
+    }
+    return wait.getNamesCount() > 0;
+  }
+
+  private static void recordOutcome(
+      Run run, WaitEntry.Builder wait, WaitResolution resolution, List<Long> sequences, long now) {
+    if (resolution == WAIT_RESOLUTION_TIMEOUT && wait.getCloseOnTimeout()) {
+      wait.getNamesList().forEach(run.mailbox::closeName);
+    } else if (resolution == WAIT_RESOLUTION_CANCELLED) {
+      run.record.setCancellation(CANCELLATION_DELIVERED);
+    }
+    run.history.append(
+        HistoryEntry.newBuilder().setWait(wait.setResolution(resolution)), sequences, now);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The OVERFLOW and PAYLOADS writes of a partition that are not yet visible in the store. Reads see
+ * them first, so that no result depends on the timing of checkpoints.
+ */
+final class WriteBuffer {
+  private static final long ENTRY_OVERHEAD_BYTES = 112;
+
+  private record Key(Table table, ByteBuffer bytes) {}
+
+  private final KeyValueReader store;
+  private Map<Key, WriteBatch.Mutation> dirty = new LinkedHashMap<>();
+  private Map<Key, WriteBatch.Mutation> inFlight = new LinkedHashMap<>();
+  private long dirtyBytes;
+
+  WriteBuffer(KeyValueReader store) {
+    this.store = store;
+  }
+
+  byte @Nullable [] get(Table table, byte[] key) {
+    var bufferKey = new Key(table, ByteBuffer.wrap(key));
+    WriteBatch.Mutation mutation = dirty.get(bufferKey);
+    if (mutation == null) {
+      mutation = inFlight.get(bufferKey);
+    }
+    return mutation != null ? mutation.value() : store.get(table, key);
+  }
+
+  /** Buffers a put, or a delete if {@code value} is null. */
+  void write(Table table, byte[] key, byte @Nullable [] value) {
+    var mutation = new WriteBatch.Mutation(table, key, value);
+    WriteBatch.Mutation replaced = dirty.put(new Key(table, ByteBuffer.wrap(key)), mutation);
+    dirtyBytes += estimateBytes(mutation) - (replaced == null ? 0 : estimateBytes(replaced));
+  }
+
+  long getDirtyBytes() {
+    return dirtyBytes;
+  }
+
+  void drainWrites(WriteBatch batch) {
+    for (WriteBatch.Mutation mutation : dirty.values()) {
+      byte[] value = mutation.value();
+      if (value == null) {
+        batch.delete(mutation.table(), mutation.key());
+      } else {
+        batch.put(mutation.table(), mutation.key(), value);
+      }
+    }
+    inFlight = dirty;
+    dirty = new LinkedHashMap<>();
+    dirtyBytes = 0;
+  }
+
+  void onWritesStored() {
+    inFlight = new LinkedHashMap<>();
+  }
+
+  private static long estimateBytes(WriteBatch.Mutation mutation) {
+    byte[] value = mutation.value();
+    return ENTRY_OVERHEAD_BYTES + mutation.key().length + (value == null ? 0 : value.length);
+  }
+}
