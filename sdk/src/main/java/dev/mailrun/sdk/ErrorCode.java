@@ -1,0 +1,32 @@
+package dev.mailrun.sdk;
+
+import dev.mailrun.protocol.ResultCode;
+
+/** Why a request was refused. A refused request changed nothing, and never will. */
+public enum ErrorCode {
+  RUN_NOT_FOUND,
+  RUN_CLOSED,
+  /** A wait with {@code closeOnTimeout} has timed out on this event name. */
+  EVENT_CLOSED,
+  EVENT_NOT_FOUND,
+  PAYLOAD_TOO_LARGE,
+  /** The run has reached its byte quota. */
+  QUOTA_EXCEEDED,
+  INVALID_ARGUMENT,
+  UNAUTHENTICATED,
+  PERMISSION_DENIED,
+  /** The cluster, or this client's queue, is full. */
+  OVERLOADED,
+  /** No leader could be reached before the request timeout. */
+  UNAVAILABLE,
+  DISK_FULL;
+
+  /** Returns whether the cause is temporary, so that the same request may succeed later. */
+  public boolean isRetryable() {
+    return this == OVERLOADED || this == UNAVAILABLE || this == DISK_FULL;
+  }
+
+  static ErrorCode fromProto(ResultCode code) {
+    return valueOf(code.name().substring("RESULT_CODE_".length()));
+  }
+}

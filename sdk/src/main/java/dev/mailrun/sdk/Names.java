@@ -1,0 +1,33 @@
+package dev.mailrun.sdk;
+
+import dev.mailrun.protocol.Limits;
+
+/** Validates IDs and names before they are encoded. It is public for the SDK's other packages. */
+public final class Names {
+  private Names() {}
+
+  /**
+   * Returns {@code value} if it is 1 to 512 bytes of UTF-8. An unpaired surrogate is rejected
+   * because its encoding would be {@code ?}, which would merge distinct IDs.
+   *
+   * @throws IllegalArgumentException otherwise, with {@code parameterName} in the message
+   */
+  public static String requireValid(String parameterName, String value) {
+    int byteCount = 0;
+    for (int index = 0; index < value.length(); ) {
+      int codePoint = value.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException(
+            parameterName + " has an unpaired surrogate at index " + index);
+      }
+      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+      index += Character.charCount(codePoint);
+    }
+    if (byteCount == 0 || byteCount > Limits.MAX_NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "%s has %d bytes in UTF-8, expected 1 to %d"
+              .formatted(parameterName, byteCount, Limits.MAX_NAME_BYTES));
+    }
+    return value;
+  }
+}

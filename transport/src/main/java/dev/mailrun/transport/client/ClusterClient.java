@@ -1,0 +1,277 @@
+package dev.mailrun.transport.client;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAUTHENTICATED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers commands and queries to partition leaders, and retries them until their timeout. It is
+ * confined to its loop. Each callback runs exactly once, on the loop, and never in the frame of the
+ * call that submitted it.
+ *
+ * <p>A refusal, OVERLOADED, DISK_FULL or UNAVAILABLE (the timeout) means that no attempt of the
+ * command was applied or ever will be. Where that is not certain, the result is UNKNOWN. NOT_LEADER
+ * and SLOT_MOVED never reach a callback. Concurrent commands may be applied in any order.
+ */
+public final class ClusterClient {
+  /**
+   * The settings of a client.
+   *
+   * @param seedAddresses client addresses to learn the map from; empty if the owner supplies it
+   * @param accessToken empty if the cluster requires none
+   * @param maxPendingCount above this many unanswered calls, new calls get OVERLOADED
+   * @param maxPendingBytes the same limit for their total size
+   */
+  public record Settings(
+      List<String> seedAddresses, String accessToken, int maxPendingCount, long maxPendingBytes) {
+    public Settings(List<String> seedAddresses, String accessToken) {
+      this(seedAddresses, accessToken, 200_000, 128L << 20);
+    }
+
+    @Override
+    public String toString() {
+      return "Settings" + seedAddresses;
+    }
+  }
+
+  private static final long MAX_TIMEOUT_NANOS = DAYS.toNanos(365);
+  private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MAX_BACKOFF_DOUBLINGS = 4;
+
+  /** One partition without a leader may hold this fraction of the pending calls. */
+  private static final int PARTITION_SHARE_DIVISOR = 4;
+
+  /** Each answer earns one token, so retries add at most a tenth to a sustained overload. */
+  private static final int OVERLOAD_RETRY_COST = 10;
+
+  private static final int MAX_RETRY_TOKENS = 1_000 * OVERLOAD_RETRY_COST;
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final Settings settings;
+  private final Router router;
+  private final TimerQueue timers;
+  private final Set<Operation> pendingOperations = new LinkedHashSet<>();
+  private long pendingBytes;
+  private int retryTokens = MAX_RETRY_TOKENS;
+  private boolean closed;
+
+  /** {@code random} generates reference IDs, so its sequence must be unique to this client. */
+  public ClusterClient(NodeConnection.Context context, RandomGenerator random, Settings settings) {
+    this.loop = context.loop();
+    this.random = random;
+    this.settings = settings;
+    this.router = new Router(context, random, settings, this);
+    this.timers = new TimerQueue(loop);
+  }
+
+  /** Submits a command. A send without a reference ID gets a random one. */
+  public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
+    begin(
+        new Call.OfCommand(Idempotency.addRetryIdentity(command, random), callback), timeoutNanos);
+  }
+
+  /** Submits a query. {@code timeoutNanos} must exceed the wait of a long poll. */
+  public void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
+    begin(new Call.OfQuery(query, callback), timeoutNanos);
+  }
+
+  /** Adopts {@code map} if it is complete and newer than the current one. */
+  public void updateMap(ClusterMap map) {
+    router.updateMap(map);
+  }
+
+  /** Returns null until the first map has arrived. */
+  public @Nullable RoutingTable getRoutingTable() {
+    return router.getTable();
+  }
+
+  /** Calls {@code listener} for every later map, and keeps asking the seeds for the first one. */
+  public void addMapListener(Consumer<RoutingTable> listener) {
+    router.addMapListener(listener);
+    router.refreshMap();
+  }
+
+  /** Asks some node for a newer map, unless that was done very recently. */
+  public void refreshMap() {
+    router.refreshMap();
+  }
+
+  /** Fails every pending call in this frame, and closes the connections. */
+  public void close() {
+    closed = true;
+    CommandResult reason = createResult(RESULT_CODE_UNAVAILABLE, "The client is closed");
+    List.copyOf(pendingOperations).forEach(operation -> fail(operation, reason));
+    router.close();
+  }
+
+  private void begin(Call call, long timeoutNanos) {
+    long deadlineNanos = loop.getNanoTime() + Math.clamp(timeoutNanos, 0, MAX_TIMEOUT_NANOS);
+    var operation = new Operation(this, call, deadlineNanos);
+    CommandResult refusal = checkAdmission(operation);
+    if (refusal != null) {
+      loop.execute(() -> call.complete(Response.newBuilder().setResult(refusal).build(), false));
+      return;
+    }
+    pendingOperations.add(operation);
+    pendingBytes += call.getByteCount();
+    timers.setTimer(operation, deadlineNanos);
+    router.dispatch(operation);
+  }
+
+  private @Nullable CommandResult checkAdmission(Operation operation) {
+    int byteCount = operation.call.getByteCount();
+    if (closed) {
+      return createResult(RESULT_CODE_UNAVAILABLE, "The client is closed");
+    }
+    if (operation.slot < 0 || operation.slot >= Slots.COUNT) {
+      return createResult(RESULT_CODE_INVALID_ARGUMENT, "Invalid cursor slot " + operation.slot);
+    }
+    if (byteCount > Limits.MAX_COMMIT_BYTES) {
+      return createResult(
+          RESULT_CODE_PAYLOAD_TOO_LARGE,
+          "The request has %d bytes, and the payload limit is %d bytes"
+              .formatted(byteCount, Limits.MAX_PAYLOAD_BYTES));
+    }
+    if (pendingOperations.size() >= settings.maxPendingCount()
+        || pendingBytes + byteCount > settings.maxPendingBytes()) {
+      return createResult(RESULT_CODE_OVERLOADED, "Too many requests are pending");
+    }
+    if (router.countWaitingOperations(operation.slot)
+        > settings.maxPendingCount() / PARTITION_SHARE_DIVISOR) {
+      return createResult(RESULT_CODE_UNAVAILABLE, "The partition of the run has no leader");
+    }
+    return null;
+  }
+
+  void handleResponse(Operation operation, NodeConnection source, Response response) {
+    ResultCode code =
+        response.hasQueryResult()
+            ? response.getQueryResult().getCode()
+            : response.getResult().getCode();
+    switch (code) {
+      case RESULT_CODE_NOT_LEADER, RESULT_CODE_UNAVAILABLE -> {
+        router.requestMapIfNewer(source, response.getMapVersion());
+        retryElsewhere(operation, response.getLeaderNodeId(), response.getResult().getMessage());
+      }
+      case RESULT_CODE_UNKNOWN, RESULT_CODE_UNSPECIFIED, UNRECOGNIZED -> {
+        operation.inDoubt = true;
+        retryElsewhere(operation, response.getLeaderNodeId(), response.getResult().getMessage());
+      }
+      case RESULT_CODE_SLOT_MOVED -> {
+        router.requestMapIfNewer(source, response.getMapVersion());
+        router.refreshMap();
+        backOff(operation);
+      }
+      case RESULT_CODE_OVERLOADED -> handleOverload(operation, response);
+      case RESULT_CODE_INVALID_ARGUMENT,
+          RESULT_CODE_PAYLOAD_TOO_LARGE,
+          RESULT_CODE_PERMISSION_DENIED,
+          RESULT_CODE_UNAUTHENTICATED ->
+          complete(operation, response);
+      default -> {
+        retryTokens = Math.min(retryTokens + 1, MAX_RETRY_TOKENS);
+        router.confirmLeader(operation);
+        complete(operation, response);
+      }
+    }
+  }
+
+  private void handleOverload(Operation operation, Response response) {
+    if (retryTokens >= OVERLOAD_RETRY_COST && operation.attemptCount <= ATTEMPTS_WITHOUT_BACKOFF) {
+      retryTokens -= OVERLOAD_RETRY_COST;
+      backOff(operation);
+    } else if (operation.inDoubt) {
+      // The caller could only repeat the command, so giving up would not reduce the load.
+      backOff(operation);
+    } else {
+      complete(operation, response);
+    }
+  }
+
+  void handleConnectionLoss(Operation operation, CommandResult reason) {
+    if (isAccessDenied(reason.getCode())) {
+      fail(operation, reason);
+    } else {
+      retryElsewhere(operation, 0, reason.getMessage());
+    }
+  }
+
+  void handleTimer(Operation operation) {
+    if (loop.getNanoTime() - operation.deadlineNanos < 0) {
+      timers.setTimer(operation, operation.deadlineNanos);
+      router.dispatch(operation);
+      return;
+    }
+    String cause =
+        operation.attemptCount == 0 ? router.getLastConnectionFailure() : operation.lastFailure;
+    String message =
+        router.getTable() == null
+            ? "No node of a formed cluster answered before the timeout. "
+            : "No leader answered before the timeout. ";
+    fail(operation, createResult(RESULT_CODE_UNAVAILABLE, (message + cause).strip()));
+  }
+
+  private void retryElsewhere(Operation operation, int hintedNodeId, String failure) {
+    operation.lastFailure = failure;
+    boolean hinted = router.rejectLeader(operation, hintedNodeId);
+    if (operation.attemptCount > ATTEMPTS_WITHOUT_BACKOFF) {
+      backOff(operation);
+    } else if (hinted) {
+      router.redirect(operation);
+    } else {
+      router.dispatch(operation);
+    }
+  }
+
+  private void backOff(Operation operation) {
+    long limitNanos = MIN_BACKOFF_NANOS << Math.min(operation.attemptCount, MAX_BACKOFF_DOUBLINGS);
+    long nowNanos = loop.getNanoTime();
+    long delayNanos = Math.min(random.nextLong(limitNanos), operation.deadlineNanos - nowNanos);
+    timers.setTimer(operation, nowNanos + delayNanos);
+  }
+
+  void fail(Operation operation, CommandResult reason) {
+    complete(operation, Response.newBuilder().setResult(reason).build());
+  }
+
+  private void complete(Operation operation, Response response) {
+    if (pendingOperations.remove(operation)) {
+      pendingBytes -= operation.call.getByteCount();
+      operation.cancelTimer();
+      operation.detach();
+      operation.call.complete(response, operation.inDoubt);
+    }
+  }
+
+  static boolean isAccessDenied(ResultCode code) {
+    return code == RESULT_CODE_UNAUTHENTICATED || code == RESULT_CODE_PERMISSION_DENIED;
+  }
+
+  private static CommandResult createResult(ResultCode code, String message) {
+    return CommandResult.newBuilder().setCode(code).setMessage(message).build();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.mailrun.transport.client;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ResultCode;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+
+/** The rules that make it safe to retry a command whose earlier attempt may have been applied. */
+final class Idempotency {
+  private Idempotency() {}
+
+  /** Gives a send a reference ID and a start a request token, if it has none. */
+  static Command addRetryIdentity(Command command, RandomGenerator random) {
+    if (command.hasSend() && command.getSend().getReferenceId().isEmpty()) {
+      HexFormat hex = HexFormat.of();
+      String referenceId = hex.toHexDigits(random.nextLong()) + hex.toHexDigits(random.nextLong());
+      return command.toBuilder()
+          .setSend(command.getSend().toBuilder().setReferenceId(referenceId))
+          .build();
+    }
+    if (command.hasStart()
+        && command.getStart().getRequestToken() == 0
+        && command.getStart().getParentRunId().isEmpty()) {
+      return command.toBuilder()
+          .setStart(command.getStart().toBuilder().setRequestToken(random.nextLong() | 1))
+          .build();
+    }
+    return command;
+  }
+
+  /**
+   * Returns whether an answer to a retry is also true of an earlier attempt that is in doubt. That
+   * attempt may have been applied before the retry, or may still be applied after it.
+   */
+  static boolean settlesEarlierAttempt(Command command, ResultCode code) {
+    return switch (code) {
+      case RESULT_CODE_OK,
+          RESULT_CODE_STARTED,
+          RESULT_CODE_ALREADY_EXISTS,
+          RESULT_CODE_ACCEPTED,
+          RESULT_CODE_DUPLICATE ->
+          true;
+      // These depend on the command alone, so every attempt gets them.
+      case RESULT_CODE_PAYLOAD_TOO_LARGE, RESULT_CODE_INVALID_ARGUMENT -> true;
+      // A send's reference ID is checked first, and a mailbox never reopens. In contrast, an
+      // earlier cancellation or termination may be what closed the run.
+      case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED -> command.hasSend();
+      default -> false;
+    };
+  }
+}

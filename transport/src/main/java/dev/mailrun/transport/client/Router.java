@@ -1,0 +1,274 @@
+package dev.mailrun.transport.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.ClientHello;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the leader for each {@link Operation}, and keeps the cluster map current. */
+final class Router implements NodeConnection.Listener {
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
+  private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final ClusterClient.Settings settings;
+  private final ClusterClient client;
+  private final ConnectionPool pool;
+  private final Set<Operation> operationsWithoutMap = new LinkedHashSet<>();
+  private final List<Consumer<RoutingTable>> mapListeners = new ArrayList<>();
+
+  /** Parallel to the partition list of {@link #table}. */
+  private List<Route> routes = List.of();
+
+  private @Nullable RoutingTable table;
+  private @Nullable CommandResult lastRejection;
+  private String lastConnectionFailure = "";
+  private int refreshCount;
+  private boolean refreshThrottled;
+  private boolean closed;
+
+  Router(
+      NodeConnection.Context context,
+      RandomGenerator random,
+      ClusterClient.Settings settings,
+      ClusterClient client) {
+    this.loop = context.loop();
+    this.random = random;
+    this.settings = settings;
+    this.client = client;
+    this.pool = new ConnectionPool(context, this::createHello, this);
+    this.refreshCount = random.nextInt(Short.MAX_VALUE);
+  }
+
+  @Nullable RoutingTable getTable() {
+    return table;
+  }
+
+  String getLastConnectionFailure() {
+    return lastConnectionFailure;
+  }
+
+  void addMapListener(Consumer<RoutingTable> listener) {
+    mapListeners.add(listener);
+  }
+
+  /** Returns the number of operations that wait for a leader of the partition of {@code slot}. */
+  int countWaitingOperations(int slot) {
+    Route route = findRoute(slot);
+    return route == null ? 0 : route.waitingOperations.size();
+  }
+
+  /** Sends an attempt to the presumed leader, or queues the operation until there is one. */
+  void dispatch(Operation operation) {
+    Route route = findRoute(operation.slot);
+    if (route == null) {
+      operation.waitIn(operationsWithoutMap);
+      refreshMap();
+    } else if (route.suspended || !trySend(route, operation)) {
+      operation.waitIn(route.waitingOperations);
+      suspendRoute(route);
+    }
+  }
+
+  /** Records that the last attempt of {@code operation} was answered by a leader. */
+  void confirmLeader(Operation operation) {
+    Route route = findRoute(operation.slot);
+    if (route != null && route.suspended) {
+      route.suspended = false;
+      route.targetNodeId = operation.lastNodeId;
+      List.copyOf(route.waitingOperations).forEach(this::dispatch);
+    }
+  }
+
+  /**
+   * Records that the last attempt of {@code operation} found no leader. Returns true if the route
+   * now points to {@code hintedNodeId}, which is 0 if the node named no leader.
+   */
+  boolean rejectLeader(Operation operation, int hintedNodeId) {
+    Route route = findRoute(operation.slot);
+    if (route == null || route.targetNodeId != operation.lastNodeId) {
+      return false;
+    }
+    if (hintedNodeId != operation.lastNodeId && findConnection(hintedNodeId) != null) {
+      route.targetNodeId = hintedNodeId;
+      return true;
+    }
+    route.selectNextReplica();
+    suspendRoute(route);
+    return false;
+  }
+
+  /** Sends an attempt to a hinted leader, also if the route is suspended. */
+  void redirect(Operation operation) {
+    Route route = findRoute(operation.slot);
+    if (route == null || !trySend(route, operation)) {
+      dispatch(operation);
+    }
+  }
+
+  private @Nullable Route findRoute(int slot) {
+    return table == null ? null : routes.get(table.getPartitionIndex(slot));
+  }
+
+  private @Nullable NodeConnection findConnection(int nodeId) {
+    NodeInfo node = table == null ? null : table.findNode(nodeId);
+    return node == null ? null : pool.findConnection(node.getClientAddress());
+  }
+
+  private boolean trySend(Route route, Operation operation) {
+    NodeConnection connection = findConnection(route.targetNodeId);
+    if (connection != null) {
+      operation.sendAttempt(route.targetNodeId, connection);
+    }
+    return connection != null;
+  }
+
+  private void suspendRoute(Route route) {
+    route.suspended = true;
+    if (!route.probeScheduled) {
+      route.probeScheduled = true;
+      long delayNanos = PROBE_INTERVAL_NANOS / 2 + random.nextLong(PROBE_INTERVAL_NANOS);
+      loop.schedule(delayNanos, () -> probeRoute(route));
+    }
+  }
+
+  private void probeRoute(Route route) {
+    route.probeScheduled = false;
+    if (route.waitingOperations.isEmpty()) {
+      route.suspended = false;
+      return;
+    }
+    Operation probe = route.waitingOperations.getFirst();
+    for (int count = 0; count < route.getReplicaCount() && !trySend(route, probe); count++) {
+      route.selectNextReplica();
+    }
+    suspendRoute(route);
+    refreshMap();
+  }
+
+  /** Asks the node behind {@code connection} for its map if {@code mapVersion} is news. */
+  void requestMapIfNewer(NodeConnection connection, long mapVersion) {
+    if (mapVersion > getMapVersion() && !refreshThrottled && !settings.seedAddresses().isEmpty()) {
+      requestMap(connection);
+      throttleRefresh();
+    }
+  }
+
+  /** Asks the next seed or known node for a newer map, and repeats that until there is a map. */
+  void refreshMap() {
+    if (refreshThrottled || closed || settings.seedAddresses().isEmpty()) {
+      return;
+    }
+    NodeConnection connection = pool.findConnection(selectMapSource());
+    if (connection != null) {
+      requestMap(connection);
+    }
+    throttleRefresh();
+  }
+
+  private String selectMapSource() {
+    List<String> seeds = settings.seedAddresses();
+    refreshCount = (refreshCount + 1) & Integer.MAX_VALUE;
+    if (table == null || table.getMap().getNodesCount() == 0 || random.nextBoolean()) {
+      return seeds.get(refreshCount % seeds.size());
+    }
+    ClusterMap map = table.getMap();
+    return map.getNodes(random.nextInt(map.getNodesCount())).getClientAddress();
+  }
+
+  private void requestMap(NodeConnection connection) {
+    connection.editNextFrame().setKnownMapVersion(getMapVersion());
+    connection.ping();
+  }
+
+  private void throttleRefresh() {
+    refreshThrottled = true;
+    loop.schedule(
+        MAP_REFRESH_INTERVAL_NANOS,
+        () -> {
+          refreshThrottled = false;
+          failOperationsWithoutMapIfRejected();
+          if (table == null && !(operationsWithoutMap.isEmpty() && mapListeners.isEmpty())) {
+            refreshMap();
+          }
+        });
+  }
+
+  private long getMapVersion() {
+    return table == null ? -1 : table.getMap().getVersion();
+  }
+
+  void updateMap(ClusterMap map) {
+    if (map.getVersion() <= getMapVersion() || !RoutingTable.isComplete(map)) {
+      return;
+    }
+    List<Operation> waitingOperations = new ArrayList<>(operationsWithoutMap);
+    Map<Integer, Route> previousRoutes = new HashMap<>();
+    for (int index = 0; table != null && index < routes.size(); index++) {
+      previousRoutes.put(table.getMap().getPartitions(index).getId(), routes.get(index));
+      waitingOperations.addAll(routes.get(index).waitingOperations);
+    }
+    routes = new ArrayList<>();
+    for (PartitionInfo partition : map.getPartitionsList()) {
+      Route route = previousRoutes.computeIfAbsent(partition.getId(), id -> new Route(partition));
+      route.updateReplicas(partition);
+      routes.add(route);
+    }
+    var newTable = new RoutingTable(map);
+    table = newTable;
+    waitingOperations.forEach(this::dispatch);
+    mapListeners.forEach(listener -> listener.accept(newTable));
+  }
+
+  void close() {
+    closed = true;
+    pool.closeConnections();
+  }
+
+  private ClientHello createHello() {
+    return ClientHello.newBuilder()
+        .setAccessToken(settings.accessToken())
+        .setClusterId(table == null ? "" : table.getMap().getClusterId())
+        .build();
+  }
+
+  @Override
+  public void onFrame(NodeConnection connection, NodeFrame frame) {
+    if (connection.isReady()) {
+      lastRejection = null;
+    }
+    if (frame.hasClusterMap()) {
+      updateMap(frame.getClusterMap());
+    }
+  }
+
+  @Override
+  public void onClose(NodeConnection connection, CommandResult reason) {
+    lastConnectionFailure = reason.getMessage();
+    if (ClusterClient.isAccessDenied(reason.getCode())) {
+      lastRejection = reason;
+    }
+  }
+
+  private void failOperationsWithoutMapIfRejected() {
+    CommandResult rejection = lastRejection;
+    if (rejection != null) {
+      List.copyOf(operationsWithoutMap).forEach(operation -> client.fail(operation, rejection));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.mailrun.transport.netty;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.transport.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+
+/**
+ * An {@link EventLoop} on one Netty I/O thread, which is a daemon thread. Netty only logs the
+ * exceptions of tasks, so this class passes them to a failure handler. Tasks that are submitted
+ * after {@link #close} are dropped.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  /** How long tasks from other threads may run before the loop polls its sockets again. */
+  private static final long TASK_QUANTUM_MILLIS = 2;
+
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final SingleThreadIoEventLoop loop;
+  private final Consumer<Throwable> failureHandler;
+
+  /** {@code failureHandler} receives, on the loop, what a task or a connection handler throws. */
+  public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    this.loop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(threadName, true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+  }
+
+  /** Returns the group for Netty bootstraps whose channels share this thread. */
+  public EventLoopGroup getGroup() {
+    return loop;
+  }
+
+  public Class<? extends SocketChannel> getSocketChannelClass() {
+    return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  public Class<? extends ServerSocketChannel> getServerChannelClass() {
+    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  public boolean isCurrentThread() {
+    return loop.inEventLoop();
+  }
+
+  /** Passes an exception that a Netty handler caught to the failure handler. */
+  public void reportFailure(Throwable failure) {
+    failureHandler.accept(failure);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (loop.inEventLoop()) {
+      // Netty drains its task queue before it polls sockets or timers, so a task that resubmits
+      // itself there would starve both. A scheduled task waits for the next iteration.
+      schedule(0, task);
+      return;
+    }
+    try {
+      loop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException closed) {
+      // The queue is unbounded, so only a closed loop rejects a task.
+    }
+  }
+
+  @Override
+  public ScheduledTask schedule(long delayNanos, Runnable task) {
+    if (loop.isShuttingDown()) {
+      return () -> {};
+    }
+    Future<?> future = loop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      reportFailure(failure);
+    }
+  }
+
+  /** Closes every channel and stops the thread. Waits for that, unless it is called on the loop. */
+  @Override
+  public void close() {
+    Future<?> termination = loop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, SECONDS);
+    if (!loop.inEventLoop()) {
+      termination.awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, SECONDS);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.mailrun.transport.netty;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Network} on TCP, with optional TLS. {@link FrameDecoder} describes the byte stream. Host
+ * names are resolved on separate threads for every connection attempt, so a slow name server never
+ * blocks the loop and a node may come back under a new IP address.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
+public final class NettyNetwork implements Network {
+  /** The name that is verified in a node's certificate. All nodes of a cluster share one. */
+  public static final String TLS_SERVER_NAME = "mailrun";
+
+  private static final long INCOMPLETE_FRAME_LIMIT_BYTES = 8L * Limits.MAX_FRAME_BYTES;
+  private static final int MAX_RESOLVER_THREADS = 64;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private final NettyEventLoop loop;
+  private final @Nullable SslContext clientContext;
+  private final @Nullable SslContext serverContext;
+  private final FrameEncoder encoder = new FrameEncoder();
+  private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
+  private final Executor resolver =
+      new ThreadPoolExecutor(
+          0,
+          MAX_RESOLVER_THREADS,
+          10,
+          SECONDS,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("mailrun-resolver", true));
+
+  /** A null context means plain text for outgoing or incoming connections respectively. */
+  public NettyNetwork(
+      NettyEventLoop loop, @Nullable SslContext clientContext, @Nullable SslContext serverContext) {
+    this.loop = loop;
+    this.clientContext = clientContext;
+    this.serverContext = serverContext;
+  }
+
+  @Override
+  public Connection connect(String address, ConnectionHandler handler) {
+    var connection = new NettyConnection(loop, handler, encoder, memory);
+    try {
+      InetSocketAddress target = Addresses.parse(address);
+      InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.getHostString());
+      if (literal != null) {
+        openChannel(connection, target, literal);
+      } else {
+        resolver.execute(() -> resolveAndOpenChannel(connection, target));
+      }
+    } catch (IllegalArgumentException | RejectedExecutionException e) {
+      connection.closeWithCause(e);
+    }
+    return connection;
+  }
+
+  private void resolveAndOpenChannel(NettyConnection connection, InetSocketAddress target) {
+    try {
+      InetAddress resolved = InetAddress.getByName(target.getHostString());
+      loop.execute(() -> openChannel(connection, target, resolved));
+    } catch (UnknownHostException e) {
+      loop.execute(() -> connection.closeWithCause(e));
+    }
+  }
+
+  private void openChannel(NettyConnection connection, InetSocketAddress target, InetAddress ip) {
+    if (connection.isClosed()) {
+      return;
+    }
+    ChannelHandler initializer =
+        createInitializer(
+            channel -> {
+              if (clientContext != null) {
+                channel
+                    .pipeline()
+                    .addLast(
+                        clientContext.newHandler(
+                            channel.alloc(), TLS_SERVER_NAME, target.getPort()));
+              }
+              channel.pipeline().addLast(connection);
+            });
+    new Bootstrap()
+        .group(loop.getGroup())
+        .channel(loop.getSocketChannelClass())
+        .handler(initializer)
+        .connect(ip, target.getPort())
+        .addListener(
+            attempt -> {
+              // Netty notifies on another thread if it could not create the socket.
+              if (!attempt.isSuccess()) {
+                loop.execute(() -> connection.closeWithCause(attempt.cause()));
+              }
+            });
+  }
+
+  /** Resolves {@code address} on the calling thread, which may also be another than the loop's. */
+  @Override
+  public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory)
+      throws IOException {
+    InetSocketAddress parsed = Addresses.parse(address);
+    var localAddress =
+        new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
+    // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
+    ChannelFuture result =
+        new ServerBootstrap()
+            .group(loop.getGroup())
+            .channel(loop.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(channel -> acceptChannel(channel, handlerFactory)))
+            .register()
+            .awaitUninterruptibly();
+    if (result.isSuccess()) {
+      result = result.channel().bind(localAddress).awaitUninterruptibly();
+    }
+    if (!result.isSuccess()) {
+      result.channel().close();
+      throw new IOException(
+          "Cannot listen on " + address + ": " + result.cause().getMessage(), result.cause());
+    }
+    return result.channel()::close;
+  }
+
+  private void acceptChannel(SocketChannel channel, Supplier<ConnectionHandler> handlerFactory) {
+    if (serverContext != null) {
+      channel.pipeline().addLast(serverContext.newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new NettyConnection(loop, handlerFactory.get(), encoder, memory));
+  }
+
+  private ChannelHandler createInitializer(Consumer<SocketChannel> pipelineBuilder) {
+    return new ChannelInitializer<SocketChannel>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        int highWaterMark = NettyConnection.HIGH_WATER_MARK_BYTES;
+        channel
+            .config()
+            .setTcpNoDelay(true)
+            .setKeepAlive(true)
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16384, MAX_READ_BYTES))
+            .setWriteBufferWaterMark(new WriteBufferWaterMark(highWaterMark / 2, highWaterMark));
+        loop.runGuarded(() -> pipelineBuilder.accept(channel));
+      }
+    };
+  }
+}
