@@ -68,7 +68,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public boolean isWritable() {
-    return (open && channel != null) ? channel.isWritable() : earlyByteCount < HIGH_WATER_MARK_BYTES;
+    return (open && channel != null)
+        ? channel.isWritable()
+        : earlyByteCount < HIGH_WATER_MARK_BYTES;
   }
 
   @Override
