@@ -1,0 +1,65 @@
+package dev.mailrun.cluster.time;
+
+import java.util.List;
+
+/**
+ * Bounds, in nanoseconds, on a clock's time since the epoch minus this node's monotonic time.
+ * Unlike a reading, an offset stays valid as time passes, except for drift.
+ */
+record OffsetRange(long lower, long upper) {
+  /** The assumed bound on the rate error of a monotonic clock: 500 parts per million. */
+  private static final long NANOS_PER_DRIFT_NANO = 2_000;
+
+  static long getMaxDrift(long elapsedNanos) {
+    return elapsedNanos / NANOS_PER_DRIFT_NANO;
+  }
+
+  /** Returns the offsets of a clock that showed {@code time} between two monotonic times. */
+  static OffsetRange fromReading(long time, long notBefore, long notAfter) {
+    return new OffsetRange(time - notAfter, time - notBefore);
+  }
+
+  /**
+   * Returns the range from the latest time that {@code quorum} clocks have reached to the earliest
+   * that {@code quorum} clocks have not passed. It contains true time unless {@code quorum} clocks
+   * are wrong in the same direction.
+   */
+  static OffsetRange combine(List<OffsetRange> clocks, int quorum) {
+    long[] lowers = clocks.stream().mapToLong(OffsetRange::lower).sorted().toArray();
+    long[] uppers = clocks.stream().mapToLong(OffsetRange::upper).sorted().toArray();
+    return new OffsetRange(lowers[lowers.length - quorum], uppers[quorum - 1]);
+  }
+
+  /**
+   * Returns whether {@code quorum} of {@code clocks} may be within {@code maxSkew} of each other.
+   */
+  static boolean hasAgreement(List<OffsetRange> clocks, int quorum, long maxSkew) {
+    for (OffsetRange slowest : clocks) {
+      OffsetRange window = new OffsetRange(slowest.upper, slowest.upper + maxSkew);
+      if (clocks.stream().filter(window::overlaps).count() >= quorum) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean contains(long offset) {
+    return lower <= offset && offset <= upper;
+  }
+
+  boolean overlaps(OffsetRange other) {
+    return lower <= other.upper && other.lower <= upper;
+  }
+
+  long clamp(long offset) {
+    return Math.clamp(offset, lower, upper);
+  }
+
+  OffsetRange widen(long margin) {
+    return new OffsetRange(lower - margin, upper + margin);
+  }
+
+  OffsetRange intersect(OffsetRange other) {
+    return new OffsetRange(Math.max(lower, other.lower), Math.min(upper, other.upper));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.mailrun.cluster.time;
+
+import dev.mailrun.cluster.wire.ClockMessage;
+import dev.mailrun.cluster.wire.ClockStatus;
+
+/** What a reply that arrived at the monotonic time {@code receiveTime} says of a peer's clocks. */
+record PeerSample(
+    long receiveTime,
+    OffsetRange steadyOffset,
+    OffsetRange wallOffset,
+    long uncertainty,
+    ClockStatus status) {
+
+  static PeerSample fromReply(ClockMessage reply, long now) {
+    long requestTime = reply.getRequestTimeNanos();
+    long margin = SteadyClock.READING_ERROR_NANOS + OffsetRange.getMaxDrift(now - requestTime);
+    return new PeerSample(
+        now,
+        OffsetRange.fromReading(reply.getSteadyTimeNanos(), requestTime, now).widen(margin),
+        OffsetRange.fromReading(reply.getWallTimeNanos(), requestTime, now).widen(margin),
+        reply.getUncertaintyNanos(),
+        reply.getStatus());
+  }
+
+  OffsetRange getVote(long now) {
+    return steadyOffset.widen(OffsetRange.getMaxDrift(now - receiveTime));
+  }
+
+  boolean hasSynchronized() {
+    return status != ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
+  }
+
+  /** Keeps the bounds of a faster earlier round trip, so that one slow reply widens nothing. */
+  PeerSample narrow(PeerSample previous) {
+    OffsetRange previousVote = previous.getVote(receiveTime);
+    if (!previousVote.overlaps(steadyOffset)) {
+      return this;
+    }
+    return new PeerSample(
+        receiveTime, steadyOffset.intersect(previousVote), wallOffset, uncertainty, status);
+  }
+}

@@ -1,0 +1,161 @@
+package dev.mailrun.cluster.time;
+
+import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_INTERRUPTED;
+import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_SYNCHRONIZED;
+import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
+
+import dev.mailrun.cluster.wire.ClockMessage;
+import dev.mailrun.cluster.wire.ClockStatus;
+import dev.mailrun.transport.EventLoop;
+import java.util.function.LongSupplier;
+
+/**
+ * This node's vote on the time: its monotonic clock plus an offset. The offset follows the wall
+ * clock at a bounded rate, ignores its steps during a quarantine, and is kept inside the range that
+ * the cluster agrees on. A node with a wrong wall clock therefore still votes for the right time,
+ * and can form a majority with one other node.
+ */
+final class SteadyClock {
+  static final long NANOS_PER_MILLI = 1_000_000;
+
+  /** The error of a correct steady clock: the wall clock's resolution, and drift between reads. */
+  static final long READING_ERROR_NANOS = 1_500_000;
+
+  /** A larger difference from the wall clock is a step, not drift. */
+  static final long STEP_THRESHOLD_NANOS = 5 * NANOS_PER_MILLI;
+
+  /** The year 2096, which keeps sums of nanoseconds from overflowing. */
+  private static final long MAX_WALL_MILLIS = 4_000_000_000_000L;
+
+  private static final int MAX_READ_ATTEMPTS = 3;
+  private static final long MAX_READ_NANOS = 100_000;
+
+  private final EventLoop loop;
+  private final LongSupplier wallClockMillis;
+  private final ClockSettings settings;
+  private final long originNanos;
+  private ClockStatus status = CLOCK_STATUS_UNSYNCHRONIZED;
+  private OffsetRange wallOffset;
+  private long offset;
+  private long wallReadTime;
+  private long wallMatchTime;
+  private long agreementTime;
+  private long agreementUncertainty;
+
+  SteadyClock(EventLoop loop, LongSupplier wallClockMillis, ClockSettings settings) {
+    this.loop = loop;
+    this.wallClockMillis = wallClockMillis;
+    this.settings = settings;
+    this.originNanos = loop.getNanoTime();
+    this.wallOffset = measureWallOffset();
+    this.offset = wallOffset.lower();
+  }
+
+  /** Returns the monotonic nanoseconds since construction, to which all offsets refer. */
+  long getMonotonicTime() {
+    return loop.getNanoTime() - originNanos;
+  }
+
+  ClockStatus getStatus() {
+    return status;
+  }
+
+  long getOffset() {
+    return offset;
+  }
+
+  OffsetRange getVote() {
+    return new OffsetRange(offset, offset).widen(READING_ERROR_NANOS);
+  }
+
+  OffsetRange getWallOffset() {
+    return wallOffset;
+  }
+
+  /** Returns a message with the current reading. */
+  ClockMessage.Builder createReading() {
+    long now = getMonotonicTime();
+    return ClockMessage.newBuilder()
+        .setSteadyTimeNanos(now + offset)
+        .setWallTimeNanos(now + wallOffset.lower())
+        .setUncertaintyNanos(Math.min(getUncertainty(now), getMaxUncertainty()))
+        .setStatus(status);
+  }
+
+  /**
+   * Returns whether the wall clock has gained on the monotonic clock since {@link
+   * #followWallClock}, as it does when a virtual machine resumes. If the thread is preempted
+   * between the two reads, the wall clock appears to have lost, so there is no false positive.
+   */
+  boolean hasWallSteppedForward() {
+    return readWallNanos() - getMonotonicTime() > wallOffset.upper() + STEP_THRESHOLD_NANOS;
+  }
+
+  /** Reads the wall clock and moves toward it, unless it is in quarantine. */
+  void followWallClock() {
+    wallOffset = measureWallOffset();
+    long now = getMonotonicTime();
+    long difference = wallOffset.clamp(offset) - offset;
+    long maxSlew = 2 * OffsetRange.getMaxDrift(now - wallReadTime);
+    wallReadTime = now;
+    if (status == CLOCK_STATUS_UNSYNCHRONIZED) {
+      offset += difference;
+      wallMatchTime = now;
+    } else if (Math.abs(difference) <= STEP_THRESHOLD_NANOS) {
+      offset += Math.clamp(difference, -maxSlew, maxSlew);
+      wallMatchTime = now;
+    } else if (now - wallMatchTime > settings.stepQuarantine().toNanos()
+        && getUncertainty(now) < getMaxUncertainty()) {
+      // The limit keeps two survivors with different wall clocks within maxSkew of each other.
+      offset += Math.clamp(difference, -maxSlew, maxSlew);
+    }
+  }
+
+  void markInterrupted() {
+    if (status == CLOCK_STATUS_SYNCHRONIZED) {
+      status = CLOCK_STATUS_INTERRUPTED;
+    }
+  }
+
+  void onAgreement(OffsetRange agreement) {
+    offset = agreement.clamp(offset);
+    agreementUncertainty = Math.max(offset - agreement.lower(), agreement.upper() - offset);
+    agreementTime = getMonotonicTime();
+    status = CLOCK_STATUS_SYNCHRONIZED;
+  }
+
+  void stepTo(long newOffset) {
+    offset = newOffset;
+  }
+
+  /** Takes a synchronized peer's time, unless this clock is within the peer's uncertainty. */
+  void adopt(PeerSample peer) {
+    if (!peer.steadyOffset().widen(peer.uncertainty()).contains(offset)) {
+      // Only the request can have waited for a connection, so the lower bound is the tight one.
+      offset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
+    }
+  }
+
+  private long getUncertainty(long now) {
+    return agreementUncertainty + OffsetRange.getMaxDrift(now - agreementTime);
+  }
+
+  private long getMaxUncertainty() {
+    return settings.maxSkew().toNanos() / 2;
+  }
+
+  private OffsetRange measureWallOffset() {
+    for (int attempt = 1; ; attempt++) {
+      long before = getMonotonicTime();
+      long wallNanos = readWallNanos();
+      long after = getMonotonicTime();
+      if (after - before <= MAX_READ_NANOS || attempt == MAX_READ_ATTEMPTS) {
+        return new OffsetRange(wallNanos - after, wallNanos + NANOS_PER_MILLI - before);
+      }
+    }
+  }
+
+  private long readWallNanos() {
+    return Math.clamp(wallClockMillis.getAsLong(), 0, MAX_WALL_MILLIS) * NANOS_PER_MILLI;
+  }
+}
