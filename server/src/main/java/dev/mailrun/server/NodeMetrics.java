@@ -1,0 +1,81 @@
+package dev.mailrun.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.mailrun.protocol.ResultCode;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** The meters of the data path. Each describes only the partitions that this node leads. */
+public final class NodeMetrics {
+  private static final Duration[] LATENCY_BUCKETS =
+      LongStream.of(1, 2, 5, 10, 20, 50, 100, 250, 500, 1_000, 2_500, 5_000, 30_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final MeterRegistry registry;
+  private final Timer ackLatency;
+  private final Timer decisionLateness;
+  private final Timer recordLateness;
+  private final Counter dispatchedTasks;
+  private final Counter lostTasks;
+  private final Map<ResultCode, Counter> sendCounters = new EnumMap<>(ResultCode.class);
+
+  public NodeMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    ackLatency = createTimer("mailrun.send.ack", "From a send's arrival to its answer");
+    decisionLateness =
+        createTimer("mailrun.timer.lateness", "From a deadline until log time passed it");
+    recordLateness =
+        createTimer("mailrun.timer.record.lateness", "From a deadline to its history entry");
+    dispatchedTasks = registry.counter("mailrun.tasks.dispatched");
+    lostTasks = registry.counter("mailrun.tasks.lost");
+  }
+
+  /** Registers a gauge. The registry must be read on the node's loop. */
+  public void addGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder(name, value).description(description).register(registry);
+  }
+
+  public void recordSend(ResultCode code, long latencyNanos) {
+    Counter counter = sendCounters.get(code);
+    if (counter == null) {
+      String outcome = code.name().substring("RESULT_CODE_".length()).toLowerCase(Locale.ROOT);
+      counter = registry.counter("mailrun.sends", "outcome", outcome);
+      sendCounters.put(code, counter);
+    }
+    counter.increment();
+    if (code == ResultCode.RESULT_CODE_ACCEPTED || code == ResultCode.RESULT_CODE_DUPLICATE) {
+      ackLatency.record(latencyNanos, NANOSECONDS);
+    }
+  }
+
+  public void recordTimeout(long decisionLatenessMillis, long recordLatenessMillis) {
+    decisionLateness.record(decisionLatenessMillis, MILLISECONDS);
+    recordLateness.record(recordLatenessMillis, MILLISECONDS);
+  }
+
+  public void countDispatchedTask() {
+    dispatchedTasks.increment();
+  }
+
+  public void countLostTask() {
+    lostTasks.increment();
+  }
+
+  private Timer createTimer(String name, String description) {
+    return Timer.builder(name)
+        .description(description)
+        .serviceLevelObjectives(LATENCY_BUCKETS)
+        .register(registry);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import dev.mailrun.server.dispatch.wire.DiscoveryMessage;
+import dev.mailrun.server.dispatch.wire.WorkerSighting;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Finds a worker for a node whose runs wait for one. In a large cluster each worker attaches to
+ * only a few nodes. Nodes gossip where they last saw workers of each workflow; a starved node asks
+ * one of those nodes, which tells one of its workers to attach. No controller takes part.
+ *
+ * <p>Gossip goes to the nodes at power-of-four distances in the map's node list, so a node has at
+ * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds.
+ */
+public final class WorkerDiscovery implements PeerMessenger.Receiver {
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(500);
+  private static final int SIGHTINGS_PER_WORKFLOW = 3;
+  private static final int MAX_AGE_ROUNDS = 60;
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final PeerMessenger messenger;
+  private final Dispatcher dispatcher;
+  private final Map<String, List<WorkerSighting>> sightingsByWorkflow = new LinkedHashMap<>();
+  private List<NodeInfo> nodes = List.of();
+  private int nodeId;
+
+  public WorkerDiscovery(
+      EventLoop loop, RandomGenerator random, PeerMessenger messenger, Dispatcher dispatcher) {
+    this.loop = loop;
+    this.random = random;
+    this.messenger = messenger;
+    this.dispatcher = dispatcher;
+  }
+
+  public void start() {
+    messenger.register(PeerChannel.DISPATCH, this);
+    loop.schedule(ROUND_NANOS, this::runRound);
+  }
+
+  public void updateMap(ClusterMap map, int localNodeId) {
+    nodeId = localNodeId;
+    nodes =
+        map.getNodesList().stream()
+            .filter(node -> node.getState() != NodeState.NODE_STATE_DEAD || node.getId() == nodeId)
+            .toList();
+  }
+
+  private void runRound() {
+    loop.schedule(ROUND_NANOS, this::runRound);
+    var message = DiscoveryMessage.newBuilder();
+    for (WorkerPool pool : dispatcher.getPools()) {
+      List<WorkerSighting> sightings = getSightings(pool.workflow);
+      sightings.replaceAll(old -> old.toBuilder().setAgeRounds(old.getAgeRounds() + 1).build());
+      sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
+      message.addAllSightings(sightings);
+      if (!pool.getSessions().isEmpty()) {
+        message.addSightingsBuilder().setWorkflow(pool.workflow).setNodeId(nodeId);
+      }
+      if (pool.pollStarved() && !sightings.isEmpty()) {
+        messenger.send(
+            sightings.get(random.nextInt(sightings.size())).getNodeId(),
+            PeerChannel.DISPATCH,
+            DiscoveryMessage.newBuilder().addRequestedWorkflows(pool.workflow).build());
+      }
+    }
+    if (message.getSightingsCount() > 0) {
+      gossip(message.build());
+    }
+  }
+
+  private void gossip(DiscoveryMessage message) {
+    int position = nodes.stream().map(NodeInfo::getId).toList().indexOf(nodeId);
+    for (int distance = 1; position >= 0 && distance < nodes.size(); distance *= 4) {
+      NodeInfo peer = nodes.get((position + distance) % nodes.size());
+      messenger.send(peer.getId(), PeerChannel.DISPATCH, message);
+    }
+  }
+
+  @Override
+  public void onMessage(int senderId, ByteString bytes) throws InvalidProtocolBufferException {
+    DiscoveryMessage message = DiscoveryMessage.parseFrom(bytes);
+    message.getSightingsList().forEach(this::addSighting);
+    message.getRequestedWorkflowsList().forEach(workflow -> referWorker(workflow, senderId));
+  }
+
+  private void addSighting(WorkerSighting sighting) {
+    if (sighting.getNodeId() == nodeId
+        || dispatcher.getOrCreatePool(sighting.getWorkflow()) == null) {
+      return;
+    }
+    List<WorkerSighting> sightings = getSightings(sighting.getWorkflow());
+    sightings.removeIf(
+        old ->
+            old.getNodeId() == sighting.getNodeId()
+                && old.getAgeRounds() > sighting.getAgeRounds());
+    if (sightings.stream().noneMatch(old -> old.getNodeId() == sighting.getNodeId())) {
+      sightings.add(sighting);
+      sightings.sort(Comparator.comparingInt(WorkerSighting::getAgeRounds));
+      if (sightings.size() > SIGHTINGS_PER_WORKFLOW) {
+        sightings.removeLast();
+      }
+    }
+  }
+
+  private void referWorker(String workflow, int starvedNodeId) {
+    WorkerPool pool = dispatcher.getOrCreatePool(workflow);
+    if (pool == null || pool.getSessions().isEmpty()) {
+      return;
+    }
+    WorkerSession worker = pool.getSessions().get(random.nextInt(pool.getSessions().size()));
+    nodes.stream()
+        .filter(node -> node.getId() == starvedNodeId)
+        .forEach(node -> worker.link.sendAttachAddress(node.getClientAddress()));
+  }
+
+  private List<WorkerSighting> getSightings(String workflow) {
+    return sightingsByWorkflow.computeIfAbsent(workflow, _ -> new ArrayList<>());
+  }
+}

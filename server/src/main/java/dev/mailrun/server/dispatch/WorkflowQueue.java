@@ -1,0 +1,154 @@
+package dev.mailrun.server.dispatch;
+
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.server.partition.DueQueue;
+import dev.mailrun.server.partition.Leadership;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs of one workflow in one partition that need a worker. Runs woken by a live event go
+ * first; timeouts and older backlog get a paced share, and parked runs a smaller one.
+ */
+final class WorkflowQueue {
+  private static final int LIVE_CAPACITY = 4_096;
+  private static final int LIVE_PER_TURN = 512;
+  private static final int BACKLOG_PER_TURN = 32;
+  private static final int PARKED_PER_TURN = 2;
+  private static final int MAX_LOADING = 128;
+
+  /** In one of this many turns the backlog goes first and may use every credit. */
+  private static final int BACKLOG_PRIORITY_PERIOD = 4;
+
+  private static final long END_OF_TIME = Long.MAX_VALUE - 1;
+
+  private final PartitionDispatcher dispatcher;
+  private final Leadership leadership;
+  private final WorkerPool pool;
+  private final ArrayDeque<String> live = new ArrayDeque<>();
+  private final DueQueue backlog;
+  private final DueQueue parked;
+  private @Nullable ParkedSweep sweep;
+  private int loadingCount;
+  private int turnCount;
+
+  /** One pass over all parked runs, whatever their retry time, for workers of a new build. */
+  private record ParkedSweep(DueQueue queue, String buildId) {}
+
+  WorkflowQueue(PartitionDispatcher dispatcher, Leadership leadership, WorkerPool pool) {
+    this.dispatcher = dispatcher;
+    this.leadership = leadership;
+    this.pool = pool;
+    this.backlog = new DueQueue(leadership, Table.RUNNABLE, pool.workflow);
+    this.parked = new DueQueue(leadership, Table.PARKED, pool.workflow);
+  }
+
+  void add(Table index, RunHandle run, long dueTime, boolean isLive) {
+    if (index == Table.PARKED) {
+      parked.add(run.getSlot(), run.getRunId(), dueTime);
+    } else if (isLive && live.size() < LIVE_CAPACITY && dueTime <= leadership.getTime()) {
+      live.add(run.getRunId());
+      leadership.getContext().turns().requestTurn();
+    } else {
+      backlog.add(run.getSlot(), run.getRunId(), dueTime);
+    }
+  }
+
+  void retryParkedRuns(String buildId) {
+    sweep = new ParkedSweep(new DueQueue(leadership, Table.PARKED, pool.workflow), buildId);
+  }
+
+  void poll() {
+    long now = leadership.getTime();
+    boolean backlogFirst = ++turnCount % BACKLOG_PRIORITY_PERIOD == 0;
+    if (backlogFirst) {
+      dispatchDueRuns(backlog, now, BACKLOG_PER_TURN, false, null);
+    }
+    dispatchLiveRuns();
+    if (!backlogFirst) {
+      dispatchDueRuns(backlog, now, BACKLOG_PER_TURN, true, null);
+    }
+    dispatchDueRuns(parked, now, PARKED_PER_TURN, true, null);
+    if (sweep != null) {
+      dispatchDueRuns(sweep.queue(), END_OF_TIME, BACKLOG_PER_TURN, true, sweep.buildId());
+      if (sweep.queue().isExhausted() || !pool.hasBuild(sweep.buildId())) {
+        sweep = null;
+      }
+    }
+  }
+
+  private void dispatchLiveRuns() {
+    for (int count = 0; !live.isEmpty() && hasWorker(false, null); count++) {
+      if (count == LIVE_PER_TURN) {
+        leadership.getContext().turns().requestTurn();
+        return;
+      }
+      loadAndAssign(live.removeFirst(), null);
+    }
+  }
+
+  private void dispatchDueRuns(
+      DueQueue queue, long now, int limit, boolean mustLeaveReserve, @Nullable String buildId) {
+    for (int count = 0; queue.hasDueRun(now) && hasWorker(mustLeaveReserve, buildId); count++) {
+      if (count == limit) {
+        leadership.getContext().turns().requestTurn();
+        break;
+      }
+      loadAndAssign(queue.removeFirst(), buildId == null ? null : sweep);
+    }
+    queue.refill(now);
+  }
+
+  private boolean hasWorker(boolean mustLeaveReserve, @Nullable String buildId) {
+    if (loadingCount >= MAX_LOADING) {
+      return false;
+    }
+    if (pool.findWorker(mustLeaveReserve, buildId) == null) {
+      pool.markStarved();
+      return false;
+    }
+    return true;
+  }
+
+  private void loadAndAssign(String runId, @Nullable ParkedSweep source) {
+    if (dispatcher.isAssigned(runId)) {
+      return;
+    }
+    loadingCount++;
+    leadership.loadRun(
+        runId,
+        run -> {
+          if (loadingCount-- == MAX_LOADING) {
+            leadership.getContext().turns().requestTurn();
+          }
+          if (!leadership.isActive() || !assignIfDue(run, source)) {
+            run.unpin();
+          }
+        });
+  }
+
+  /** Returns whether an assignment has taken over the pin of {@code run}. */
+  private boolean assignIfDue(RunHandle run, @Nullable ParkedSweep source) {
+    long dueTime = Math.min(run.getDueTime(Table.RUNNABLE), run.getDueTime(Table.PARKED));
+    if (dueTime > (source == null ? leadership.getTime() : END_OF_TIME)
+        || !run.getWorkflow().equals(pool.workflow)
+        || dispatcher.isAssigned(run.getRunId())) {
+      return false;
+    }
+    WorkerSession worker = pool.findWorker(false, source == null ? null : source.buildId());
+    if (worker == null) {
+      // The credits ran out while the run was loading.
+      (source == null ? backlog : source.queue()).retry(run.getRunId(), 0);
+      return false;
+    }
+    pool.countTask();
+    return dispatcher.assign(run, worker);
+  }
+
+  void forEachQueue(Consumer<DueQueue> action) {
+    action.accept(backlog);
+    action.accept(parked);
+  }
+}

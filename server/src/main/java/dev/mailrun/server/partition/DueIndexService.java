@@ -1,0 +1,93 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.store.Table;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Handles the runs of one due index at a bounded pace. Each run is loaded and checked first, and is
+ * in flight at most once, so the log grows by one command per due entry however slow commits are.
+ */
+abstract class DueIndexService implements Leadership.Service {
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** Limits that keep a burst of due runs from delaying live traffic. */
+  record Pace(int maxPerTurn, int maxInFlight) {}
+
+  final Leadership leadership;
+  private final Table table;
+  private final Pace pace;
+  private final DueQueue queue;
+  private final Set<String> runIdsInFlight = new HashSet<>();
+
+  DueIndexService(Leadership leadership, Table table, Pace pace) {
+    this.leadership = leadership;
+    this.table = table;
+    this.pace = pace;
+    this.queue = new DueQueue(leadership, table, "");
+  }
+
+  /**
+   * Handles a run that is due, and calls {@code onDone} exactly once. The run is pinned until then,
+   * and is handled again if it is still due.
+   */
+  abstract void handle(RunHandle run, Completion onDone);
+
+  /** Ends the handling of a run. */
+  interface Completion {
+    void complete(boolean succeeded);
+  }
+
+  @Override
+  public final void onDue(Table index, RunHandle run, long dueTime) {
+    if (index == table && !runIdsInFlight.contains(run.getRunId())) {
+      queue.add(run.getSlot(), run.getRunId(), dueTime);
+    }
+  }
+
+  @Override
+  public final void poll() {
+    long now = leadership.getTime();
+    int budget = pace.maxPerTurn();
+    while (runIdsInFlight.size() < pace.maxInFlight() && queue.hasDueRun(now)) {
+      if (budget-- == 0) {
+        leadership.getContext().turns().requestTurn();
+        break;
+      }
+      String runId = queue.removeFirst();
+      if (runIdsInFlight.add(runId)) {
+        leadership.loadRun(runId, this::handleIfDue);
+      }
+    }
+    queue.refill(now);
+  }
+
+  private void handleIfDue(RunHandle run) {
+    if (leadership.isActive() && run.getDueTime(table) <= leadership.getTime()) {
+      handle(run, succeeded -> finish(run, succeeded));
+    } else {
+      finish(run, true);
+    }
+  }
+
+  private void finish(RunHandle run, boolean succeeded) {
+    runIdsInFlight.remove(run.getRunId());
+    if (leadership.isActive()) {
+      long dueTime = run.getDueTime(table);
+      if (!succeeded) {
+        queue.retry(run.getRunId(), leadership.getTime() + RETRY_DELAY_MILLIS);
+      } else if (dueTime != Long.MAX_VALUE) {
+        queue.add(run.getSlot(), run.getRunId(), dueTime);
+      }
+      leadership.getContext().turns().requestTurn();
+    }
+    run.unpin();
+  }
+
+  @Override
+  public final void forEachQueue(Consumer<DueQueue> action) {
+    action.accept(queue);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.SlotRange;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Gauges that count index entries of the led partitions, off the loop and up to a limit. */
+public final class IndexGauges {
+  private static final long REFRESH_PERIOD_NANOS = SECONDS.toNanos(10);
+  private static final int MAX_COUNT = 100_000;
+
+  private record Counts(int runnable, int parked, int deadLetters) {}
+
+  private final Partitions partitions;
+  private Counts counts = new Counts(0, 0, 0);
+
+  public IndexGauges(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  public void start() {
+    var metrics = partitions.getContext().metrics();
+    metrics.addGauge("mailrun.backlog", "Runs that need a worker", () -> counts.runnable());
+    metrics.addGauge("mailrun.parked.runs", "Parked runs", () -> counts.parked());
+    metrics.addGauge("mailrun.dead.letters", "Dead letters", () -> counts.deadLetters());
+    scheduleRefresh();
+  }
+
+  private void scheduleRefresh() {
+    partitions.getContext().loop().schedule(REFRESH_PERIOD_NANOS, this::refresh);
+  }
+
+  private void refresh() {
+    List<SlotRange> ranges =
+        partitions.getLeaderships().stream().map(l -> l.getReplica().getSlots()).toList();
+    partitions
+        .getContext()
+        .scanStore(
+            store ->
+                new Counts(
+                    countKeys(store, Table.RUNNABLE, ranges),
+                    countKeys(store, Table.PARKED, ranges),
+                    countKeys(store, Table.DEAD_LETTERS, ranges)),
+            result -> {
+              counts = result;
+              scheduleRefresh();
+            });
+  }
+
+  private static int countKeys(KeyValueReader store, Table table, List<SlotRange> ranges) {
+    int count = 0;
+    for (SlotRange range : ranges) {
+      try (KeyValueReader.Cursor cursor = store.openCursor(table, encodeSlot(range.endSlot()))) {
+        boolean found = cursor.seek(encodeSlot(range.firstSlot()));
+        for (; found && count < MAX_COUNT; found = cursor.next()) {
+          count++;
+        }
+      }
+    }
+    return count;
+  }
+
+  private static byte[] encodeSlot(int slot) {
+    return ByteBuffer.allocate(Short.BYTES).putShort((short) slot).array();
+  }
+}

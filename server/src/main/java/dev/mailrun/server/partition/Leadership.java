@@ -1,0 +1,160 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.replication.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term in which this node leads a partition. All of the leader's memory (proposals, timers,
+ * task assignments) belongs to this object and ends with it, so nothing that was proposed but not
+ * committed can mislead a later term. The next leader rebuilds it from the due indexes.
+ */
+public final class Leadership {
+  private final Partitions owner;
+  private final Replica replica;
+  private final PartitionEngine engine;
+  private final long term;
+  private final Proposer proposer;
+  private final PartitionReader reader;
+  private final List<Service> services = new ArrayList<>();
+  private boolean active = true;
+  private boolean recordingTimeout;
+
+  /** Work that a leader derives from the due indexes. */
+  public interface Service {
+    /** Reports an added or changed entry of a due index. */
+    void onDue(Table index, RunHandle run, long dueTime);
+
+    /** Does a bounded amount of work, once per turn. */
+    void poll();
+
+    /** Calls {@code action} for each queue that the service has. */
+    void forEachQueue(Consumer<DueQueue> action);
+
+    default void onLogTime(long logTime) {}
+
+    default void onEnd() {}
+  }
+
+  Leadership(Partitions owner, Replica replica, PartitionEngine engine, long term) {
+    this.owner = owner;
+    this.replica = replica;
+    this.engine = engine;
+    this.term = term;
+    this.proposer = new Proposer(owner.getContext(), replica, engine);
+    this.reader = new PartitionReader(this);
+  }
+
+  public PartitionContext getContext() {
+    return owner.getContext();
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public PartitionEngine getEngine() {
+    return engine;
+  }
+
+  public PartitionReader getReader() {
+    return reader;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public boolean isActive() {
+    return active;
+  }
+
+  /** Returns a time that the log has reached once an entry proposed from now on is applied. */
+  public long getTime() {
+    return Math.max(engine.getLogTime(), getContext().time().getEarliest());
+  }
+
+  /** Returns whether the command that was applied last came from the timer service. */
+  public boolean isRecordingTimeout() {
+    return recordingTimeout;
+  }
+
+  void setRecordingTimeout(boolean recordingTimeout) {
+    this.recordingTimeout = recordingTimeout;
+  }
+
+  public void addService(Service service) {
+    services.add(service);
+  }
+
+  /** Proposes a valid command. The callback runs exactly once. */
+  public void submit(Command command, Consumer<CommandResult> callback) {
+    if (active) {
+      proposer.enqueue(command, callback);
+    } else {
+      callback.accept(Results.NOT_LEADER);
+    }
+  }
+
+  /**
+   * Pins and loads a run, then calls {@code callback}, which must unpin it. The leadership may have
+   * ended by then.
+   */
+  public void loadRun(String runId, Consumer<RunHandle> callback) {
+    RunHandle run = engine.pinRun(runId);
+    if (run.isLoaded()) {
+      callback.accept(run);
+    } else {
+      owner.getLoader().prefetch(run);
+      owner.getLoader().afterLoads(() -> callback.accept(run));
+      owner.requestLoads();
+    }
+  }
+
+  Proposer getProposer() {
+    return proposer;
+  }
+
+  Proposer.@Nullable Proposal beginEntry(long index) {
+    for (Service service : services) {
+      service.onLogTime(engine.getLogTime());
+    }
+    return proposer.takeProposal(index);
+  }
+
+  void onDue(Table index, RunHandle run, long dueTime) {
+    for (Service service : services) {
+      service.onDue(index, run, dueTime);
+    }
+  }
+
+  void poll() {
+    services.forEach(Service::poll);
+    proposer.proposeQueued();
+  }
+
+  void onCheckpointStart() {
+    services.forEach(service -> service.forEachQueue(DueQueue::onCheckpointStart));
+    reader.onCheckpointStart();
+  }
+
+  void onCheckpointStored() {
+    services.forEach(service -> service.forEachQueue(DueQueue::onCheckpointStored));
+    reader.onCheckpointStored();
+    getContext().turns().requestTurn();
+  }
+
+  void end() {
+    active = false;
+    services.forEach(Service::onEnd);
+    proposer.abort();
+    reader.abort();
+  }
+}

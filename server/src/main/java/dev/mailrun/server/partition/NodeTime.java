@@ -1,0 +1,75 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.TurnScheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Cluster time as sampled once per turn, and an alarm that starts a turn when work falls due. */
+public final class NodeTime {
+  /** Bounds the effect of a correction of cluster time on a scheduled alarm. */
+  private static final long MAX_ALARM_DELAY_MILLIS = 200;
+
+  private static final long UNCONFIRMED_RETRY_MILLIS = 20;
+
+  private final EventLoop loop;
+  private final TurnScheduler turns;
+  private ClusterClock.@Nullable Interval interval;
+  private long earliest;
+  private EventLoop.@Nullable ScheduledTask alarm;
+  private long alarmNanos;
+
+  public NodeTime(EventLoop loop, TurnScheduler turns) {
+    this.loop = loop;
+    this.turns = turns;
+  }
+
+  void sample(ClusterClock clock) {
+    interval = clock.getInterval();
+    if (interval != null) {
+      earliest = Math.max(earliest, interval.earliest());
+    }
+  }
+
+  /** Returns false if the bounds of this turn must not stamp a log entry. */
+  boolean isConfirmed() {
+    return interval != null;
+  }
+
+  /** Returns a lower bound of true time that never decreases. */
+  long getEarliest() {
+    return earliest;
+  }
+
+  long getLatest() {
+    return interval == null ? earliest : Math.max(earliest, interval.latest());
+  }
+
+  /** Ensures that a turn starts no later than about {@code clusterTime}. */
+  public void requestTurnAt(long clusterTime) {
+    if (clusterTime != Long.MAX_VALUE) {
+      requestTurnAfter(interval == null ? UNCONFIRMED_RETRY_MILLIS : clusterTime - earliest);
+    }
+  }
+
+  public void requestTurnAfter(long delayMillis) {
+    long delayNanos = MILLISECONDS.toNanos(Math.clamp(delayMillis, 1, MAX_ALARM_DELAY_MILLIS));
+    long dueNanos = loop.getNanoTime() + delayNanos;
+    if (alarm != null) {
+      if (alarmNanos - dueNanos < MILLISECONDS.toNanos(1)) {
+        return;
+      }
+      alarm.cancel();
+    }
+    alarmNanos = dueNanos;
+    alarm =
+        loop.schedule(
+            delayNanos,
+            () -> {
+              alarm = null;
+              turns.requestTurn();
+            });
+  }
+}

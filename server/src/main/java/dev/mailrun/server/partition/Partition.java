@@ -1,0 +1,202 @@
+package dev.mailrun.server.partition;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.RunListener;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.replication.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a partition: it prefetches the runs of appended entries and applies committed
+ * ones. Everything that only the leader does belongs to its {@link Leadership}.
+ */
+public final class Partition implements StateMachine, RunListener {
+  private final Partitions owner;
+  private final Replica replica;
+  private final RunLoader loader;
+  private final PartitionEngine engine;
+  private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
+  private @Nullable Leadership leadership;
+  private long commandCount;
+  private boolean closed;
+
+  /** A parsed entry whose runs are pinned, in the order of its commands. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record AnnouncedEntry(long index, CommandBatch batch, RunHandle[] runs) {
+    void unpinRuns() {
+      for (RunHandle run : runs) {
+        run.unpin();
+      }
+    }
+  }
+
+  Partition(Partitions owner, Replica replica, ByteString metadata) {
+    this.owner = owner;
+    this.replica = replica;
+    this.loader = owner.getLoader();
+    this.engine =
+        new PartitionEngine(replica.getSlots(), metadata, owner.getContext().store(), 0, this);
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Returns the number of commands that this instance has applied. */
+  long getCommandCount() {
+    return commandCount;
+  }
+
+  void setCacheBytes(long cacheBytes) {
+    engine.setCacheBytes(cacheBytes);
+  }
+
+  @Override
+  public void onAppend(long index, long term, ByteString data) {
+    while (!announced.isEmpty() && announced.getLast().index() >= index) {
+      announced.removeLast().unpinRuns();
+    }
+    CommandBatch batch = leadership == null ? null : leadership.getProposer().findBatch(index);
+    if (batch == null) {
+      batch = parseBatch(data);
+    }
+    var runs = new RunHandle[batch.getCommandsCount()];
+    for (int position = 0; position < runs.length; position++) {
+      runs[position] = engine.pinRun(batch.getCommands(position).getRunId());
+      loader.prefetch(runs[position]);
+    }
+    announced.add(new AnnouncedEntry(index, batch, runs));
+    owner.requestLoads();
+  }
+
+  @Override
+  public boolean apply(long index, long term, ByteString data) {
+    // An entry that Raft replaced with one of its own is never announced again.
+    while (announced.getFirst().index() < index) {
+      announced.removeFirst().unpinRuns();
+    }
+    AnnouncedEntry entry = announced.getFirst();
+    if (entry.index() != index) {
+      throw new IllegalStateException(
+          "Entry " + index + " is applied, but entry " + entry.index() + " was announced next");
+    }
+    for (RunHandle run : entry.runs()) {
+      if (!run.isLoaded()) {
+        loader.afterLoads(this::resumeApply);
+        owner.requestLoads();
+        return false;
+      }
+    }
+    announced.removeFirst();
+    applyCommands(entry);
+    return true;
+  }
+
+  private void applyCommands(AnnouncedEntry entry) {
+    commandCount += entry.runs().length;
+    owner.countCommands(entry.runs().length);
+    engine.beginBatch(entry.batch());
+    Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index());
+    for (int position = 0; position < entry.runs().length; position++) {
+      RunHandle run = entry.runs()[position];
+      Command command = entry.batch().getCommands(position);
+      if (leadership != null) {
+        leadership.setRecordingTimeout(command.hasExpire());
+      }
+      CommandResult result = engine.apply(run, command);
+      if (proposal != null) {
+        proposal.callbacks().get(position).accept(result);
+      }
+      run.unpin();
+    }
+  }
+
+  private void resumeApply() {
+    if (!closed) {
+      replica.resumeApply();
+    }
+  }
+
+  private static CommandBatch parseBatch(ByteString data) {
+    try {
+      CodedInputStream input = data.newCodedInput();
+      input.enableAliasing(true);
+      return CommandBatch.parseFrom(input);
+    } catch (IOException e) {
+      throw new UncheckedIOException("A log entry is not a CommandBatch", e);
+    }
+  }
+
+  @Override
+  public void onDue(Table index, RunHandle run, long dueTime) {
+    if (leadership != null) {
+      leadership.onDue(index, run, dueTime);
+    }
+  }
+
+  @Override
+  public void onClosed(RunHandle run) {
+    if (leadership != null) {
+      leadership.getReader().onRunClosed(run.getRunId());
+    }
+  }
+
+  @Override
+  public void onLeadershipStart(long term) {
+    leadership = new Leadership(owner, replica, engine, term);
+    owner.addLeadership(leadership);
+    engine.announceUnstoredRuns();
+  }
+
+  @Override
+  public void onLeadershipEnd() {
+    Leadership ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      owner.removeLeadership(ended);
+      ended.end();
+    }
+  }
+
+  @Override
+  public long getDirtyBytes() {
+    return engine.getDirtyBytes();
+  }
+
+  @Override
+  public ByteString drainWrites(WriteBatch batch) {
+    if (leadership != null) {
+      leadership.onCheckpointStart();
+    }
+    return engine.drainWrites(batch);
+  }
+
+  @Override
+  public void onWritesStored() {
+    engine.onWritesStored();
+    if (leadership != null) {
+      leadership.onCheckpointStored();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    owner.remove(this);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.mailrun.server.partition;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.replication.StateMachine;
+import dev.mailrun.transport.TurnScheduler.Phase;
+import dev.mailrun.transport.client.ClusterClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one node, by slot. It gives each leadership its share of a turn. */
+public final class Partitions implements StateMachine.Factory {
+  private final PartitionContext context;
+  private final RunLoader loader;
+  private final long cacheBytes;
+  private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
+  private final List<Partition> partitions = new ArrayList<>();
+  private final List<Leadership> leaderships = new ArrayList<>();
+  private final List<Consumer<Leadership>> leadershipListeners = new ArrayList<>();
+
+  private long commandCount;
+
+  public Partitions(PartitionContext context, long cacheBytes) {
+    this.context = context;
+    this.loader = new RunLoader(context);
+    this.cacheBytes = cacheBytes;
+  }
+
+  /** Starts the leader's work. {@code client} delivers the commands of outboxes. */
+  public void start(ClusterClock clock, ClusterClient client) {
+    addLeadershipListener(
+        leadership -> {
+          leadership.addService(new TimerService(leadership));
+          leadership.addService(new OutboxService(leadership, client));
+          leadership.addService(new RetentionService(leadership));
+        });
+    context.turns().addStage(Phase.APPLY, () -> context.time().sample(clock));
+    context.turns().addStage(Phase.PROPOSE, () -> pollLeaderships(clock));
+    context.turns().addStage(Phase.SEND, loader::startRead);
+  }
+
+  /** Calls {@code listener} at the start of each leadership, so that it can add a service. */
+  public void addLeadershipListener(Consumer<Leadership> listener) {
+    leadershipListeners.add(listener);
+  }
+
+  public @Nullable Partition findPartition(int slot) {
+    return partitionsBySlot[slot];
+  }
+
+  /** Returns the number of commands that this node has applied since it started. */
+  public long getCommandCount() {
+    return commandCount;
+  }
+
+  /** Returns the number of commands applied since the partition was last opened. */
+  public long getCommandCount(int partitionId) {
+    return partitions.stream()
+        .filter(partition -> partition.getReplica().getGroupId() == partitionId)
+        .mapToLong(Partition::getCommandCount)
+        .sum();
+  }
+
+  List<Leadership> getLeaderships() {
+    return Collections.unmodifiableList(leaderships);
+  }
+
+  @Override
+  public StateMachine create(Replica replica, ByteString metadata) {
+    var partition = new Partition(this, replica, metadata);
+    SlotRange slots = replica.getSlots();
+    Arrays.fill(partitionsBySlot, slots.firstSlot(), slots.endSlot(), partition);
+    partitions.add(partition);
+    divideCache();
+    return partition;
+  }
+
+  private void pollLeaderships(ClusterClock clock) {
+    context.time().sample(clock);
+    // The rotation gives each partition in turn the first choice of worker credits.
+    Collections.rotate(leaderships, 1);
+    for (Leadership leadership : List.copyOf(leaderships)) {
+      leadership.poll();
+    }
+  }
+
+  public PartitionContext getContext() {
+    return context;
+  }
+
+  RunLoader getLoader() {
+    return loader;
+  }
+
+  void requestLoads() {
+    if (loader.hasQueuedWork()) {
+      context.turns().requestTurn();
+    }
+  }
+
+  void addLeadership(Leadership leadership) {
+    leaderships.add(leadership);
+    leadershipListeners.forEach(listener -> listener.accept(leadership));
+    context.turns().requestTurn();
+  }
+
+  void removeLeadership(Leadership leadership) {
+    leaderships.remove(leadership);
+  }
+
+  void countCommands(int count) {
+    commandCount += count;
+  }
+
+  private void divideCache() {
+    partitions.forEach(partition -> partition.setCacheBytes(cacheBytes / partitions.size()));
+  }
+
+  void remove(Partition partition) {
+    partitions.remove(partition);
+    divideCache();
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
+      if (partitionsBySlot[slot] == partition) {
+        partitionsBySlot[slot] = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ExpireWait;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Records timeouts. The first entry stamped at or after a deadline decides every wait with that
+ * deadline; the commands proposed here only write the outcomes, and so can be paced.
+ */
+final class TimerService extends DueIndexService {
+  private static final Pace PACE = new Pace(32, 128);
+
+  /** Decision times are kept for the lateness metric at this resolution. */
+  private static final long DECISION_RESOLUTION_MILLIS = 10;
+
+  private static final int MAX_DECISION_TIMES = 4_096;
+
+  /** From log time to the latest bound of true time when this leader first applied it. */
+  private final NavigableMap<Long, Long> decisionTimes = new TreeMap<>();
+
+  private long lastSampledLogTime;
+
+  TimerService(Leadership leadership) {
+    super(leadership, Table.TIMERS, PACE);
+  }
+
+  static Command createExpiry(String runId) {
+    return Command.newBuilder().setRunId(runId).setExpire(ExpireWait.getDefaultInstance()).build();
+  }
+
+  @Override
+  void handle(RunHandle run, Completion onDone) {
+    long deadline = run.getDueTime(Table.TIMERS);
+    leadership.submit(
+        createExpiry(run.getRunId()),
+        result -> {
+          boolean applied = !Results.isRetryable(result);
+          if (applied) {
+            recordLateness(deadline);
+          }
+          onDone.complete(applied);
+        });
+  }
+
+  @Override
+  public void onLogTime(long logTime) {
+    if (logTime - lastSampledLogTime >= DECISION_RESOLUTION_MILLIS) {
+      lastSampledLogTime = logTime;
+      decisionTimes.put(logTime, leadership.getContext().time().getLatest());
+      if (decisionTimes.size() > MAX_DECISION_TIMES) {
+        decisionTimes.pollFirstEntry();
+      }
+    }
+  }
+
+  private void recordLateness(long deadline) {
+    long now = leadership.getContext().time().getLatest();
+    Map.Entry<Long, Long> decision = decisionTimes.ceilingEntry(deadline);
+    long decidedAt = decision == null ? now : decision.getValue();
+    leadership.getContext().metrics().recordTimeout(decidedAt - deadline, now - deadline);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.mailrun.server.rpc;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.server.partition.Results;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the client requests that a node holds, and so its memory and its queueing delay. Commits,
+ * timeouts and purges do not pass through it: they drain the system, and have bounds of their own.
+ */
+public final class AdmissionControl {
+  private static final int MAX_COMMANDS = 4_096;
+  private static final long MAX_COMMAND_BYTES = 32 << 20;
+  private static final int MAX_READS = 4_096;
+  private static final int MAX_WAITING_READS = 65_536;
+
+  private int commandCount;
+  private long commandBytes;
+  private int readCount;
+  private int waitingReadCount;
+  private boolean diskNearlyFull;
+
+  public void setDiskNearlyFull(boolean diskNearlyFull) {
+    this.diskNearlyFull = diskNearlyFull;
+  }
+
+  /** Returns the refusal, or null if the caller must later call {@link #releaseCommand}. */
+  @Nullable CommandResult admitCommand(Command command) {
+    if (diskNearlyFull && (command.hasSend() || command.hasStart())) {
+      return Results.DISK_FULL;
+    }
+    if (commandCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {
+      return Results.OVERLOADED;
+    }
+    commandCount++;
+    commandBytes += command.getSerializedSize();
+    return null;
+  }
+
+  void releaseCommand(Command command) {
+    commandCount--;
+    commandBytes -= command.getSerializedSize();
+  }
+
+  /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */
+  boolean admitRead(boolean waitsForClose) {
+    if (waitsForClose ? waitingReadCount >= MAX_WAITING_READS : readCount >= MAX_READS) {
+      return false;
+    }
+    countRead(waitsForClose, 1);
+    return true;
+  }
+
+  void releaseRead(boolean waitsForClose) {
+    countRead(waitsForClose, -1);
+  }
+
+  private void countRead(boolean waitsForClose, int change) {
+    if (waitsForClose) {
+      waitingReadCount += change;
+    } else {
+      readCount += change;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.mailrun.server.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.TurnScheduler;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The client port: it owns the sessions of clients and workers, and closes the silent ones. */
+public final class ClientService {
+  private static final int MAX_SESSIONS = 16_384;
+  private static final long SWEEP_PERIOD_NANOS = MILLISECONDS.toNanos(250);
+  private static final long WORKER_TIMEOUT_NANOS =
+      MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS);
+  private static final long HELLO_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(600);
+
+  private final PartitionContext context;
+  private final RequestHandler requestHandler;
+  private final Dispatcher dispatcher;
+  private final Authorizer authorizer;
+  private final Supplier<@Nullable ClusterMap> map;
+  private final Set<ClientSession> sessions = new LinkedHashSet<>();
+  private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
+
+  public ClientService(
+      PartitionContext context,
+      RequestHandler requestHandler,
+      Dispatcher dispatcher,
+      Authorizer authorizer,
+      Supplier<@Nullable ClusterMap> map) {
+    this.context = context;
+    this.requestHandler = requestHandler;
+    this.dispatcher = dispatcher;
+    this.authorizer = authorizer;
+    this.map = map;
+    context.turns().addStage(TurnScheduler.Phase.SEND, this::flushSessions);
+    context.metrics().addGauge("mailrun.client.connections", "Client sessions", sessions::size);
+    scheduleSweep();
+  }
+
+  public ConnectionHandler createSession() {
+    return new ClientSession(this, dispatcher);
+  }
+
+  private void flushSessions() {
+    while (!sessionsWithOutput.isEmpty()) {
+      sessionsWithOutput.removeFirst().flush();
+    }
+  }
+
+  private void scheduleSweep() {
+    long scheduledNanos = getNanoTime();
+    context
+        .loop()
+        .schedule(
+            SWEEP_PERIOD_NANOS,
+            () -> {
+              // After a pause of this node, the pings of live workers are still unread.
+              if (getNanoTime() - scheduledNanos < 4 * SWEEP_PERIOD_NANOS) {
+                closeSilentSessions();
+              }
+              scheduleSweep();
+            });
+  }
+
+  private void closeSilentSessions() {
+    long nowNanos = getNanoTime();
+    List<ClientSession> silent =
+        sessions.stream()
+            .filter(session -> nowNanos - session.getLastFrameNanos() > getTimeoutNanos(session))
+            .toList();
+    silent.forEach(ClientSession::close);
+  }
+
+  private static long getTimeoutNanos(ClientSession session) {
+    if (session.getWorker() != null) {
+      return WORKER_TIMEOUT_NANOS;
+    }
+    return session.getRights().isEmpty() ? HELLO_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+  }
+
+  boolean add(ClientSession session) {
+    return sessions.size() < MAX_SESSIONS && sessions.add(session);
+  }
+
+  void remove(ClientSession session) {
+    sessions.remove(session);
+  }
+
+  void scheduleFlush(ClientSession session) {
+    sessionsWithOutput.add(session);
+    requestTurn();
+  }
+
+  void requestTurn() {
+    context.turns().requestTurn();
+  }
+
+  long getNanoTime() {
+    return context.loop().getNanoTime();
+  }
+
+  RequestHandler getRequestHandler() {
+    return requestHandler;
+  }
+
+  Authorizer getAuthorizer() {
+    return authorizer;
+  }
+
+  @Nullable ClusterMap getMap() {
+    return map.get();
+  }
+}

@@ -1,0 +1,222 @@
+package dev.mailrun.server.rpc;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.ClientHello;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.partition.Results;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The node's end of one client or worker connection. Its output leaves as one frame per turn. */
+final class ClientSession implements ConnectionHandler, WorkerSession.Link {
+  private final ClientService service;
+  private final Dispatcher dispatcher;
+  private @Nullable Connection connection;
+  private @Nullable WorkerSession worker;
+  private Set<Right> rights = Set.of();
+  private NodeFrame.@Nullable Builder output;
+  private int outputBytes;
+  private long lastFrameNanos;
+  private boolean closed;
+
+  ClientSession(ClientService service, Dispatcher dispatcher) {
+    this.service = service;
+    this.dispatcher = dispatcher;
+  }
+
+  Set<Right> getRights() {
+    return rights;
+  }
+
+  @Nullable WorkerSession getWorker() {
+    return worker;
+  }
+
+  long getLastFrameNanos() {
+    return lastFrameNanos;
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    this.connection = connection;
+    lastFrameNanos = service.getNanoTime();
+    if (!service.add(this)) {
+      reject(Results.create(ResultCode.RESULT_CODE_OVERLOADED, "Too many client connections"));
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
+    lastFrameNanos = service.getNanoTime();
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(true);
+    ClientFrame frame = ClientFrame.parser().parseFrom(input);
+    if (!closed && rights.isEmpty()) {
+      authenticate(frame.getHello());
+    }
+    if (!closed && frame.hasWorkerHello() && worker == null) {
+      attachWorker(frame.getWorkerHello());
+    }
+    if (!closed) {
+      handleFrame(frame);
+    }
+  }
+
+  private void handleFrame(ClientFrame frame) {
+    if (frame.hasKnownMapVersion()) {
+      ClusterMap map = service.getMap();
+      if (map != null && map.getVersion() > frame.getKnownMapVersion()) {
+        getOutput().setClusterMap(map);
+      }
+    }
+    if (frame.getPing()) {
+      getOutput();
+    }
+    WorkerSession attached = worker;
+    if (attached != null) {
+      frame.getStartedIsolatedTasksList().forEach(t -> dispatcher.markExecutingAlone(attached, t));
+    }
+    for (Request request : frame.getRequestsList()) {
+      service.getRequestHandler().handle(this, request);
+    }
+    if (attached != null) {
+      frame.getReleasedTasksList().forEach(token -> dispatcher.release(attached, token));
+      if (frame.getCredits() != 0) {
+        dispatcher.addCredits(attached, frame.getCredits());
+      }
+    }
+  }
+
+  private void authenticate(ClientHello hello) {
+    rights = service.getAuthorizer().getRights(hello.getAccessToken());
+    ClusterMap map = service.getMap();
+    if (rights.isEmpty()) {
+      reject(
+          Results.create(
+              ResultCode.RESULT_CODE_UNAUTHENTICATED, "The access token is missing or unknown"));
+    } else if (map == null) {
+      reject(
+          Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "The node has not joined a cluster"));
+    } else if (!hello.getClusterId().isEmpty()
+        && !hello.getClusterId().equals(map.getClusterId())) {
+      reject(
+          Results.create(
+              ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
+    }
+  }
+
+  private void attachWorker(WorkerHello hello) {
+    if (!rights.contains(Right.WORKER)) {
+      reject(RequestHandler.createDenial(Right.WORKER));
+      return;
+    }
+    if (hello.getWorkflowsList().stream().allMatch(n -> n.length() <= Limits.MAX_NAME_BYTES)) {
+      worker = dispatcher.attach(this, hello);
+    }
+    if (worker == null) {
+      reject(
+          Results.create(
+              ResultCode.RESULT_CODE_INVALID_ARGUMENT,
+              "A node accepts %d workflow names of at most %d bytes"
+                  .formatted(Dispatcher.MAX_WORKFLOWS, Limits.MAX_NAME_BYTES)));
+    }
+  }
+
+  private void reject(CommandResult cause) {
+    getOutput().setRejection(cause);
+    flush();
+    close();
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      service.remove(this);
+      Objects.requireNonNull(connection).close();
+      if (worker != null) {
+        dispatcher.detach(worker);
+      }
+    }
+  }
+
+  boolean isWritable() {
+    return !closed && Objects.requireNonNull(connection).isWritable();
+  }
+
+  void respond(Response response) {
+    getOutput().addResponses(response);
+    countOutput(response.getSerializedSize());
+  }
+
+  @Override
+  public boolean canSendTask() {
+    return isWritable();
+  }
+
+  @Override
+  public void sendTask(Task task) {
+    getOutput().addTasks(task);
+    countOutput(task.getSerializedSize());
+  }
+
+  @Override
+  public void sendAttachAddress(String clientAddress) {
+    getOutput().addAttachAddresses(clientAddress);
+  }
+
+  private NodeFrame.Builder getOutput() {
+    if (output == null) {
+      output = NodeFrame.newBuilder();
+      service.scheduleFlush(this);
+    }
+    return output;
+  }
+
+  private void countOutput(int sizeBytes) {
+    outputBytes += sizeBytes;
+    if (outputBytes >= Limits.PAGE_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() {
+    NodeFrame.Builder frame = output;
+    output = null;
+    outputBytes = 0;
+    if (frame != null && !closed && connection != null) {
+      connection.send(frame.build());
+      if (!connection.isWritable()) {
+        // A client that does not read its answers cannot make the node buffer more of them.
+        connection.setReading(false);
+      }
+    }
+  }
+
+  @Override
+  public void onWritable(Connection connection) {
+    connection.setReading(true);
+    service.requestTurn();
+  }
+
+  @Override
+  public void onClose(Connection connection, @Nullable Throwable cause) {
+    this.connection = connection;
+    close();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.mailrun.server.rpc;
+
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.Partition;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.server.partition.Results;
+import java.util.Locale;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes, validates and admits each request, and passes it to the leader of its slot. */
+public final class RequestHandler {
+  private static final CommandResult MALFORMED =
+      Results.create(
+          ResultCode.RESULT_CODE_INVALID_ARGUMENT,
+          "The request is not a command or query that a client can submit");
+
+  private final PartitionContext context;
+  private final Partitions partitions;
+  private final Dispatcher dispatcher;
+  private final AdmissionControl admission;
+  private final LongSupplier mapVersion;
+
+  public RequestHandler(
+      Partitions partitions,
+      Dispatcher dispatcher,
+      AdmissionControl admission,
+      LongSupplier mapVersion) {
+    this.context = partitions.getContext();
+    this.partitions = partitions;
+    this.dispatcher = dispatcher;
+    this.admission = admission;
+    this.mapVersion = mapVersion;
+  }
+
+  void handle(ClientSession session, Request request) {
+    CommandResult refusal =
+        switch (request.getCommand().getKindCase()) {
+          case KIND_NOT_SET -> request.hasQuery() ? handleQuery(session, request) : MALFORMED;
+          case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
+          case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
+          case START, SEND, CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER ->
+              handleCommand(session, request);
+        };
+    if (refusal != null) {
+      respond(session, request, refusal);
+    }
+  }
+
+  /** This and the other handlers return a refusal, or null if they will answer later. */
+  private @Nullable CommandResult handleCommand(ClientSession session, Request request) {
+    Command command = request.getCommand();
+    CommandResult refusal = checkCommand(session, command);
+    if (refusal != null) {
+      return refusal;
+    }
+    Partition partition = findPartition(request);
+    Leadership leadership = partition == null ? null : partition.getLeadership();
+    if (leadership == null) {
+      return partition == null ? Results.SLOT_MOVED : Results.NOT_LEADER;
+    }
+    long arrivalNanos = session.getLastFrameNanos();
+    refusal = admission.admitCommand(command);
+    if (refusal != null) {
+      recordSend(command, refusal, arrivalNanos);
+      return refusal;
+    }
+    leadership.submit(
+        command,
+        result -> {
+          admission.releaseCommand(command);
+          recordSend(command, result, arrivalNanos);
+          respond(session, request, result);
+        });
+    return null;
+  }
+
+  private void recordSend(Command command, CommandResult result, long arrivalNanos) {
+    if (command.hasSend()) {
+      context.metrics().recordSend(result.getCode(), context.loop().getNanoTime() - arrivalNanos);
+    }
+  }
+
+  private @Nullable CommandResult handleTaskCommand(ClientSession session, Request request) {
+    WorkerSession worker = session.getWorker();
+    if (worker == null) {
+      return Results.TASK_LOST;
+    }
+    CommandResult refusal = checkCommand(session, request.getCommand());
+    if (refusal != null) {
+      dispatcher.release(worker, request.getTaskToken());
+      return refusal;
+    }
+    dispatcher.submit(worker, request, result -> respond(session, request, result));
+    return null;
+  }
+
+  private static @Nullable CommandResult checkCommand(ClientSession session, Command command) {
+    Right right = Right.forCommand(command);
+    return session.getRights().contains(right)
+        ? CommandValidator.validate(command)
+        : createDenial(right);
+  }
+
+  private @Nullable CommandResult handleQuery(ClientSession session, Request request) {
+    Query query = request.getQuery();
+    if (session.getRights().stream().noneMatch(right -> right.permits(query))) {
+      return createDenial(Right.READ);
+    }
+    CommandResult refusal = CommandValidator.validate(query);
+    if (refusal != null) {
+      return refusal;
+    }
+    Partition partition = findPartition(request);
+    Leadership leadership = partition == null ? null : partition.getLeadership();
+    if (leadership == null) {
+      return partition == null ? Results.SLOT_MOVED : Results.NOT_LEADER;
+    }
+    boolean waitsForClose = query.getDescribe().getWaitMs() > 0;
+    if (!session.isWritable() || !admission.admitRead(waitsForClose)) {
+      return Results.OVERLOADED;
+    }
+    leadership
+        .getReader()
+        .read(
+            query,
+            result -> {
+              admission.releaseRead(waitsForClose);
+              if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
+                respond(session, request, Results.NOT_LEADER);
+              } else if (!session.isWritable()) {
+                respond(session, request, Results.OVERLOADED);
+              } else {
+                session.respond(
+                    Response.newBuilder().setId(request.getId()).setQueryResult(result).build());
+              }
+            });
+    return null;
+  }
+
+  static CommandResult createDenial(Right right) {
+    return Results.create(
+        ResultCode.RESULT_CODE_PERMISSION_DENIED,
+        "The access token lacks the " + right.name().toLowerCase(Locale.ROOT) + " right");
+  }
+
+  private @Nullable Partition findPartition(Request request) {
+    Query query = request.getQuery();
+    int slot =
+        switch (query.getKindCase()) {
+          case KIND_NOT_SET -> Slots.computeSlot(request.getCommand().getRunId());
+          case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
+          case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
+          case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY ->
+              Slots.computeSlot(query.getRunId());
+        };
+    return partitions.findPartition(slot);
+  }
+
+  private void respond(ClientSession session, Request request, CommandResult result) {
+    Response.Builder response = Response.newBuilder().setId(request.getId()).setResult(result);
+    if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER
+        || result.getCode() == ResultCode.RESULT_CODE_SLOT_MOVED) {
+      Partition partition = findPartition(request);
+      response
+          .setLeaderNodeId(partition == null ? 0 : partition.getReplica().getLeaderNodeId())
+          .setMapVersion(mapVersion.getAsLong());
+    }
+    session.respond(response.build());
+  }
+}

@@ -1,0 +1,33 @@
+package dev.mailrun.server.rpc;
+
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Query;
+
+/** What an access token permits. */
+public enum Right {
+  /** Starts runs and sends events. */
+  SEND,
+  /** Executes tasks, and reads the histories that they need. */
+  WORKER,
+  READ,
+  /** Cancels, terminates and resumes runs, acknowledges dead letters and manages the cluster. */
+  ADMIN,
+  /** Delivers the commands of an outbox. Only nodes have it. */
+  NODE;
+
+  /** Returns the right that {@code command} needs. */
+  public static Right forCommand(Command command) {
+    return switch (command.getKindCase()) {
+      case START, SEND -> CommandValidator.isOutboxCommand(command) ? NODE : SEND;
+      case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER -> ADMIN;
+      case COMMIT, FAIL_TASK -> WORKER;
+      case EXPIRE, PURGE, COMPLETE_DELIVERY, KIND_NOT_SET -> NODE;
+    };
+  }
+
+  /** Returns whether this right is enough for {@code query}. */
+  boolean permits(Query query) {
+    return this == READ || (this == WORKER && query.hasReadHistory());
+  }
+}
