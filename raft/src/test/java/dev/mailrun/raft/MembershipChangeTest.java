@@ -1,0 +1,94 @@
+package dev.mailrun.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.mailrun.raft.Message.Append;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipChangeTest {
+  private final TestGroup group = TestGroup.createWithLeader(3, 1);
+  private final RaftNode leader = group.getNode(1);
+
+  @Test
+  void learnerCatchesUpAndCountsOnlyAfterPromotion() {
+    leader.proposeMembership(leader.getMembership().withLearner(4));
+    group.runUntil(() -> leader.isFollowerResponsive(4));
+    group.isolate(2, 3);
+    group.get(1).propose("a");
+    group.settle();
+    assertThat(group.get(1).getCommittedCommands()).isEmpty();
+
+    group.isolate(3);
+    leader.proposeMembership(leader.getMembership().withVoter(4));
+    group.runTicks(4);
+
+    assertThat(leader.isMembershipCommitted()).isTrue();
+    assertThat(group.get(4).getCommittedCommands()).containsExactly("a");
+  }
+
+  @Test
+  void changeWaitsForPreviousChange() {
+    assertThat(leader.proposeMembership(leader.getMembership().without(3))).isPositive();
+    assertThat(leader.proposeMembership(leader.getMembership().without(2))).isZero();
+  }
+
+  @Test
+  void changeWaitsForCommitInOwnTerm() {
+    group.dropFilter = envelope -> envelope.payload() instanceof Append;
+    leader.transferLeadership(2);
+    group.settle();
+
+    assertThat(group.getLeaderIds()).containsExactly(2);
+    assertThat(group.getNode(2).proposeMembership(leader.getMembership().without(3))).isZero();
+  }
+
+  @Test
+  void changeOfTwoVotersIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> leader.proposeMembership(Membership.ofVoters(List.of(1, 2, 4))));
+  }
+
+  @Test
+  void removedLeaderHandsOverWithoutTimeout() {
+    leader.proposeMembership(leader.getMembership().without(1));
+    group.settle();
+
+    assertThat(group.getLeaderIds()).hasSize(1).doesNotContain(1);
+  }
+
+  @Test
+  void truncatedChangeIsReverted() {
+    Membership original = leader.getMembership();
+    group.isolate(1);
+    leader.proposeMembership(original.withLearner(4));
+    group.runTicks(30);
+    group.heal();
+    group.runTicks(4);
+
+    assertThat(leader.getMembership()).isEqualTo(original);
+  }
+
+  @Test
+  void forcedMembershipRestoresGroupThatLostItsMajority() {
+    group.get(1).propose("a");
+    group.settle();
+    group.isolate(1, 2);
+    group.runTicks(30);
+    group.getNode(3).forceMembership(new Membership(List.of(3), List.of(4)));
+    group.settle();
+    group.get(3).propose("b");
+    group.runTicks(2);
+
+    assertThat(group.getNode(3).isFollowerResponsive(4)).isTrue();
+    assertThat(group.get(3).getCommittedCommands()).containsExactly("a", "b");
+  }
+
+  @Test
+  void encodingRoundTrips() {
+    Membership membership = new Membership(List.of(900, 3, 70_000), List.of(5));
+
+    assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
+  }
+}

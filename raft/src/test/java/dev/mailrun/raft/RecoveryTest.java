@@ -1,0 +1,129 @@
+package dev.mailrun.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.raft.Message.VoteReply;
+import dev.mailrun.raft.Message.VoteRequest;
+import dev.mailrun.raft.TestReplica.DiskImage;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private final TestGroup group = TestGroup.createWithLeader(3, 0);
+
+  @Test
+  void emptiedReplicaRecoversAndRecordsVoteForLeader() {
+    commitWithout(3, "a");
+    group.heal();
+    group.get(2).restart(DiskImage.createEmpty());
+    group.runUntil(() -> !group.getNode(2).isSuspect());
+
+    assertThat(group.get(2).log.getLastIndex()).isEqualTo(group.get(1).log.getLastIndex());
+    assertThat(group.get(2).disk.hardState())
+        .isEqualTo(new HardState(group.getNode(1).getTerm(), 1, false));
+  }
+
+  @Test
+  void emptiedReplicaDoesNotElectLaggingReplica() {
+    commitWithout(3, "a");
+    group.get(2).restart(DiskImage.createEmpty());
+    group.isolate(1);
+    group.runTicks(100);
+    assertThat(group.getLeaderIds()).isEmpty();
+
+    group.heal();
+    group.runUntil(() -> !group.getNode(2).isSuspect());
+    group.runTicks(1);
+
+    assertThat(group.get(3).getCommittedCommands()).containsExactly("a");
+  }
+
+  @Test
+  void suspectReplicaCountsTowardNoQuorum() {
+    group.isolate(3);
+    group.get(2).restart(group.get(2).disk.asSuspect());
+    long index = group.get(1).propose("a");
+    long readId = group.getNode(1).requestRead();
+    group.runTicks(3);
+
+    assertThat(group.getNode(1).getMatchIndex(2)).isGreaterThanOrEqualTo(index);
+    assertThat(group.getNode(1).getCommitIndex()).isLessThan(index);
+    assertThat(group.getNode(1).getConfirmedReadId()).isLessThan(readId);
+    group.runTicks(TestGroup.SETTINGS.maxElectionTicks());
+    assertThat(group.getLeaderIds()).isEmpty();
+    assertThat(group.getNode(2).isSuspect()).isTrue();
+  }
+
+  @Test
+  void intactReplicaCountsAtOnceAfterRestart() {
+    group.isolate(1);
+    group.get(2).restart();
+    group.runTicks(TestGroup.SETTINGS.maxElectionTicks());
+
+    assertThat(group.getLeaderIds()).hasSize(1).doesNotContain(1);
+  }
+
+  @Test
+  void heartbeatRevealsRollbackThatHostMissed() {
+    DiskImage backup = group.get(2).disk;
+    commitWithout(3, "a");
+    group.get(2).restart(backup);
+    group.runTicks(1);
+    assertThat(group.getNode(2).isSuspect()).isTrue();
+
+    group.heal();
+    group.runUntil(() -> !group.getNode(2).isSuspect());
+    assertThat(group.get(2).getCommittedCommands()).containsExactly("a");
+  }
+
+  @Test
+  void suspectMajorityRecoversFromLastCopyOnceEveryReplicaAnswers() {
+    commitWithout(3, "a");
+    group.get(1).restart(DiskImage.createEmpty());
+    group.get(3).restart(DiskImage.createEmpty());
+    group.runTicks(50);
+    assertThat(group.getLeaderIds()).isEmpty();
+
+    group.heal();
+    group.runUntil(() -> group.replicas.stream().noneMatch(replica -> replica.node.isSuspect()));
+
+    assertThat(group.getLeaderIds()).containsExactly(2);
+    assertThat(group.get(2).getCommittedCommands()).containsExactly("a");
+  }
+
+  @Test
+  void groupRestoredFromCopiesElectsLongestLog() {
+    commitWithout(3, "a");
+    group.heal();
+    group.replicas.forEach(replica -> replica.restart(replica.disk.asSuspect()));
+    group.runUntil(() -> group.replicas.stream().noneMatch(replica -> replica.node.isSuspect()));
+    group.runTicks(1);
+
+    assertThat(group.get(3).getCommittedCommands()).containsExactly("a");
+  }
+
+  @Test
+  void forgottenVoteCannotCompleteAnElection() {
+    TestGroup five = TestGroup.createWithLeader(5, 0);
+    long term = five.getNode(2).getTerm() + 1;
+    long lastIndex = five.get(2).log.getLastIndex();
+    VoteRequest request = new VoteRequest(term, false, lastIndex, term - 1);
+    five.isolate(2);
+    five.getNode(3).receive(2, request);
+    five.get(3).sync();
+    five.get(3).restart(DiskImage.createEmpty());
+    five.runUntil(() -> !five.getNode(3).isSuspect());
+
+    five.getNode(4).receive(2, request);
+    five.get(4).sync();
+
+    assertThat(five.getNode(4).getTerm()).isEqualTo(term);
+    assertThat(five.inFlight).noneMatch(e -> e.payload() instanceof VoteReply r && r.granted());
+  }
+
+  private void commitWithout(int nodeId, String command) {
+    group.isolate(nodeId);
+    group.get(1).propose(command);
+    group.settle();
+    assertThat(group.get(1).getCommittedCommands()).contains(command);
+  }
+}
