@@ -141,7 +141,7 @@ final class TestGroup {
     long fromIndex = Math.max(replica.checkedIndex, replica.log.getBaseIndex()) + 1;
     for (long index = fromIndex; index <= node.getCommitIndex(); index++) {
       Entry entry = replica.log.getEntry(index);
-      assertThat(entry).isEqualTo(committedEntries.computeIfAbsent(index, unused -> entry));
+      assertThat(entry).isEqualTo(committedEntries.computeIfAbsent(index, _ -> entry));
     }
     replica.checkedIndex = node.getCommitIndex();
     maxCommitIndex = Math.max(maxCommitIndex, node.getCommitIndex());
