@@ -1,6 +1,8 @@
 package dev.mailrun.cluster;
 
+import dev.mailrun.cluster.map.NodeLabels;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How one node takes part in a cluster. Addresses have the form host:port, and all but {@code
@@ -23,6 +25,10 @@ public record MemberSettings(
   public MemberSettings {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("The node name must not be empty");
+    }
+    if (!Stream.of(name, zone, peerAddress, clientAddress, httpAddress).allMatch(NodeLabels::isValid)) {
+      throw new IllegalArgumentException(
+          "The node's name, zone and addresses must each have " + NodeLabels.RULE);
     }
     seedAddresses = seedAddresses.isEmpty() ? List.of(peerAddress) : List.copyOf(seedAddresses);
   }

@@ -1,0 +1,36 @@
+package dev.mailrun.cluster;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Chooses the nodes whose clocks a node samples, mostly over connections that it has anyway. */
+final class ClockPeers {
+  private static final int MIN_PEERS = 4;
+
+  private ClockPeers() {}
+
+  /** Returns the nodes that share a partition with {@code nodeId}, plus successors if too few do. */
+  static List<Integer> choosePeers(Topology topology, int nodeId) {
+    SortedSet<Integer> peers = new TreeSet<>();
+    for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
+      List<Integer> nodeIds = Topology.listInvolvedNodeIds(partition);
+      if (nodeIds.contains(nodeId)) {
+        peers.addAll(nodeIds);
+      }
+    }
+    peers.remove(nodeId);
+    List<Integer> nodeIds = topology.getMap().getNodesList().stream().map(NodeInfo::getId).toList();
+    int ownIndex = nodeIds.indexOf(nodeId);
+    for (int distance = 1; distance <= nodeIds.size() && peers.size() < MIN_PEERS; distance++) {
+      int candidate = nodeIds.get((ownIndex + distance) % nodeIds.size());
+      if (candidate != nodeId && (topology.isAlive(candidate) || nodeIds.size() <= MIN_PEERS + 1)) {
+        peers.add(candidate);
+      }
+    }
+    return List.copyOf(peers);
+  }
+}

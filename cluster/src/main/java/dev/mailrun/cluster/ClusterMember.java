@@ -1,0 +1,245 @@
+package dev.mailrun.cluster;
+
+import static dev.mailrun.cluster.AdminErrors.createError;
+
+import dev.mailrun.cluster.control.StatusBuilder;
+import dev.mailrun.cluster.formation.Founder;
+import dev.mailrun.cluster.formation.Joiner;
+import dev.mailrun.cluster.formation.MembershipStore;
+import dev.mailrun.cluster.formation.SeedService;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.PeerListener;
+import dev.mailrun.cluster.peer.SeedClient;
+import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.cluster.wire.AdminError;
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.replication.StateMachine;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in a cluster: its identity, its connections, cluster time, the map and the life
+ * cycle of its replicas. It is confined to the loop and deterministic.
+ *
+ * <p>An empty node waits until a seed admits it or an operator forms a cluster. Only then does it
+ * have an ID, a map, a clock and replicas.
+ */
+public final class ClusterMember {
+  private final MemberSettings settings;
+  private final MemberEnvironment environment;
+  private final ReplicaManagerFactory replicaManagerFactory;
+  private final StateMachine.Factory partitionFactory;
+  private final NodeInfo self;
+  private final MembershipStore store;
+  private final ConnectionMessenger messenger;
+  private final SeedClient seedClient;
+  private final Joiner joiner;
+  private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
+  private IntToLongFunction commandCounter = _ -> 0;
+  private @Nullable Topology topology;
+  private @Nullable JoinedMember joined;
+  private @Nullable Closeable listener;
+  private boolean stopping;
+
+  /**
+   * Creates a member that does nothing until {@link #start}.
+   *
+   * @param partitionFactory creates the state machines of partitions; a new one has empty metadata
+   */
+  public ClusterMember(
+      MemberSettings settings,
+      MemberEnvironment environment,
+      ReplicaManagerFactory replicaManagerFactory,
+      int supportedStateMachineVersion,
+      StateMachine.Factory partitionFactory) {
+    this.settings = settings;
+    this.environment = environment;
+    this.replicaManagerFactory = replicaManagerFactory;
+    this.partitionFactory = partitionFactory;
+    this.self = describeSelf(settings, supportedStateMachineVersion);
+    this.store = new MembershipStore(environment);
+    this.messenger =
+        new ConnectionMessenger(
+            environment.loop(),
+            environment.turns(),
+            environment.network(),
+            nodeId -> topology == null ? null : topology.findNode(nodeId));
+    this.seedClient = new SeedClient(environment.loop(), environment.network());
+    this.joiner =
+        new Joiner(
+            environment.loop(), seedClient, store, self, settings.seedAddresses(), this::onAdmitted);
+  }
+
+  /** Opens the peer port and, on a node that has joined before, recovers the replicas. */
+  public void start() throws IOException {
+    store.load();
+    var seedService =
+        new SeedService(environment.loop(), joiner, store, () -> topology, this::requestJoin);
+    var peerListener = new PeerListener(environment.loop(), messenger, seedService);
+    listener =
+        environment.network().listen(settings.peerListenAddress(), peerListener::createHandler);
+    if (store.getNodeId() == 0) {
+      joiner.start();
+    } else {
+      startJoinedMember();
+    }
+  }
+
+  /** Returns 0 until the node has joined. */
+  public int getNodeId() {
+    return store.getNodeId();
+  }
+
+  /** Returns null until the node has joined. */
+  public @Nullable ClusterMap getMap() {
+    return topology == null ? null : topology.getMap();
+  }
+
+  /** Calls {@code mapListener} with each later map. The first call precedes every replica. */
+  public void addMapListener(Consumer<ClusterMap> mapListener) {
+    mapListeners.add(mapListener);
+  }
+
+  public ClusterClock getClock() {
+    return () -> joined == null ? null : joined.getClock().getInterval();
+  }
+
+  public PeerMessenger getMessenger() {
+    return messenger;
+  }
+
+  public ClusterAdmin getAdmin() {
+    return this::executeAdminRequest;
+  }
+
+  /** Returns whether the node has cluster time, and its replicas have caught up since it started. */
+  public boolean isReady() {
+    return !stopping && joined != null && joined.isReady();
+  }
+
+  /** Returns the local replicas, including that of the controller group. */
+  public List<ReplicaStatus> listReplicas() {
+    return joined == null ? List.of() : joined.listReplicas();
+  }
+
+  public int getPeerConnectionCount() {
+    return messenger.getConnectionCount();
+  }
+
+  /** Sets the source of load: the cumulative command count of a partition, which may restart. */
+  public void setCommandCounter(IntToLongFunction newCommandCounter) {
+    commandCounter = newCommandCounter;
+  }
+
+  /** Hands over every leadership, closes the peer port, and runs {@code onStopped} on the loop. */
+  public void shutDown(Runnable onStopped) {
+    stopping = true;
+    joiner.stop();
+    store.close();
+    if (joined == null) {
+      environment.loop().execute(() -> closePeerPort(onStopped));
+    } else {
+      joined.shutDown(() -> closePeerPort(onStopped));
+    }
+  }
+
+  private void onAdmitted() {
+    try {
+      if (!stopping) {
+        startJoinedMember();
+      }
+    } catch (IOException e) {
+      environment.onFatalError().accept(e);
+    }
+  }
+
+  private void startJoinedMember() throws IOException {
+    ClusterMap map = store.getMap();
+    if (map.getStateMachineVersion() > self.getSupportedStateMachineVersion()) {
+      throw new IllegalStateException(
+          "The cluster uses state machine version %d, and this release supports only %d"
+              .formatted(map.getStateMachineVersion(), self.getSupportedStateMachineVersion()));
+    }
+    var storedTopology = new Topology(map);
+    installTopology(storedTopology);
+    messenger.start(
+        new ConnectionMessenger.Identity(map.getClusterId(), getNodeId(), settings.peerAddress()));
+    joined =
+        new JoinedMember(
+            new JoinedMember.Context(
+                self.toBuilder().setId(getNodeId()).build(),
+                settings.timeouts(),
+                environment,
+                store,
+                messenger,
+                partitionId -> commandCounter.applyAsLong(partitionId),
+                this::installTopology),
+            storedTopology,
+            replicaManagerFactory,
+            partitionFactory);
+    joined.start();
+  }
+
+  private void installTopology(Topology newTopology) {
+    topology = newTopology;
+    store.saveMap(newTopology.getMap());
+    mapListeners.forEach(mapListener -> mapListener.accept(newTopology.getMap()));
+  }
+
+  private void requestJoin(NodeInfo applicant) {
+    if (joined != null) {
+      joined.requestJoin(applicant);
+    }
+  }
+
+  private void executeAdminRequest(AdminRequest request, Consumer<AdminResponse> onResponse) {
+    if (joined != null) {
+      joined.getAdmin().execute(request, onResponse);
+    } else if (request.hasInit()) {
+      Consumer<ClusterMap> onFounded =
+          map -> onResponse.accept(StatusBuilder.describeMap(new Topology(map)));
+      new Founder(seedClient, environment.random(), request.getInit(), onFounded, onResponse)
+          .start(settings.seedAddresses());
+    } else {
+      onResponse.accept(
+          createError(
+              AdminError.Code.NOT_INITIALIZED,
+              "This node has not joined a cluster; form one with `mailrun cluster init`"));
+    }
+  }
+
+  private void closePeerPort(Runnable onClosed) {
+    messenger.close();
+    try {
+      if (listener != null) {
+        listener.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    onClosed.run();
+  }
+
+  private static NodeInfo describeSelf(MemberSettings settings, int stateMachineVersion) {
+    return NodeInfo.newBuilder()
+        .setName(settings.name())
+        .setZone(settings.zone())
+        .setPeerAddress(settings.peerAddress())
+        .setClientAddress(settings.clientAddress())
+        .setHttpAddress(settings.httpAddress())
+        .setSupportedStateMachineVersion(stateMachineVersion)
+        .build();
+  }
+}

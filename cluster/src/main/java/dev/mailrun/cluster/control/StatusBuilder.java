@@ -1,0 +1,85 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.NodeStatus;
+import dev.mailrun.cluster.wire.PartitionHealth;
+import dev.mailrun.cluster.wire.PartitionStatus;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.PartitionInfo;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Combines a map with leaders' reports into the status that an operator sees. */
+public final class StatusBuilder {
+  private StatusBuilder() {}
+
+  /** Returns a status without reports. */
+  public static AdminResponse describeMap(Topology topology) {
+    return AdminResponse.newBuilder().setStatus(buildStatus(topology, _ -> null)).build();
+  }
+
+  static ClusterStatus.Builder buildStatus(
+      Topology topology, IntFunction<@Nullable LeaderReport> reports) {
+    ClusterMap map = topology.getMap();
+    ClusterStatus.Builder status =
+        ClusterStatus.newBuilder()
+            .setClusterId(map.getClusterId())
+            .setMapVersion(map.getVersion())
+            .setReplicationFactor(map.getReplicationFactor())
+            .setStateMachineVersion(map.getStateMachineVersion())
+            .setController(describeGroup(topology, topology.getControllerGroup(), reports));
+    Map<Integer, NodeStatus.Builder> nodes = new TreeMap<>();
+    map.getNodesList().forEach(n -> nodes.put(n.getId(), NodeStatus.newBuilder().setInfo(n)));
+    for (PartitionInfo partition : map.getPartitionsList()) {
+      PartitionStatus partitionStatus = describeGroup(topology, partition, reports);
+      status.addPartitions(partitionStatus);
+      Topology.listInvolvedNodeIds(partition).stream()
+          .filter(nodes::containsKey)
+          .forEach(nodeId -> addReplica(nodes.get(nodeId), partitionStatus));
+    }
+    nodes.values().forEach(status::addNodes);
+    return status;
+  }
+
+  static PartitionHealth assessHealth(
+      Topology topology, PartitionInfo group, @Nullable LeaderReport leader) {
+    if (leader == null) {
+      return topology.hasLiveMajority(group)
+          ? PartitionHealth.PARTITION_HEALTH_UNKNOWN
+          : PartitionHealth.PARTITION_HEALTH_UNAVAILABLE;
+    }
+    return leader.report().getInSyncNodeIdsCount() >= group.getReplicaNodeIdsCount()
+        ? PartitionHealth.PARTITION_HEALTH_HEALTHY
+        : PartitionHealth.PARTITION_HEALTH_DEGRADED;
+  }
+
+  private static PartitionStatus describeGroup(
+      Topology topology, PartitionInfo group, IntFunction<@Nullable LeaderReport> reports) {
+    LeaderReport leader = reports.apply(group.getId());
+    PartitionStatus.Builder status =
+        PartitionStatus.newBuilder().setInfo(group).setHealth(assessHealth(topology, group, leader));
+    if (leader != null) {
+      status
+          .setLeaderNodeId(leader.leaderNodeId())
+          .addAllInSyncNodeIds(leader.report().getInSyncNodeIdsList())
+          .setLoad(leader.report().getLoad())
+          .setSizeBytes(leader.report().getSizeBytes());
+    }
+    return status.build();
+  }
+
+  private static void addReplica(NodeStatus.Builder node, PartitionStatus partition) {
+    node.setReplicaCount(node.getReplicaCount() + 1)
+        .setSlotCount(node.getSlotCount() + Topology.getSlots(partition.getInfo()).size())
+        .setReplicaLoad(node.getReplicaLoad() + partition.getLoad())
+        .setSizeBytes(node.getSizeBytes() + partition.getSizeBytes());
+    if (partition.getLeaderNodeId() == node.getInfo().getId()) {
+      node.setLeaderCount(node.getLeaderCount() + 1)
+          .setLeaderLoad(node.getLeaderLoad() + partition.getLoad());
+    }
+  }
+}

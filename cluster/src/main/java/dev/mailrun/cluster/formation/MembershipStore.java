@@ -1,0 +1,176 @@
+package dev.mailrun.cluster.formation;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.wire.Admission;
+import dev.mailrun.cluster.wire.AdmissionRecord;
+import dev.mailrun.cluster.wire.Founding;
+import dev.mailrun.cluster.wire.MembershipRecord;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.storage.CorruptionException;
+import dev.mailrun.storage.DataDirectory;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's identity and last map in its data directory, so that a restart needs neither a
+ * seed nor a controller. Either of its two files is enough to recover the identity.
+ *
+ * <p>A node may create the founding replicas, which vote at once, only if the founding record names
+ * its disk token. An emptied, restored or damaged directory therefore never does so a second time.
+ */
+public final class MembershipStore {
+  private static final String ADMISSION_FILE = "admission";
+  private static final String MEMBERSHIP_FILE = "membership";
+  private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipStore.class);
+
+  private final MemberEnvironment environment;
+  private AdmissionRecord admissionRecord = AdmissionRecord.getDefaultInstance();
+  private MembershipRecord membership = MembershipRecord.getDefaultInstance();
+  private boolean damaged;
+  private boolean dirty;
+  private boolean writing;
+  private boolean closed;
+
+  public MembershipStore(MemberEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Reads the files. It blocks, and must precede the recovery of the replicas. */
+  public void load() {
+    DataDirectory directory = environment.directory();
+    AdmissionRecord storedAdmission = readFile(ADMISSION_FILE, AdmissionRecord.parser());
+    MembershipRecord storedMembership = readFile(MEMBERSHIP_FILE, MembershipRecord.parser());
+    if (storedAdmission != null) {
+      admissionRecord = storedAdmission;
+    }
+    membership = storedMembership != null ? storedMembership : deriveMembership(admissionRecord);
+    boolean untrusted = damaged || directory.getOrigin() == DataDirectory.Origin.COPY;
+    if (getNodeId() != 0 && untrusted) {
+      membership = membership.toBuilder().setBootstrapPending(false).build();
+      directory.write(MEMBERSHIP_FILE, membership.toByteString());
+    } else if (getNodeId() == 0 && (untrusted || storedAdmission == null)) {
+      long diskToken = environment.random().nextLong();
+      admissionRecord = AdmissionRecord.newBuilder().setDiskToken(diskToken).build();
+      directory.write(ADMISSION_FILE, admissionRecord.toByteString());
+    }
+  }
+
+  /** Returns 0 until the node is admitted. */
+  public int getNodeId() {
+    return membership.getNodeId();
+  }
+
+  public ClusterMap getMap() {
+    return membership.getMap();
+  }
+
+  public boolean isBootstrapPending() {
+    return membership.getBootstrapPending();
+  }
+
+  public Founding getFounding() {
+    return admissionRecord.getAdmission().getFounding();
+  }
+
+  long getDiskToken() {
+    return admissionRecord.getDiskToken();
+  }
+
+  void saveAdmission(Admission admission, Runnable onDurable) {
+    AdmissionRecord newRecord = admissionRecord.toBuilder().setAdmission(admission).build();
+    writeFile(
+        ADMISSION_FILE,
+        newRecord,
+        () -> {
+          admissionRecord = newRecord;
+          saveMembership(deriveMembership(newRecord));
+          onDurable.run();
+        });
+  }
+
+  /** Stores {@code map} in the background. */
+  public void saveMap(ClusterMap map) {
+    if (map.getVersion() > getMap().getVersion()) {
+      saveMembership(membership.toBuilder().setMap(map).build());
+    }
+  }
+
+  public void markBootstrapped() {
+    saveMembership(membership.toBuilder().setBootstrapPending(false).build());
+  }
+
+  /** Starts no further writes. */
+  public void close() {
+    closed = true;
+  }
+
+  private static MembershipRecord deriveMembership(AdmissionRecord record) {
+    Admission admission = record.getAdmission();
+    Founding founding = admission.getFounding();
+    // Founders have the IDs from 1, in the order of the tokens.
+    int index = admission.getNodeId() - 1;
+    boolean founder =
+        index >= 0
+            && index < founding.getDiskTokensCount()
+            && founding.getDiskTokens(index) == record.getDiskToken();
+    return MembershipRecord.newBuilder()
+        .setNodeId(admission.getNodeId())
+        .setMap(admission.hasMap() ? admission.getMap() : founding.getMap())
+        .setBootstrapPending(founder)
+        .build();
+  }
+
+  private void saveMembership(MembershipRecord newMembership) {
+    membership = newMembership;
+    dirty = true;
+    writeMembershipIfDirty();
+  }
+
+  private void writeMembershipIfDirty() {
+    if (dirty && !writing && !closed) {
+      dirty = false;
+      writing = true;
+      writeFile(
+          MEMBERSHIP_FILE,
+          membership,
+          () -> environment.loop().schedule(MIN_WRITE_INTERVAL_NANOS, this::allowNextWrite));
+    }
+  }
+
+  private void allowNextWrite() {
+    writing = false;
+    writeMembershipIfDirty();
+  }
+
+  private void writeFile(String name, MessageLite contents, Runnable onDurable) {
+    environment
+        .fileWriter()
+        .execute(
+            () -> {
+              try {
+                environment.directory().write(name, contents.toByteString());
+                environment.loop().execute(onDurable);
+              } catch (RuntimeException e) {
+                environment.onFatalError().accept(e);
+              }
+            });
+  }
+
+  private <T> @Nullable T readFile(String name, Parser<T> parser) {
+    try {
+      ByteString contents = environment.directory().read(name);
+      return contents == null ? null : parser.parseFrom(contents);
+    } catch (CorruptionException | InvalidProtocolBufferException e) {
+      LOG.warn("Ignoring the damaged file {}: {}", name, e.getMessage());
+      damaged = true;
+      return null;
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.mailrun.cluster.map;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, indexed cluster map. It presents the controller as one more group, with ID 0, so
+ * that the code that moves and repairs replicas needs no second version for it.
+ */
+public final class Topology {
+  public static final int CONTROLLER_GROUP_ID = 0;
+
+  private final ClusterMap map;
+  private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
+  private final Map<Integer, PartitionInfo> groupsById = new HashMap<>();
+  private final List<PartitionInfo> groups = new ArrayList<>();
+  private int lastPartitionId;
+
+  public Topology(ClusterMap map) {
+    this.map = map;
+    map.getNodesList().forEach(node -> nodesById.put(node.getId(), node));
+    groups.add(
+        PartitionInfo.newBuilder()
+            .setId(CONTROLLER_GROUP_ID)
+            .setFirstSlot(Slots.COUNT)
+            .setEndSlot(Slots.COUNT + 1)
+            .addAllReplicaNodeIds(map.getControllerNodeIdsList())
+            .addAllTargetNodeIds(map.getTargetControllerNodeIdsList())
+            .build());
+    groups.addAll(map.getPartitionsList());
+    for (PartitionInfo group : groups) {
+      groupsById.put(group.getId(), group);
+      lastPartitionId = Math.max(lastPartitionId, group.getId());
+    }
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public long getVersion() {
+    return map.getVersion();
+  }
+
+  public @Nullable NodeInfo findNode(int nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  /** Returns the newest node named {@code name}. A dead node may share it with its replacement. */
+  public @Nullable NodeInfo findNodeByName(String name) {
+    for (NodeInfo node : map.getNodesList().reversed()) {
+      if (node.getName().equals(name)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  public boolean isAlive(int nodeId) {
+    NodeInfo node = nodesById.get(nodeId);
+    return node != null && node.getState() != NodeState.NODE_STATE_DEAD;
+  }
+
+  public boolean hasLiveMajority(PartitionInfo group) {
+    long liveCount = group.getReplicaNodeIdsList().stream().filter(this::isAlive).count();
+    return 2 * liveCount > group.getReplicaNodeIdsCount();
+  }
+
+  public @Nullable PartitionInfo findGroup(int groupId) {
+    return groupsById.get(groupId);
+  }
+
+  public PartitionInfo getControllerGroup() {
+    return groups.getFirst();
+  }
+
+  /** Returns the controller group, followed by the partitions in slot order. */
+  public List<PartitionInfo> listGroups() {
+    return groups;
+  }
+
+  public int getLastPartitionId() {
+    return lastPartitionId;
+  }
+
+  public static SlotRange getSlots(PartitionInfo group) {
+    return new SlotRange(group.getFirstSlot(), group.getEndSlot());
+  }
+
+  /** Returns the members that {@code group} should end up with, the preferred leader first. */
+  public static List<Integer> getDesiredNodeIds(PartitionInfo group) {
+    return isMoving(group) ? group.getTargetNodeIdsList() : group.getReplicaNodeIdsList();
+  }
+
+  /** Returns every node that has a replica of {@code group} or is getting one. */
+  public static List<Integer> listInvolvedNodeIds(PartitionInfo group) {
+    if (!isMoving(group)) {
+      return group.getReplicaNodeIdsList();
+    }
+    var nodeIds = new LinkedHashSet<>(group.getReplicaNodeIdsList());
+    nodeIds.addAll(group.getTargetNodeIdsList());
+    return List.copyOf(nodeIds);
+  }
+
+  public static boolean isMoving(PartitionInfo group) {
+    return group.getTargetNodeIdsCount() > 0;
+  }
+}

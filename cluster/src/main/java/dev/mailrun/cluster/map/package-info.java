@@ -1,0 +1,2 @@
+/** Lookups in the cluster map, and its deltas. */
+package dev.mailrun.cluster.map;

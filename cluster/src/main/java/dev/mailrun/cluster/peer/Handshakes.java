@@ -1,0 +1,14 @@
+package dev.mailrun.cluster.peer;
+
+import dev.mailrun.cluster.wire.Handshake;
+
+/** Builds the first frame of a connection. */
+final class Handshakes {
+  static final int PROTOCOL_VERSION = 1;
+
+  private Handshakes() {}
+
+  static Handshake.Builder newHandshake() {
+    return Handshake.newBuilder().setProtocolVersion(PROTOCOL_VERSION);
+  }
+}

@@ -1,0 +1,347 @@
+package dev.mailrun.cluster.peer;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.cluster.wire.Envelope;
+import dev.mailrun.cluster.wire.Handshake;
+import dev.mailrun.cluster.wire.Hello;
+import dev.mailrun.cluster.wire.PeerFrame;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.peer.PeerChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The outbound queue and the connection to one other member.
+ *
+ * <p>Each side answers messages with some frame within two ticks. Silence after a message therefore
+ * means that the connection is dead, and it is replaced long before TCP would give up. Timeouts
+ * count ticks, not time, so that a pause of this process does not expire them.
+ */
+final class Peer {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final int SILENCE_TIMEOUT_TICKS = 10;
+  static final int IDLE_TIMEOUT_TICKS = 150;
+  static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private static final int ACKNOWLEDGEMENT_TICKS = 2;
+  private static final int SIMULTANEOUS_CONNECT_TICKS = 5;
+  private static final int TARGET_FRAME_BYTES = 1 << 20;
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final int NEVER = -1;
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+  /** What a peer needs from the messenger. */
+  interface Host {
+    /** Connects and sends the hello. Returns null if the address of the node is unknown. */
+    @Nullable Connection connect(int nodeId, ConnectionHandler handler);
+
+    boolean winsSimultaneousConnect(int nodeId);
+
+    void onMessage(int nodeId, Envelope envelope) throws InvalidProtocolBufferException;
+
+    void onWritable();
+
+    void onDisconnect(int nodeId);
+  }
+
+  private final int nodeId;
+  private final Host host;
+  private final EventLoop loop;
+  private final Queue<Envelope> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean flushScheduled;
+  private @Nullable Link link;
+
+  /** An unanswered inbound connection that lost against a simultaneous outbound one. */
+  private @Nullable Link standbyLink;
+
+  private long tickCount;
+  private long lastUsedTick;
+  private long backoffNanos;
+  private long nextConnectNanos;
+  private String lastRefusal = "";
+
+  Peer(int nodeId, Host host, EventLoop loop) {
+    this.nodeId = nodeId;
+    this.host = host;
+    this.loop = loop;
+    this.nextConnectNanos = loop.getNanoTime();
+  }
+
+  boolean isConnected() {
+    return link != null && link.established;
+  }
+
+  boolean isWritable() {
+    return queuedBytes < TARGET_FRAME_BYTES && (link == null || link.isWritable());
+  }
+
+  boolean isUnused() {
+    return link == null && isIdle();
+  }
+
+  /** Returns false if the message was dropped. */
+  boolean enqueue(PeerChannel channel, MessageLite message) {
+    lastUsedTick = tickCount;
+    if (link == null && loop.getNanoTime() - nextConnectNanos >= 0) {
+      connect();
+    }
+    if (link == null || queuedBytes >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    Envelope envelope =
+        Envelope.newBuilder()
+            .setChannel(channel.getWireId())
+            .setBody(message.toByteString())
+            .build();
+    queue.add(envelope);
+    queuedBytes += envelope.getSerializedSize();
+    return true;
+  }
+
+  /** Returns false if a flush was already scheduled. */
+  boolean markFlushScheduled() {
+    boolean wasScheduled = flushScheduled;
+    flushScheduled = true;
+    return !wasScheduled;
+  }
+
+  void runScheduledFlush() {
+    flushScheduled = false;
+    flush();
+  }
+
+  void flush() {
+    while (!queue.isEmpty() && link != null && link.established && link.isWritable()) {
+      link.sendFrame(takeFrame());
+    }
+  }
+
+  ConnectionHandler acceptLink(Connection connection) {
+    var inbound = new Link(false);
+    inbound.connection = connection;
+    closeStandbyLink();
+    if (link != null && link.isRecentOutbound() && host.winsSimultaneousConnect(nodeId)) {
+      standbyLink = inbound;
+    } else {
+      adoptLink(inbound);
+    }
+    return inbound;
+  }
+
+  void tick() {
+    tickCount++;
+    if (link == null) {
+      return;
+    }
+    boolean connectStalled = !link.established && !link.isRecentOutbound();
+    if (isIdle() || link.isSilent() || (connectStalled && standbyLink != null)) {
+      handleLinkFailure();
+    } else if (link.owesAcknowledgement()) {
+      link.sendFrame(PeerFrame.getDefaultInstance());
+    }
+  }
+
+  void close() {
+    closeStandbyLink();
+    if (link != null) {
+      link.close();
+      link = null;
+    }
+    queue.clear();
+    queuedBytes = 0;
+  }
+
+  private boolean isIdle() {
+    return tickCount - lastUsedTick > IDLE_TIMEOUT_TICKS;
+  }
+
+  private void connect() {
+    var outbound = new Link(true);
+    outbound.connection = host.connect(nodeId, outbound);
+    link = outbound.connection == null ? null : outbound;
+  }
+
+  private PeerFrame takeFrame() {
+    PeerFrame.Builder frame = PeerFrame.newBuilder();
+    long frameBytes = 0;
+    while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
+      Envelope envelope = queue.remove();
+      frame.addMessages(envelope);
+      frameBytes += envelope.getSerializedSize();
+    }
+    queuedBytes -= frameBytes;
+    return frame.build();
+  }
+
+  private void adoptLink(Link inbound) {
+    Link replaced = link;
+    link = inbound;
+    if (replaced != null) {
+      replaced.close();
+    }
+    inbound.send(Handshakes.newHandshake().setHello(Hello.getDefaultInstance()).build());
+    inbound.markEstablished();
+    if (replaced != null && replaced.established) {
+      host.onDisconnect(nodeId);
+    }
+  }
+
+  private void handleLinkFailure() {
+    Link standby = standbyLink;
+    standbyLink = null;
+    if (standby != null) {
+      adoptLink(standby);
+      return;
+    }
+    close();
+    nextConnectNanos = loop.getNanoTime() + backoffNanos;
+    backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    host.onDisconnect(nodeId);
+  }
+
+  private void closeStandbyLink() {
+    if (standbyLink != null) {
+      standbyLink.close();
+      standbyLink = null;
+    }
+  }
+
+  /** One connection. Its events are ignored once another link has replaced it. */
+  private final class Link implements ConnectionHandler {
+    private final boolean outbound;
+    private final long openedTick = tickCount;
+    private @Nullable Connection connection;
+    private boolean established;
+    private long awaitingFrameSinceTick = tickCount;
+    private long owingFrameSinceTick = NEVER;
+
+    Link(boolean outbound) {
+      this.outbound = outbound;
+    }
+
+    @Override
+    public void onFrame(Connection source, byte[] frame) throws InvalidProtocolBufferException {
+      if (this != link) {
+        return;
+      }
+      awaitingFrameSinceTick = NEVER;
+      if (established) {
+        deliverMessages(parseFrame(frame));
+      } else {
+        handleHandshake(Handshake.parseFrom(frame));
+      }
+    }
+
+    @Override
+    public void onWritable(Connection source) {
+      flush();
+      host.onWritable();
+    }
+
+    @Override
+    public void onClose(Connection source, @Nullable Throwable cause) {
+      if (this == link) {
+        handleLinkFailure();
+      } else if (this == standbyLink) {
+        standbyLink = null;
+      }
+    }
+
+    boolean isRecentOutbound() {
+      return outbound && tickCount - openedTick <= SIMULTANEOUS_CONNECT_TICKS;
+    }
+
+    boolean isSilent() {
+      return hasElapsed(awaitingFrameSinceTick, SILENCE_TIMEOUT_TICKS);
+    }
+
+    boolean owesAcknowledgement() {
+      return hasElapsed(owingFrameSinceTick, ACKNOWLEDGEMENT_TICKS);
+    }
+
+    boolean isWritable() {
+      return !established || (connection != null && connection.isWritable());
+    }
+
+    void markEstablished() {
+      established = true;
+      awaitingFrameSinceTick = NEVER;
+      lastUsedTick = tickCount;
+      backoffNanos = 0;
+      lastRefusal = "";
+      flush();
+      host.onWritable();
+    }
+
+    void sendFrame(PeerFrame frame) {
+      owingFrameSinceTick = NEVER;
+      if (frame.getMessagesCount() > 0 && awaitingFrameSinceTick == NEVER) {
+        awaitingFrameSinceTick = tickCount;
+      }
+      send(frame);
+    }
+
+    void send(MessageLite frame) {
+      if (connection != null) {
+        connection.send(frame);
+      }
+    }
+
+    void close() {
+      if (connection != null) {
+        connection.close();
+      }
+    }
+
+    private boolean hasElapsed(long sinceTick, int ticks) {
+      return sinceTick != NEVER && tickCount - sinceTick >= ticks;
+    }
+
+    private void handleHandshake(Handshake handshake) {
+      if (handshake.hasHello()) {
+        markEstablished();
+        return;
+      }
+      if (!handshake.getRefusal().equals(lastRefusal)) {
+        lastRefusal = handshake.getRefusal();
+        LOG.error(
+            "The process at the address of node {} refuses the connection: {}",
+            nodeId,
+            TextFormat.escapeBytes(handshake.getRefusalBytes()));
+      }
+      close();
+    }
+
+    private void deliverMessages(PeerFrame frame) throws InvalidProtocolBufferException {
+      if (frame.getMessagesCount() == 0) {
+        return;
+      }
+      lastUsedTick = tickCount;
+      if (owingFrameSinceTick == NEVER) {
+        owingFrameSinceTick = tickCount;
+      }
+      for (Envelope envelope : frame.getMessagesList()) {
+        host.onMessage(nodeId, envelope);
+      }
+    }
+  }
+
+  /** Parses without copying the bodies out of {@code frame}. */
+  private static PeerFrame parseFrame(byte[] frame) throws InvalidProtocolBufferException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
+    input.enableAliasing(true);
+    return PeerFrame.parser().parseFrom(input);
+  }
+}
