@@ -13,7 +13,9 @@ final class ClockPeers {
 
   private ClockPeers() {}
 
-  /** Returns the nodes that share a partition with {@code nodeId}, plus successors if too few do. */
+  /**
+   * Returns the nodes that share a partition with {@code nodeId}, plus successors if too few do.
+   */
   static List<Integer> choosePeers(Topology topology, int nodeId) {
     SortedSet<Integer> peers = new TreeSet<>();
     for (PartitionInfo partition : topology.getMap().getPartitionsList()) {

@@ -79,7 +79,12 @@ public final class ClusterMember {
     this.seedClient = new SeedClient(environment.loop(), environment.network());
     this.joiner =
         new Joiner(
-            environment.loop(), seedClient, store, self, settings.seedAddresses(), this::onAdmitted);
+            environment.loop(),
+            seedClient,
+            store,
+            self,
+            settings.seedAddresses(),
+            this::onAdmitted);
   }
 
   /** Opens the peer port and, on a node that has joined before, recovers the replicas. */
@@ -124,7 +129,9 @@ public final class ClusterMember {
     return this::executeAdminRequest;
   }
 
-  /** Returns whether the node has cluster time, and its replicas have caught up since it started. */
+  /**
+   * Returns whether the node has cluster time, and its replicas have caught up since it started.
+   */
   public boolean isReady() {
     return !stopping && joined != null && joined.isReady();
   }

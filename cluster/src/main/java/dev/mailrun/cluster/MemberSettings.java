@@ -26,7 +26,8 @@ public record MemberSettings(
     if (name.isEmpty()) {
       throw new IllegalArgumentException("The node name must not be empty");
     }
-    if (!Stream.of(name, zone, peerAddress, clientAddress, httpAddress).allMatch(NodeLabels::isValid)) {
+    if (!Stream.of(name, zone, peerAddress, clientAddress, httpAddress)
+        .allMatch(NodeLabels::isValid)) {
       throw new IllegalArgumentException(
           "The node's name, zone and addresses must each have " + NodeLabels.RULE);
     }

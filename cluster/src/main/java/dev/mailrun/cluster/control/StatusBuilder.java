@@ -9,6 +9,7 @@ import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,9 @@ public final class StatusBuilder {
       PartitionStatus partitionStatus = describeGroup(topology, partition, reports);
       status.addPartitions(partitionStatus);
       Topology.listInvolvedNodeIds(partition).stream()
-          .filter(nodes::containsKey)
-          .forEach(nodeId -> addReplica(nodes.get(nodeId), partitionStatus));
+          .map(nodes::get)
+          .filter(Objects::nonNull)
+          .forEach(node -> addReplica(node, partitionStatus));
     }
     nodes.values().forEach(status::addNodes);
     return status;
@@ -61,7 +63,9 @@ public final class StatusBuilder {
       Topology topology, PartitionInfo group, IntFunction<@Nullable LeaderReport> reports) {
     LeaderReport leader = reports.apply(group.getId());
     PartitionStatus.Builder status =
-        PartitionStatus.newBuilder().setInfo(group).setHealth(assessHealth(topology, group, leader));
+        PartitionStatus.newBuilder()
+            .setInfo(group)
+            .setHealth(assessHealth(topology, group, leader));
     if (leader != null) {
       status
           .setLeaderNodeId(leader.leaderNodeId())

@@ -99,7 +99,8 @@ public final class Founder {
   }
 
   private void addApplicants(String seedAddress, List<Applicant> applicants) {
-    applicants.forEach(entry -> applicantsByPeerAddress.put(entry.getNode().getPeerAddress(), entry));
+    applicants.forEach(
+        entry -> applicantsByPeerAddress.put(entry.getNode().getPeerAddress(), entry));
     NodeInfo seed = applicants.getFirst().getNode();
     seedsByPeerAddress.put(seed.getPeerAddress(), applicants.getFirst());
     seedAddressesByName.put(seed.getName(), seedAddress);
@@ -110,7 +111,8 @@ public final class Founder {
     if (nodeCount < request.getExpectedNodeCount()) {
       return createError(
           NOT_ENOUGH_NODES,
-          "%d of %d expected nodes are waiting".formatted(nodeCount, request.getExpectedNodeCount()));
+          "%d of %d expected nodes are waiting"
+              .formatted(nodeCount, request.getExpectedNodeCount()));
     }
     int maxCount = Math.min(Slots.COUNT, nodeCount * PlacementRules.MAX_PARTITIONS_PER_NODE);
     if (getPartitionCount() < 1 || getPartitionCount() > maxCount) {
