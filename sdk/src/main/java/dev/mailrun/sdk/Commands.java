@@ -1,0 +1,57 @@
+package dev.mailrun.sdk;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.StartRun;
+import org.jspecify.annotations.Nullable;
+
+/** Builds commands from validated arguments, and interprets their results. */
+final class Commands {
+  private Commands() {}
+
+  static Command.Builder createCommand(String runId) {
+    return Command.newBuilder().setRunId(Names.requireValid("runId", runId));
+  }
+
+  static StartRun.Builder createStart(String workflow, @Nullable Object input) {
+    var start = StartRun.newBuilder().setWorkflow(Names.requireValid("workflow", workflow));
+    return input == null ? start : start.setInput(PayloadCodec.encode(input));
+  }
+
+  static <T> SendEvent.Builder createSend(
+      EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
+    return SendEvent.newBuilder()
+        .setName(key.name())
+        .setReferenceId(referenceId.value())
+        .setPayload(PayloadCodec.encode(payload));
+  }
+
+  static SendResult toSendResult(Command command, CommandResult result) {
+    if (result.getCode() == ResultCode.RESULT_CODE_UNKNOWN) {
+      throw new OutcomeUnknownException(result.getMessage(), command.getSend().getReferenceId());
+    }
+    return SendResult.fromProto(result);
+  }
+
+  static StartResult toStartResult(CommandResult result) {
+    return switch (result.getCode()) {
+      case RESULT_CODE_STARTED -> StartResult.STARTED;
+      case RESULT_CODE_ALREADY_EXISTS -> StartResult.ALREADY_EXISTS;
+      default -> throw createException(result.getCode(), result.getMessage());
+    };
+  }
+
+  static void requireOk(ResultCode code, String message) {
+    if (code != ResultCode.RESULT_CODE_OK) {
+      throw createException(code, message);
+    }
+  }
+
+  private static RuntimeException createException(ResultCode code, String message) {
+    return code == ResultCode.RESULT_CODE_UNKNOWN
+        ? new OutcomeUnknownException(message, null)
+        : new RequestRefusedException(ErrorCode.fromProto(code), message);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.mailrun.sdk;
+
+import dev.mailrun.transport.netty.Addresses;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a client or a worker reaches a cluster. It is public for the SDK's other packages.
+ *
+ * @param addresses client ports of some nodes, each as {@code host:port}
+ * @param accessToken empty if the cluster requires none
+ * @param caFile the PEM certificate of the cluster's authority, or null for plain text
+ */
+public record ConnectionOptions(List<String> addresses, String accessToken, @Nullable Path caFile) {
+  /** The client port of a local node with default settings. */
+  public static final String DEFAULT_ADDRESS = "127.0.0.1:7421";
+
+  public ConnectionOptions {
+    addresses = List.copyOf(addresses);
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("addresses must not be empty");
+    }
+    addresses.forEach(Addresses::parse);
+  }
+
+  /** Returns a context that trusts only {@code caFile}, or null if there is none. */
+  public @Nullable SslContext createSslContext() {
+    if (caFile == null) {
+      return null;
+    }
+    try {
+      return SslContextBuilder.forClient()
+          .trustManager(caFile.toFile())
+          .endpointIdentificationAlgorithm("HTTPS")
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("Cannot use caFile " + caFile, e);
+    }
+  }
+
+  /** Omits the access token. */
+  @Override
+  public String toString() {
+    return "ConnectionOptions[addresses=" + addresses + ", caFile=" + caFile + "]";
+  }
+}

@@ -1,0 +1,302 @@
+package dev.mailrun.sdk;
+
+import static dev.mailrun.sdk.Commands.createCommand;
+import static dev.mailrun.sdk.Commands.createSend;
+import static dev.mailrun.sdk.Commands.createStart;
+
+import dev.mailrun.protocol.AcknowledgeDeadLetter;
+import dev.mailrun.protocol.CancelRun;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.ResumeRun;
+import dev.mailrun.protocol.TerminateRun;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts runs, sends them events and reads their state. It is thread-safe, and one instance per
+ * process is enough: it batches concurrent requests and sends each to the leader of its run.
+ *
+ * <pre>{@code
+ * try (var client = MailrunClient.builder().addresses("10.0.0.1:7421", "10.0.0.2:7421").build()) {
+ *   client.start("order-17", "shipment", order);
+ *   SendResult result = client.send("order-17", PAYMENT, payment, ReferenceId.of("evt_1"));
+ * }
+ * }</pre>
+ *
+ * <p>A request is retried across node failures until the request timeout. It then ends in one of
+ * three ways: it took effect; it was refused and changed nothing ({@link SendResult.Refused} for a
+ * send, otherwise {@link RequestRefusedException}); or it throws {@link OutcomeUnknownException}.
+ * An interrupt ends the wait for a change as unknown, and keeps the thread's interrupt status.
+ *
+ * <p>IDs and names are 1 to 512 bytes of UTF-8; others cause an {@link IllegalArgumentException}.
+ * Reads of one run are linearizable. A returned stream fetches its pages as it is consumed, and is
+ * not a snapshot.
+ */
+public final class MailrunClient implements AutoCloseable {
+  private final ClusterSession session;
+  private final RunReader reader;
+  private final long timeoutNanos;
+  private final Executor callbackExecutor;
+
+  private MailrunClient(Builder builder) {
+    session =
+        new ClusterSession(
+            new ConnectionOptions(builder.addresses, builder.accessToken, builder.caFile));
+    timeoutNanos = builder.requestTimeout.toNanos();
+    reader = new RunReader(session, timeoutNanos);
+    callbackExecutor = builder.callbackExecutor;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Starts a run of {@code workflow}, unless a run with this ID exists. */
+  public StartResult start(String runId, String workflow, @Nullable Object input) {
+    Command command = createCommand(runId).setStart(createStart(workflow, input)).build();
+    return Commands.toStartResult(execute(command));
+  }
+
+  /** Does the same as {@link #start} without blocking. */
+  public CompletableFuture<StartResult> startAsync(
+      String runId, String workflow, @Nullable Object input) {
+    Command command = createCommand(runId).setStart(createStart(workflow, input)).build();
+    return executeAsync(command, Commands::toStartResult);
+  }
+
+  /**
+   * Puts an event into the mailbox of a run, whether or not the run is waiting for it yet.
+   *
+   * @throws OutcomeUnknownException if the event may be stored; repeat the call with the same
+   *     {@code referenceId}
+   */
+  public <T> SendResult send(
+      String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
+    return executeSend(createCommand(runId).setSend(createSend(key, payload, referenceId)).build());
+  }
+
+  /**
+   * Sends an event under a generated reference ID, which protects only against internal retries.
+   */
+  public <T> SendResult send(String runId, EventKey<T> key, @Nullable T payload) {
+    return send(runId, key, payload, ReferenceId.generate());
+  }
+
+  /**
+   * Sends an event without blocking. Sends that are in flight together may be accepted in any
+   * order. If too many are in flight, the result is a refusal with {@link ErrorCode#OVERLOADED}.
+   */
+  public <T> CompletableFuture<SendResult> sendAsync(
+      String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
+    Command command = createCommand(runId).setSend(createSend(key, payload, referenceId)).build();
+    return executeAsync(command, result -> Commands.toSendResult(command, result));
+  }
+
+  /** Starts the run if it does not exist and sends it an event, in one atomic step. */
+  public <T> SendResult sendWithStart(
+      String runId,
+      EventKey<T> key,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      String workflow,
+      @Nullable Object input) {
+    var send = createSend(key, payload, referenceId).setStart(createStart(workflow, input));
+    return executeSend(createCommand(runId).setSend(send).build());
+  }
+
+  /** Closes the mailbox and asks the handler to stop. The handler may run compensation steps. */
+  public void cancel(String runId, String reason) {
+    executeAndRequireOk(createCommand(runId).setCancel(CancelRun.newBuilder().setReason(reason)));
+  }
+
+  /** Closes the run at once, without running its handler. */
+  public void terminate(String runId, String reason) {
+    executeAndRequireOk(
+        createCommand(runId).setTerminate(TerminateRun.newBuilder().setReason(reason)));
+  }
+
+  /** Makes a parked run try its handler again. */
+  public void resume(String runId) {
+    executeAndRequireOk(createCommand(runId).setResume(ResumeRun.getDefaultInstance()));
+  }
+
+  /** Marks a dead letter as handled, so that it is no longer listed or kept. */
+  public void acknowledgeDeadLetter(String runId, long sequence) {
+    executeAndRequireOk(
+        createCommand(runId)
+            .setAcknowledgeDeadLetter(AcknowledgeDeadLetter.newBuilder().setSequence(sequence)));
+  }
+
+  /** Returns the state of a run, or nothing if there is no such run. */
+  public Optional<RunInfo> describe(String runId) {
+    return reader.describe(runId);
+  }
+
+  /**
+   * Waits until a run closes, and returns its result.
+   *
+   * @throws RunFailedException if the run failed, or was cancelled or terminated
+   * @throws TimeoutException if the run is still open after {@code timeout}
+   */
+  public <T> @Nullable T awaitResult(String runId, Class<T> type, Duration timeout)
+      throws InterruptedException, TimeoutException {
+    RunInfo run = reader.awaitClose(runId, timeout);
+    if (run.state() != RunState.COMPLETED) {
+      throw new RunFailedException(run);
+    }
+    return run.result().isPresent() ? run.result().get().decode(type) : null;
+  }
+
+  /** Lists the events of a run in sequence order, without their payloads. */
+  public Stream<EventInfo> listEvents(String runId) {
+    return reader.listEvents(runId);
+  }
+
+  /** Returns one event with its payload. */
+  public EventInfo getEvent(String runId, long sequence) {
+    return reader.getEvent(runId, sequence);
+  }
+
+  /** Returns the recorded operations of a run in order, with their payloads. */
+  public Stream<HistoryItem> readHistory(String runId) {
+    return reader.readHistory(runId);
+  }
+
+  /** Lists the matching runs of the whole cluster, in no particular order. */
+  public Stream<RunInfo> listRuns(RunFilter filter) {
+    return reader.listRuns(filter);
+  }
+
+  /** Lists the unacknowledged dead letters of the whole cluster. */
+  public Stream<DeadLetterInfo> listDeadLetters() {
+    return reader.listDeadLetters();
+  }
+
+  /** Ends open requests as refused or unknown, and closes the connections. */
+  @Override
+  public void close() {
+    session.close();
+  }
+
+  private SendResult executeSend(Command command) {
+    return Commands.toSendResult(command, execute(command));
+  }
+
+  private void executeAndRequireOk(Command.Builder command) {
+    CommandResult result = execute(command.build());
+    Commands.requireOk(result.getCode(), result.getMessage());
+  }
+
+  private CommandResult execute(Command command) {
+    try {
+      return session.await(callback -> session.submit(command, timeoutNanos, callback));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return CommandResult.newBuilder()
+          .setCode(ResultCode.RESULT_CODE_UNKNOWN)
+          .setMessage("The thread was interrupted")
+          .build();
+    }
+  }
+
+  private <T> CompletableFuture<T> executeAsync(
+      Command command, Function<CommandResult, T> interpreter) {
+    var future = new CompletableFuture<T>();
+    session.submit(
+        command,
+        timeoutNanos,
+        result -> runCallback(() -> completeFuture(future, interpreter, result)));
+    return future;
+  }
+
+  private void runCallback(Runnable callback) {
+    try {
+      callbackExecutor.execute(callback);
+    } catch (RejectedExecutionException e) {
+      // The caller must still learn the result.
+      Thread.startVirtualThread(callback);
+    }
+  }
+
+  private static <T> void completeFuture(
+      CompletableFuture<T> future, Function<CommandResult, T> interpreter, CommandResult result) {
+    try {
+      future.complete(interpreter.apply(result));
+    } catch (RuntimeException e) {
+      future.completeExceptionally(e);
+    }
+  }
+
+  /** Configures a client. The defaults reach a local node without credentials. */
+  public static final class Builder {
+    private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofDays(365);
+
+    private List<String> addresses = List.of(ConnectionOptions.DEFAULT_ADDRESS);
+    private Duration requestTimeout = Duration.ofSeconds(15);
+    private String accessToken = "";
+    private @Nullable Path caFile;
+    private Executor callbackExecutor = Thread::startVirtualThread;
+
+    private Builder() {}
+
+    /** Sets the client ports of some nodes, as {@code host:port}. The rest are discovered. */
+    public Builder addresses(String... addresses) {
+      return addresses(List.of(addresses));
+    }
+
+    /** See {@link #addresses(String...)}. */
+    public Builder addresses(List<String> addresses) {
+      this.addresses = List.copyOf(addresses);
+      return this;
+    }
+
+    /** Sets how long one request is retried. The default of 15 s covers several failovers. */
+    public Builder requestTimeout(Duration requestTimeout) {
+      if (!requestTimeout.isPositive() || requestTimeout.compareTo(MAX_REQUEST_TIMEOUT) > 0) {
+        throw new IllegalArgumentException(
+            "requestTimeout must be positive and at most 365 days, but is " + requestTimeout);
+      }
+      this.requestTimeout = requestTimeout;
+      return this;
+    }
+
+    public Builder accessToken(String accessToken) {
+      this.accessToken = accessToken;
+      return this;
+    }
+
+    /**
+     * Enables TLS, and trusts only the PEM certificate in {@code caFile}. Null means plain text.
+     */
+    public Builder caFile(@Nullable Path caFile) {
+      this.caFile = caFile;
+      return this;
+    }
+
+    /**
+     * Sets where the futures of the asynchronous methods complete. The default is a new virtual
+     * thread each, so dependent actions may block. {@code Runnable::run} completes them on the I/O
+     * thread, which is cheaper; an action that blocks there stalls every request of the client.
+     */
+    public Builder callbackExecutor(Executor callbackExecutor) {
+      this.callbackExecutor = callbackExecutor;
+      return this;
+    }
+
+    /** Creates the client. It connects at its first request. */
+    public MailrunClient build() {
+      return new MailrunClient(this);
+    }
+  }
+}

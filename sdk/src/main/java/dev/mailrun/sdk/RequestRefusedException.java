@@ -1,0 +1,17 @@
+package dev.mailrun.sdk;
+
+/** A request other than a send was refused. It changed nothing. */
+public final class RequestRefusedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  RequestRefusedException(ErrorCode code, String message) {
+    super(message.isEmpty() ? code.name() : code + ": " + message);
+    this.code = code;
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+}

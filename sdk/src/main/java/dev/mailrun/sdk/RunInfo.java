@@ -1,0 +1,53 @@
+package dev.mailrun.sdk;
+
+import dev.mailrun.protocol.RunDescription;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * The state of a run at one instant. In listings, the encoded values are empty.
+ *
+ * @param failure why the run failed, was cancelled or is parked
+ * @param statusValue the value that the handler last published
+ * @param eventCount the number of accepted events, which is also the highest sequence
+ */
+public record RunInfo(
+    String runId,
+    String workflow,
+    RunState state,
+    Instant startedAt,
+    Optional<Instant> closedAt,
+    Optional<EncodedValue> input,
+    Optional<EncodedValue> result,
+    Optional<FailureInfo> failure,
+    Optional<HistoryItem.Wait> openWait,
+    Optional<EncodedValue> statusValue,
+    int historyLength,
+    long eventCount,
+    long unreadCount,
+    long deadLetterCount) {
+
+  static RunInfo fromProto(RunDescription run) {
+    return new RunInfo(
+        run.getRunId(),
+        run.getWorkflow(),
+        RunState.fromProto(run.getStatus()),
+        Instant.ofEpochMilli(run.getStartedAt()),
+        toOptionalInstant(run.getClosedAt()),
+        EncodedValue.fromProto(run.hasInput(), run.getInput()),
+        EncodedValue.fromProto(run.hasResult(), run.getResult()),
+        FailureInfo.fromProto(run.hasFailure(), run.getFailure()),
+        run.hasOpenWait()
+            ? Optional.of(HistoryItem.Wait.fromProto(run.getOpenWait()))
+            : Optional.empty(),
+        EncodedValue.fromProto(run.hasCustomStatus(), run.getCustomStatus()),
+        run.getHistoryLength(),
+        run.getEventCount(),
+        run.getUnreadCount(),
+        run.getDeadLetterCount());
+  }
+
+  static Optional<Instant> toOptionalInstant(long epochMillis) {
+    return epochMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(epochMillis));
+  }
+}

@@ -1,0 +1,166 @@
+package dev.mailrun.sdk;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.GetEvent;
+import dev.mailrun.protocol.ListDeadLetters;
+import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.ResultCode;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/** The reads of {@link MailrunClient}: single queries, long polls and paged listings. */
+final class RunReader {
+  private static final int PAGE_SIZE = 1_000;
+  private static final long MAX_POLL_MILLIS = 20_000;
+
+  private final ClusterSession session;
+  private final long timeoutNanos;
+
+  RunReader(ClusterSession session, long timeoutNanos) {
+    this.session = session;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  Optional<RunInfo> describe(String runId) {
+    QueryResult result = execute(createQuery(runId).setDescribe(DescribeRun.getDefaultInstance()));
+    return result.getCode() == ResultCode.RESULT_CODE_RUN_NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(RunInfo.fromProto(requireOk(result).getRun()));
+  }
+
+  RunInfo awaitClose(String runId, Duration timeout) throws InterruptedException, TimeoutException {
+    long waitNanos = Math.max(0, NANOSECONDS.convert(timeout));
+    long startNanos = System.nanoTime();
+    long remainingNanos = waitNanos;
+    RunInfo run;
+    do {
+      int pollMillis = (int) Math.min(NANOSECONDS.toMillis(remainingNanos) + 1, MAX_POLL_MILLIS);
+      Query query =
+          createQuery(runId).setDescribe(DescribeRun.newBuilder().setWaitMs(pollMillis)).build();
+      long queryTimeoutNanos = timeoutNanos + MILLISECONDS.toNanos(pollMillis);
+      QueryResult result =
+          session.await(callback -> session.query(query, queryTimeoutNanos, callback));
+      run = RunInfo.fromProto(requireOk(result).getRun());
+      if (run.state().isClosed()) {
+        return run;
+      }
+      remainingNanos = waitNanos - (System.nanoTime() - startNanos);
+    } while (remainingNanos > 0);
+    throw new TimeoutException("The run is still " + run.state() + " after " + timeout);
+  }
+
+  EventInfo getEvent(String runId, long sequence) {
+    var query = createQuery(runId).setGetEvent(GetEvent.newBuilder().setSequence(sequence));
+    return EventInfo.fromProto(requireOk(execute(query)).getEvents(0));
+  }
+
+  Stream<EventInfo> listEvents(String runId) {
+    return streamPages(
+            createQuery(runId).setListEvents(ListEvents.newBuilder().setLimit(PAGE_SIZE)),
+            QueryResult::getEventsList,
+            (query, page) -> {
+              if (page.getEventsCount() > 0) {
+                long lastSequence = page.getEventsList().getLast().getSequence();
+                query.getListEventsBuilder().setAfterSequence(lastSequence);
+              }
+              return page.getHasMore();
+            })
+        .map(EventInfo::fromProto);
+  }
+
+  Stream<HistoryItem> readHistory(String runId) {
+    var firstPage = ReadHistory.newBuilder().setLimit(PAGE_SIZE).setIncludePayloads(true);
+    return streamPages(
+            createQuery(runId).setReadHistory(firstPage),
+            QueryResult::getHistoryList,
+            (query, page) -> {
+              ReadHistory.Builder read = query.getReadHistoryBuilder();
+              read.setFromPosition(read.getFromPosition() + page.getHistoryCount());
+              return page.getHasMore();
+            })
+        .map(HistoryItem::fromProto);
+  }
+
+  Stream<RunInfo> listRuns(RunFilter filter) {
+    return streamPages(
+            Query.newBuilder().setListRuns(filter.toProto().setLimit(PAGE_SIZE)),
+            QueryResult::getRunsList,
+            (query, page) -> {
+              query.getListRunsBuilder().setCursor(page.getNextCursor());
+              return page.hasNextCursor();
+            })
+        .map(RunInfo::fromProto);
+  }
+
+  Stream<DeadLetterInfo> listDeadLetters() {
+    return streamPages(
+            Query.newBuilder().setListDeadLetters(ListDeadLetters.newBuilder().setLimit(PAGE_SIZE)),
+            QueryResult::getDeadLettersList,
+            (query, page) -> {
+              query.getListDeadLettersBuilder().setCursor(page.getNextCursor());
+              return page.hasNextCursor();
+            })
+        .map(DeadLetterInfo::fromProto);
+  }
+
+  /** {@code advanceQuery} moves the query past a page, and returns whether another page follows. */
+  private <T> Stream<T> streamPages(
+      Query.Builder query,
+      Function<QueryResult, List<T>> itemsOfPage,
+      BiPredicate<Query.Builder, QueryResult> advanceQuery) {
+    var spliterator =
+        new Spliterators.AbstractSpliterator<T>(Long.MAX_VALUE, Spliterator.ORDERED) {
+          private Iterator<T> items = List.<T>of().iterator();
+          private boolean hasNextPage = true;
+
+          @Override
+          public boolean tryAdvance(Consumer<? super T> action) {
+            while (!items.hasNext() && hasNextPage) {
+              QueryResult page = requireOk(execute(query));
+              items = itemsOfPage.apply(page).iterator();
+              hasNextPage = advanceQuery.test(query, page);
+            }
+            if (!items.hasNext()) {
+              return false;
+            }
+            action.accept(items.next());
+            return true;
+          }
+        };
+    return StreamSupport.stream(spliterator, false);
+  }
+
+  private QueryResult execute(Query.Builder query) {
+    try {
+      return session.await(callback -> session.query(query.build(), timeoutNanos, callback));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RequestRefusedException(ErrorCode.UNAVAILABLE, "The thread was interrupted");
+    }
+  }
+
+  private static Query.Builder createQuery(String runId) {
+    return Query.newBuilder().setRunId(Names.requireValid("runId", runId));
+  }
+
+  private static QueryResult requireOk(QueryResult result) {
+    Commands.requireOk(result.getCode(), result.getMessage());
+    return result;
+  }
+}
