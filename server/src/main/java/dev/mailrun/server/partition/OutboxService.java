@@ -1,14 +1,11 @@
 package dev.mailrun.server.partition;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.mailrun.engine.Delivery;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
-import dev.mailrun.transport.client.ClusterClient;
 
 /**
  * Delivers the commands that runs address to other runs. A command is repeated until its answer is
@@ -16,13 +13,12 @@ import dev.mailrun.transport.client.ClusterClient;
  */
 final class OutboxService extends DueIndexService {
   private static final Pace PACE = new Pace(64, 256);
-  private static final long DELIVERY_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-  private final ClusterClient client;
+  private final CommandRouter router;
 
-  OutboxService(Leadership leadership, ClusterClient client) {
+  OutboxService(Leadership leadership, CommandRouter router) {
     super(leadership, Table.OUTBOX, PACE);
-    this.client = client;
+    this.router = router;
   }
 
   @Override
@@ -31,9 +27,8 @@ final class OutboxService extends DueIndexService {
     if (delivery == null) {
       throw new IllegalStateException("A run has an OUTBOX entry but no delivery");
     }
-    client.submit(
+    router.submit(
         delivery.command(),
-        DELIVERY_TIMEOUT_NANOS,
         answer -> {
           if (Results.isRetryable(answer)) {
             onDone.complete(false);

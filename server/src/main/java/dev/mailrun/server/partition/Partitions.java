@@ -7,7 +7,6 @@ import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.transport.TurnScheduler.Phase;
-import dev.mailrun.transport.client.ClusterClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,12 +32,12 @@ public final class Partitions implements StateMachine.Factory {
     this.cacheBytes = cacheBytes;
   }
 
-  /** Starts the leader's work. {@code client} delivers the commands of outboxes. */
-  public void start(ClusterClock clock, ClusterClient client) {
+  /** Starts the leader's work. {@code router} delivers the commands of outboxes. */
+  public void start(ClusterClock clock, CommandRouter router) {
     addLeadershipListener(
         leadership -> {
           leadership.addService(new TimerService(leadership));
-          leadership.addService(new OutboxService(leadership, client));
+          leadership.addService(new OutboxService(leadership, router));
           leadership.addService(new RetentionService(leadership));
         });
     context.turns().addStage(Phase.APPLY, () -> context.time().sample(clock));

@@ -1,0 +1,112 @@
+package dev.mailrun.server.dispatch;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.server.partition.TestCommands.createCompletion;
+import static dev.mailrun.server.partition.TestCommands.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.server.partition.LeaderHarness;
+import dev.mailrun.server.partition.TestWorker;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DispatcherTest {
+  private final LeaderHarness harness = new LeaderHarness();
+
+  @Test
+  void backlogBeyondMemoryReachesALateWorkerOnce() {
+    int runCount = 15_000;
+    for (int index = 0; index < runCount; index++) {
+      harness.submit(createStart("run-" + index));
+    }
+    harness.advanceMillis(100);
+
+    var worker = new TestWorker(harness, "build", 1_000);
+    List<String> runIds = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      List<Task> tasks = worker.takeTasksAfter(100);
+      assertThat(tasks).hasSizeLessThanOrEqualTo(1_000);
+      tasks.forEach(task -> runIds.add(task.getRunId()));
+      tasks.forEach(task -> worker.commit(createCompletion(task)));
+      harness.dispatcher.addCredits(worker.session, tasks.size());
+    }
+
+    assertThat(runIds).hasSize(runCount).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void taskOfAnEarlierTermCannotCommit() {
+    harness.submit(createStart("run"));
+    var worker = new TestWorker(harness, "build", 10);
+    Task stale = worker.takeTasksAfter(50).getFirst();
+
+    harness.reelect();
+    Task current = worker.takeTasksAfter(50).getFirst();
+    var staleResult = worker.commit(createCompletion(stale));
+    var currentResult = worker.commit(createCompletion(current));
+    harness.advanceMillis(50);
+
+    assertThat(staleResult.get().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
+    assertThat(currentResult.get().getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void commitInFlightIsAppliedBeforeTheTaskOfADeadWorkerMoves() {
+    harness.submit(createStart("run"));
+    var dying = new TestWorker(harness, "build", 1);
+    Task task = dying.takeTasksAfter(50).getFirst();
+    var survivor = new TestWorker(harness, "build", 1);
+
+    harness.setCommitDelayMillis(500);
+    dying.commit(createCompletion(task));
+    harness.dispatcher.detach(dying.session);
+
+    assertThat(survivor.takeTasksAfter(2_000)).isEmpty();
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  void deathsBesideOtherRunsNeverPark() {
+    harness.submit(createStart("run"));
+
+    crashWorkers(20, false);
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
+  void runThatKillsWorkersAloneParksUntilANewBuildArrives() {
+    harness.submit(createStart("run"));
+    crashWorkers(20, true);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+
+    var fixed = new TestWorker(harness, "fixed", 10);
+    fixed.commit(createCompletion(fixed.takeTasksAfter(500).getFirst()));
+    harness.advanceMillis(50);
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  private void crashWorkers(int crashCount, boolean announceIsolatedTasks) {
+    for (int crash = 0; crash < crashCount; crash++) {
+      var worker = new TestWorker(harness, "build", 10);
+      for (Task task : worker.takeTasksAfter(5_000)) {
+        if (announceIsolatedTasks) {
+          harness.dispatcher.markExecutingAlone(worker.session, task.getToken());
+        }
+      }
+      harness.dispatcher.detach(worker.session);
+    }
+    harness.advanceMillis(1_000);
+  }
+
+  private RunStatus getStatus() {
+    var description = harness.describe("run", 0);
+    harness.advanceMillis(10);
+    return description.get().getRun().getStatus();
+  }
+}

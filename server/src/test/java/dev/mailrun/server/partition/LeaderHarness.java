@@ -1,0 +1,189 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.replication.StateMachine;
+import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.transport.ManualEventLoop;
+import dev.mailrun.transport.TurnScheduler;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The leader of one partition on virtual time, over a log whose commits the test can delay. */
+public final class LeaderHarness implements Replica {
+  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+  private static final long CHECKPOINT_PERIOD_NANOS = MILLISECONDS.toNanos(250);
+
+  private record LogEntry(long index, ByteString data, long commitNanos) {}
+
+  public final ManualEventLoop loop = new ManualEventLoop();
+  public final Dispatcher dispatcher;
+  public final List<Command> appliedCommands = new ArrayList<>();
+  private final MemoryStateStore store = new MemoryStateStore();
+  private final TurnScheduler turns = new TurnScheduler(loop);
+  private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
+  private final Partitions partitions;
+  private final StateMachine machine;
+  private long commitDelayNanos = MILLISECONDS.toNanos(1);
+  private long lastIndex;
+  private long term = 1;
+  private boolean checkpointInFlight;
+
+  public LeaderHarness() {
+    var metrics = new NodeMetrics(new CompositeMeterRegistry());
+    partitions =
+        new Partitions(
+            new PartitionContext(
+                loop,
+                turns,
+                new NodeTime(loop, turns),
+                store,
+                loop,
+                loop,
+                () -> PartitionEngine.DEFAULT_POLICY,
+                metrics),
+            1 << 16);
+    dispatcher = new Dispatcher(turns, metrics);
+    partitions.addLeadershipListener(dispatcher::onLeadershipStart);
+    partitions.start(
+        () -> new ClusterClock.Interval(getTime(), getTime() + 1),
+        (_, _) -> {
+          throw new AssertionError("These tests use no outbox");
+        });
+    turns.setLingerNanos(MILLISECONDS.toNanos(1));
+    machine = partitions.create(this, ByteString.EMPTY);
+    machine.onLeadershipStart(term);
+    scheduleCheckpoints();
+  }
+
+  public long getTime() {
+    return EPOCH_MILLIS + NANOSECONDS.toMillis(loop.getNanoTime());
+  }
+
+  public void advanceMillis(long millis) {
+    loop.advance(MILLISECONDS.toNanos(millis));
+  }
+
+  public void setCommitDelayMillis(long millis) {
+    commitDelayNanos = MILLISECONDS.toNanos(millis);
+  }
+
+  public AtomicReference<CommandResult> submit(Command command) {
+    var result = new AtomicReference<CommandResult>();
+    getLeadership().submit(command, result::set);
+    return result;
+  }
+
+  public AtomicReference<QueryResult> describe(String runId, int waitMillis) {
+    var result = new AtomicReference<QueryResult>();
+    var describe = DescribeRun.newBuilder().setWaitMs(waitMillis);
+    Query query = Query.newBuilder().setRunId(runId).setDescribe(describe).build();
+    getLeadership().getReader().read(query, result::set);
+    return result;
+  }
+
+  /** Ends the term, discards the uncommitted entries, and leads the next term. */
+  public void reelect() {
+    machine.onLeadershipEnd();
+    unapplied.clear();
+    machine.onLeadershipStart(++term);
+  }
+
+  private Leadership getLeadership() {
+    return partitions.getLeaderships().getFirst();
+  }
+
+  @Override
+  public long propose(ByteString data) {
+    var entry = new LogEntry(++lastIndex, data, loop.getNanoTime() + commitDelayNanos);
+    unapplied.add(entry);
+    loop.execute(() -> machine.onAppend(entry.index(), term, data));
+    loop.schedule(commitDelayNanos, this::resumeApply);
+    return entry.index();
+  }
+
+  @Override
+  public void resumeApply() {
+    while (!unapplied.isEmpty() && unapplied.getFirst().commitNanos() <= loop.getNanoTime()) {
+      LogEntry entry = unapplied.getFirst();
+      if (!machine.apply(entry.index(), term, entry.data())) {
+        return;
+      }
+      unapplied.removeFirst();
+      try {
+        appliedCommands.addAll(CommandBatch.parseFrom(entry.data()).getCommandsList());
+      } catch (InvalidProtocolBufferException e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+
+  private void scheduleCheckpoints() {
+    requestCheckpoint();
+    loop.schedule(CHECKPOINT_PERIOD_NANOS, this::scheduleCheckpoints);
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    if (!checkpointInFlight) {
+      checkpointInFlight = true;
+      loop.execute(this::writeCheckpoint);
+    }
+  }
+
+  private void writeCheckpoint() {
+    var batch = new WriteBatch();
+    machine.drainWrites(batch);
+    loop.schedule(
+        MILLISECONDS.toNanos(20),
+        () -> {
+          store.write(batch);
+          checkpointInFlight = false;
+          machine.onWritesStored();
+        });
+  }
+
+  @Override
+  public void confirmRead(ReadCallback callback) {
+    loop.execute(() -> callback.onRead(true));
+  }
+
+  @Override
+  public int getGroupId() {
+    return 1;
+  }
+
+  @Override
+  public SlotRange getSlots() {
+    return SlotRange.ALL;
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public int getLeaderNodeId() {
+    return 1;
+  }
+}

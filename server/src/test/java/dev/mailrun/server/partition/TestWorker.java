@@ -1,0 +1,62 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.dispatch.WorkerSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** An attached worker that collects its tasks. */
+public final class TestWorker implements WorkerSession.Link {
+  public final WorkerSession session;
+  private final LeaderHarness harness;
+  private final List<Task> tasks = new ArrayList<>();
+
+  public TestWorker(LeaderHarness harness, String buildId, int credits) {
+    this.harness = harness;
+    var hello = WorkerHello.newBuilder().addWorkflows(TestCommands.WORKFLOW).setBuildId(buildId);
+    session = harness.dispatcher.attach(this, hello.build());
+    harness.dispatcher.addCredits(session, credits);
+  }
+
+  /** Lets {@code millis} pass, and returns the tasks that arrived since the previous call. */
+  public List<Task> takeTasksAfter(long millis) {
+    harness.advanceMillis(millis);
+    List<Task> taken = List.copyOf(tasks);
+    tasks.clear();
+    return taken;
+  }
+
+  public AtomicReference<CommandResult> commit(Request request) {
+    var result = new AtomicReference<CommandResult>();
+    harness.dispatcher.submit(session, request, result::set);
+    return result;
+  }
+
+  /** Starts runs named run-0 and up, and suspends each in a wait until {@code deadline}. */
+  public void openWaits(int runCount, long deadline) {
+    for (int index = 0; index < runCount; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+    }
+    takeTasksAfter(5_000).forEach(task -> commit(TestCommands.createWait(task, deadline)));
+    harness.advanceMillis(1_000);
+  }
+
+  @Override
+  public boolean canSendTask() {
+    return true;
+  }
+
+  @Override
+  public void sendTask(Task task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void sendAttachAddress(String clientAddress) {
+    throw new AssertionError("A single node refers no workers");
+  }
+}

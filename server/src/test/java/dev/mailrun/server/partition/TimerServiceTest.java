@@ -1,0 +1,82 @@
+package dev.mailrun.server.partition;
+
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Task;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimerServiceTest {
+  /** More than a due queue keeps in memory. */
+  private static final int STORM_SIZE = 12_000;
+
+  private final LeaderHarness harness = new LeaderHarness();
+  private final TestWorker worker = new TestWorker(harness, "build", 60_000);
+  private final long deadline = harness.getTime() + 20_000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2_000})
+  void stormProposesOneExpiryPerWaitHoweverSlowCommitsAre(long commitDelayMillis) {
+    worker.openWaits(STORM_SIZE, deadline);
+    harness.setCommitDelayMillis(commitDelayMillis);
+
+    assertThat(worker.takeTasksAfter(deadline - harness.getTime() - 1)).isEmpty();
+    List<Task> tasks = worker.takeTasksAfter(400_000);
+
+    assertThat(tasks).extracting(Task::getRunId).hasSize(STORM_SIZE).doesNotHaveDuplicates();
+    assertThat(tasks)
+        .allMatch(task -> task.getHistory(0).getWait().getResolution() == WAIT_RESOLUTION_TIMEOUT);
+    assertThat(harness.appliedCommands).filteredOn(Command::hasExpire).hasSize(STORM_SIZE);
+  }
+
+  @Test
+  void expiryThatNeverCommittedIsProposedAgainInTheNextTerm() {
+    worker.openWaits(1, deadline);
+    harness.setCommitDelayMillis(1_000);
+    assertThat(worker.takeTasksAfter(deadline - harness.getTime() + 500)).isEmpty();
+
+    harness.setCommitDelayMillis(1);
+    harness.reelect();
+
+    assertThat(worker.takeTasksAfter(50)).hasSize(1);
+  }
+
+  @Test
+  void liveEventOvertakesTheStorm() {
+    worker.openWaits(STORM_SIZE, deadline);
+    worker.takeTasksAfter(deadline - harness.getTime() + 20);
+
+    harness.submit(TestCommands.createStart("live"));
+
+    assertThat(worker.takeTasksAfter(10))
+        .extracting(Task::getRunId)
+        .contains("live")
+        .hasSizeLessThan(STORM_SIZE / 4);
+  }
+
+  @Test
+  void readSeesDecidedTimeoutsThatAreNotWrittenYet() {
+    worker.openWaits(STORM_SIZE, deadline);
+    worker.takeTasksAfter(deadline - harness.getTime() + 10);
+
+    var reads =
+        List.of(harness.describe("run-1", 0), harness.describe("run-" + (STORM_SIZE - 1), 0));
+    harness.advanceMillis(10);
+
+    assertThat(harness.appliedCommands).filteredOn(Command::hasExpire).hasSizeLessThan(2_000);
+    assertThat(reads).allMatch(read -> read.get() != null && !read.get().getRun().hasOpenWait());
+  }
+
+  @Test
+  void waitThatAnEventResolvedCostsNoExpiry() {
+    worker.openWaits(1, harness.getTime() + 6_500);
+    harness.submit(TestCommands.createSend("run-0"));
+
+    assertThat(worker.takeTasksAfter(10_000)).hasSize(1);
+    assertThat(harness.appliedCommands).noneMatch(Command::hasExpire);
+  }
+}
