@@ -1,6 +1,7 @@
 package dev.mailrun.cluster.time;
 
 import static dev.mailrun.cluster.time.SteadyClock.NANOS_PER_MILLI;
+import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_INTERRUPTED;
 import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
 
 import com.google.protobuf.ByteString;
@@ -46,8 +47,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private @Nullable OffsetRange agreement;
   private long agreementTime;
 
-  /** The last time at which no majority of wall clocks was known to be ahead of the agreement. */
-  private long wallMajorityMatchTime;
+  /** For how long a majority of wall clocks has been observed ahead of the agreement. */
+  private long wallMajorityAheadNanos;
 
   private long nextWarningTime;
 
@@ -192,12 +193,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     if (steadyClock.getStatus() == CLOCK_STATUS_UNSYNCHRONIZED || findAgreement(now) == null) {
       adoptMostTrustedPeer();
     }
+    long elapsedNanos = Math.min(now - agreementTime, pauseThresholdNanos);
     agreement = findAgreement(now);
     agreementTime = now;
     if (agreement != null) {
       steadyClock.onAgreement(agreement);
+      followWallMajority(agreement, elapsedNanos);
     }
-    followWallMajority(now);
     warnOfDisagreement(now);
   }
 
@@ -228,15 +230,17 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** The higher status wins, and then the later time: a suspended monotonic clock loses time. */
   private void adoptMostTrustedPeer() {
     samples.getAll().stream()
-        .filter(PeerSample::hasSynchronized)
+        .filter(this::isMoreTrusted)
         .max(
             Comparator.comparing(PeerSample::status)
                 .thenComparingLong(sample -> sample.steadyOffset().lower()))
-        .filter(this::isMoreTrusted)
         .ifPresent(steadyClock::adopt);
   }
 
   private boolean isMoreTrusted(PeerSample peer) {
+    if (!peer.hasSynchronized()) {
+      return steadyClock.getStatus() == CLOCK_STATUS_INTERRUPTED && steadyClock.isLagConfirmedBy(peer);
+    }
     int statusOrder = peer.status().compareTo(steadyClock.getStatus());
     return statusOrder > 0
         || (statusOrder == 0 && peer.steadyOffset().lower() > steadyClock.getOffset());
@@ -246,14 +250,15 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
    * Steps forward once a majority of wall clocks has been ahead for the whole quarantine, as after
    * a suspension of all nodes. A step backward would stop log time, so that direction only slews.
    */
-  private void followWallMajority(long now) {
+  private void followWallMajority(OffsetRange agreed, long elapsedNanos) {
     List<OffsetRange> wallVotes = collectVotes(steadyClock.getWallOffset(), PeerSample::wallOffset);
     OffsetRange wall = combineMajority(wallVotes, samples.getVoterCount());
-    if (wall == null
-        || agreement == null
-        || wall.lower() <= agreement.upper() + settings.maxSkew().toNanos()) {
-      wallMajorityMatchTime = now;
-    } else if (now - wallMajorityMatchTime > settings.stepQuarantine().toNanos()) {
+    if (wall == null) {
+      return;
+    }
+    boolean ahead = wall.lower() > agreed.upper() + settings.maxSkew().toNanos();
+    wallMajorityAheadNanos = ahead ? wallMajorityAheadNanos + elapsedNanos : 0;
+    if (wallMajorityAheadNanos > settings.stepQuarantine().toNanos()) {
       steadyClock.stepTo(wall.lower());
     }
   }

@@ -59,6 +59,10 @@ record OffsetRange(long lower, long upper) {
     return new OffsetRange(lower - margin, upper + margin);
   }
 
+  OffsetRange extendUpper(long margin) {
+    return new OffsetRange(lower, upper + margin);
+  }
+
   OffsetRange intersect(OffsetRange other) {
     return new OffsetRange(Math.max(lower, other.lower), Math.min(upper, other.upper));
   }

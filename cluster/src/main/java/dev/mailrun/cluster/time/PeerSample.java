@@ -3,22 +3,28 @@ package dev.mailrun.cluster.time;
 import dev.mailrun.cluster.wire.ClockMessage;
 import dev.mailrun.cluster.wire.ClockStatus;
 
-/** What a reply that arrived at the monotonic time {@code receiveTime} says of a peer's clocks. */
+/**
+ * What a reply that arrived at the monotonic time {@code receiveTime} says of a peer's clocks.
+ *
+ * @param possibleOffsets where true time can be, as far as the peer knows
+ */
 record PeerSample(
     long receiveTime,
     OffsetRange steadyOffset,
     OffsetRange wallOffset,
-    long uncertainty,
+    OffsetRange possibleOffsets,
     ClockStatus status) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
     long requestTime = reply.getRequestTimeNanos();
     long margin = SteadyClock.READING_ERROR_NANOS + OffsetRange.getMaxDrift(now - requestTime);
+    OffsetRange steadyOffset =
+        OffsetRange.fromReading(reply.getSteadyTimeNanos(), requestTime, now).widen(margin);
     return new PeerSample(
         now,
-        OffsetRange.fromReading(reply.getSteadyTimeNanos(), requestTime, now).widen(margin),
+        steadyOffset,
         OffsetRange.fromReading(reply.getWallTimeNanos(), requestTime, now).widen(margin),
-        reply.getUncertaintyNanos(),
+        steadyOffset.widen(reply.getUncertaintyNanos()).extendUpper(reply.getPossibleLagNanos()),
         reply.getStatus());
   }
 
@@ -37,6 +43,6 @@ record PeerSample(
       return this;
     }
     return new PeerSample(
-        receiveTime, steadyOffset.intersect(previousVote), wallOffset, uncertainty, status);
+        receiveTime, steadyOffset.intersect(previousVote), wallOffset, possibleOffsets, status);
   }
 }

@@ -22,11 +22,15 @@ final class SteadyClock {
   static final long READING_ERROR_NANOS = 1_500_000;
 
   /** A larger difference from the wall clock is a step, not drift. */
-  static final long STEP_THRESHOLD_NANOS = 5 * NANOS_PER_MILLI;
+  private static final long STEP_THRESHOLD_NANOS = 5 * NANOS_PER_MILLI;
+
+  /** More than the wall clock gains by drift between two reads. */
+  private static final long GAIN_THRESHOLD_NANOS = NANOS_PER_MILLI / 2;
 
   /** The year 2096, which keeps sums of nanoseconds from overflowing. */
   private static final long MAX_WALL_MILLIS = 4_000_000_000_000L;
 
+  private static final long MAX_POSSIBLE_LAG_NANOS = Long.MAX_VALUE / 8;
   private static final int MAX_READ_ATTEMPTS = 3;
   private static final long MAX_READ_NANOS = 100_000;
 
@@ -41,6 +45,7 @@ final class SteadyClock {
   private long wallMatchTime;
   private long agreementTime;
   private long agreementUncertainty;
+  private long possibleLag;
 
   SteadyClock(EventLoop loop, LongSupplier wallClockMillis, ClockSettings settings) {
     this.loop = loop;
@@ -78,7 +83,8 @@ final class SteadyClock {
     return ClockMessage.newBuilder()
         .setSteadyTimeNanos(now + offset)
         .setWallTimeNanos(now + wallOffset.lower())
-        .setUncertaintyNanos(Math.min(getUncertainty(now), getMaxUncertainty()))
+        .setUncertaintyNanos(Math.min(getUncertainty(now), settings.maxSkew().toNanos()))
+        .setPossibleLagNanos(possibleLag)
         .setStatus(status);
   }
 
@@ -88,7 +94,7 @@ final class SteadyClock {
    * between the two reads, the wall clock appears to have lost, so there is no false positive.
    */
   boolean hasWallSteppedForward() {
-    return readWallNanos() - getMonotonicTime() > wallOffset.upper() + STEP_THRESHOLD_NANOS;
+    return readWallNanos() - getMonotonicTime() > wallOffset.upper() + GAIN_THRESHOLD_NANOS;
   }
 
   /** Reads the wall clock and moves toward it, unless it is in quarantine. */
@@ -102,18 +108,20 @@ final class SteadyClock {
       offset += difference;
       wallMatchTime = now;
     } else if (Math.abs(difference) <= STEP_THRESHOLD_NANOS) {
-      offset += Math.clamp(difference, -maxSlew, maxSlew);
+      slewBy(Math.clamp(difference, -maxSlew, maxSlew));
       wallMatchTime = now;
     } else if (now - wallMatchTime > settings.stepQuarantine().toNanos()
-        && getUncertainty(now) < getMaxUncertainty()) {
+        && getUncertainty(now) < settings.maxSkew().toNanos() / 2) {
       // The limit keeps two survivors with different wall clocks within maxSkew of each other.
-      offset += Math.clamp(difference, -maxSlew, maxSlew);
+      slewBy(Math.clamp(difference, -maxSlew, maxSlew));
     }
   }
 
   void markInterrupted() {
-    if (status == CLOCK_STATUS_SYNCHRONIZED) {
+    if (status != CLOCK_STATUS_UNSYNCHRONIZED) {
       status = CLOCK_STATUS_INTERRUPTED;
+      long gain = measureWallOffset().upper() - wallOffset.lower();
+      possibleLag = Math.clamp(possibleLag + Math.max(gain, 0), 0, MAX_POSSIBLE_LAG_NANOS);
     }
   }
 
@@ -121,6 +129,7 @@ final class SteadyClock {
     offset = agreement.clamp(offset);
     agreementUncertainty = Math.max(offset - agreement.lower(), agreement.upper() - offset);
     agreementTime = getMonotonicTime();
+    possibleLag = 0;
     status = CLOCK_STATUS_SYNCHRONIZED;
   }
 
@@ -128,20 +137,28 @@ final class SteadyClock {
     offset = newOffset;
   }
 
-  /** Takes a synchronized peer's time, unless this clock is within the peer's uncertainty. */
+  /** Returns whether the peer's time confirms that the wall clock's gain was a suspension. */
+  boolean isLagConfirmedBy(PeerSample peer) {
+    OffsetRange ownRange = getVote().widen(getUncertainty(getMonotonicTime()));
+    return peer.steadyOffset().lower() > ownRange.upper()
+        && peer.steadyOffset().overlaps(ownRange.extendUpper(possibleLag));
+  }
+
+  /** Takes the peer's time, unless the peer considers this clock's time possible. */
   void adopt(PeerSample peer) {
-    if (!peer.steadyOffset().widen(peer.uncertainty()).contains(offset)) {
+    if (!peer.possibleOffsets().contains(offset)) {
       // Only the request can have waited for a connection, so the lower bound is the tight one.
       offset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
     }
   }
 
-  private long getUncertainty(long now) {
-    return agreementUncertainty + OffsetRange.getMaxDrift(now - agreementTime);
+  private void slewBy(long change) {
+    offset += change;
+    agreementUncertainty += Math.abs(change);
   }
 
-  private long getMaxUncertainty() {
-    return settings.maxSkew().toNanos() / 2;
+  private long getUncertainty(long now) {
+    return agreementUncertainty + OffsetRange.getMaxDrift(now - agreementTime);
   }
 
   private OffsetRange measureWallOffset() {

@@ -1,0 +1,250 @@
+package dev.mailrun.cluster.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.cluster.time.ClusterClock.Interval;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Nodes with faulty clocks on a seeded network, and the true time to judge them by. */
+final class ClockSimulation {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final long CHECK_COUNT = 200;
+
+  private record Event(long time, long sequence, Runnable task) {}
+
+  final SplittableRandom random;
+  final List<Node> nodes;
+  long maxLatencyNanos = 300_000;
+  double lossProbability;
+  long messageCount;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::sequence));
+  private long trueNanos = 1_800_000_000_000L * NANOS_PER_MILLI;
+  private long nextSequence;
+
+  ClockSimulation(int nodeCount, long seed) {
+    this.random = new SplittableRandom(seed);
+    this.nodes = IntStream.range(0, nodeCount).mapToObj(Node::new).toList();
+  }
+
+  /** Starts every node, and waits until each has a tight interval. */
+  ClockSimulation startAll() {
+    nodes.forEach(Node::start);
+    advance(Duration.ofSeconds(2));
+    return this;
+  }
+
+  Node getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  void advance(Duration duration) {
+    long endNanos = trueNanos + duration.toNanos();
+    while (!events.isEmpty() && events.peek().time() <= endNanos) {
+      Event event = events.poll();
+      trueNanos = event.time();
+      event.task().run();
+    }
+    trueNanos = endNanos;
+  }
+
+  /** Asserts throughout {@code duration} that each interval is null or contains true time. */
+  void assertSafeFor(Duration duration) {
+    repeatFor(duration, () -> getRunningNodes().forEach(Node::assertSafe));
+  }
+
+  /** Also asserts that each interval exists and is at most {@code maxWidthMillis} wide. */
+  void assertAccurateFor(Duration duration, long maxWidthMillis) {
+    repeatFor(duration, () -> getRunningNodes().forEach(n -> n.assertAccurate(maxWidthMillis)));
+  }
+
+  void repeatFor(Duration duration, Runnable check) {
+    long meanStepNanos = duration.toNanos() / CHECK_COUNT;
+    for (long remaining = duration.toNanos(); remaining > 0; ) {
+      check.run();
+      long stepNanos = Math.min(remaining, random.nextLong(1, 2 * meanStepNanos));
+      advance(Duration.ofNanos(stepNanos));
+      remaining -= stepNanos;
+    }
+  }
+
+  private List<Node> getRunningNodes() {
+    return nodes.stream().filter(node -> node.clock != null && !node.paused).toList();
+  }
+
+  private void enqueue(long delayNanos, Runnable task) {
+    events.add(new Event(trueNanos + delayNanos, nextSequence++, task));
+  }
+
+  /** A machine: its clocks, its event loop and its network interface. */
+  final class Node implements EventLoop, PeerMessenger {
+    MajorityClock clock;
+    boolean isolated;
+
+    /** The rate error of the monotonic clock. The wall clock has none, as under NTP. */
+    long driftPartsPerMillion;
+
+    private final int id;
+    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private Receiver receiver;
+    private long bootTrueNanos;
+    private long monotonicOrigin;
+    private long wallErrorNanos;
+    private boolean paused;
+
+    Node(int id) {
+      this.id = id;
+    }
+
+    void start() {
+      bootTrueNanos = trueNanos;
+      monotonicOrigin = random.nextLong();
+      List<Integer> peerIds = IntStream.range(0, nodes.size()).boxed().toList();
+      clock =
+          new MajorityClock(
+              id,
+              this,
+              this,
+              () -> (trueNanos + wallErrorNanos) / NANOS_PER_MILLI,
+              () -> peerIds,
+              ClockSettings.DEFAULT);
+      clock.start();
+    }
+
+    void kill() {
+      clock.close();
+      clock = null;
+    }
+
+    void stepWallClock(Duration step) {
+      wallErrorNanos += step.toNanos();
+    }
+
+    void stepMonotonicClock(Duration step) {
+      monotonicOrigin += step.toNanos();
+    }
+
+    /** Stops the process, as SIGSTOP does. Its tasks run after the caller's next step. */
+    void pause(Duration duration) {
+      paused = true;
+      advance(duration);
+      paused = false;
+      deferredTasks.forEach(task -> enqueue(0, task));
+      deferredTasks.clear();
+    }
+
+    /** Stops the machine and its monotonic clock. The wall clock is right afterwards. */
+    void suspend(Duration duration) {
+      pause(duration);
+      stepMonotonicClock(duration.negated());
+    }
+
+    /** Returns the middle of the interval minus true time. */
+    long getErrorMillis() {
+      Interval interval = clock.getInterval();
+      assertThat(interval).as("interval of node %d", id).isNotNull();
+      return (interval.earliest() + interval.latest()) / 2 - trueNanos / NANOS_PER_MILLI;
+    }
+
+    void assertSafe() {
+      Interval interval = clock.getInterval();
+      if (interval != null
+          && (interval.earliest() * NANOS_PER_MILLI > trueNanos
+              || interval.latest() * NANOS_PER_MILLI < trueNanos)) {
+        fail("node %d has %s at true time %d ns", id, interval, trueNanos);
+      }
+    }
+
+    void assertAccurate(long maxWidthMillis) {
+      assertSafe();
+      Interval interval = clock.getInterval();
+      assertThat(interval).as("interval of node %d", id).isNotNull();
+      assertThat(interval.latest() - interval.earliest()).isLessThanOrEqualTo(maxWidthMillis);
+    }
+
+    @Override
+    public long getNanoTime() {
+      long uptime = trueNanos - bootTrueNanos;
+      return monotonicOrigin + uptime + (long) (uptime * 1e-6 * driftPartsPerMillion);
+    }
+
+    @Override
+    public ScheduledTask schedule(long delayNanos, Runnable task) {
+      boolean[] cancelled = {false};
+      runLater(
+          delayNanos,
+          () -> {
+            if (!cancelled[0]) {
+              task.run();
+            }
+          });
+      return () -> cancelled[0] = true;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      runLater(0, task);
+    }
+
+    @Override
+    public void register(PeerChannel channel, Receiver receiver) {
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void send(int nodeId, PeerChannel channel, MessageLite message) {
+      sendNow(nodeId, channel, message);
+    }
+
+    @Override
+    public void sendNow(int nodeId, PeerChannel channel, MessageLite message) {
+      messageCount++;
+      Node target = getNode(nodeId);
+      if (!isolated && !target.isolated && random.nextDouble() >= lossProbability) {
+        target.runLater(
+            random.nextLong(maxLatencyNanos), () -> target.receive(id, message.toByteString()));
+      }
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+      return true;
+    }
+
+    private void receive(int senderId, ByteString message) {
+      try {
+        if (clock != null) {
+          receiver.onMessage(senderId, message);
+        }
+      } catch (InvalidProtocolBufferException e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    private void runLater(long delayNanos, Runnable task) {
+      enqueue(
+          delayNanos,
+          () -> {
+            if (paused) {
+              deferredTasks.add(task);
+            } else {
+              task.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,304 @@
+package dev.mailrun.cluster.time;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.mailrun.cluster.time.ClockSimulation.Node;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MajorityClockTest {
+  private static final long TIGHT_MILLIS = 9;
+  private static final Duration CONFIRMATION_TIME = ofMillis(150);
+
+  /** Runs a test with small and large clock errors, in milliseconds, in both directions. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @ParameterizedTest
+  @ValueSource(longs = {3, -3, 40, -40, 700, -700, 1_500, -1_500, 3_600_000, -3_600_000})
+  @interface ClockErrorTest {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 12})
+  void healthyClocksAreConfirmedQuicklyAndTightly(int nodeCount) {
+    var cluster = new ClockSimulation(nodeCount, 1);
+    cluster.nodes.forEach(Node::start);
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @ClockErrorTest
+  void nodeThatStartsWithWrongClockIsOutvoted(long errorMillis) {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofMillis(errorMillis));
+    cluster.nodes.forEach(Node::start);
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(20), TIGHT_MILLIS);
+    assertThat(cluster.getNode(0).clock.getWallClockErrorMillis())
+        .isCloseTo(errorMillis, within(5L));
+
+    cluster.getNode(1).kill();
+    cluster.assertAccurateFor(ofSeconds(30), 50);
+  }
+
+  @ClockErrorTest
+  void twoSurvivorsKeepTimeWhenOneWallClockSteps(long stepMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.advance(ofSeconds(10));
+    cluster.getNode(0).stepWallClock(ofMillis(stepMillis));
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(14), TIGHT_MILLIS + 3);
+    cluster.assertAccurateFor(ofHours(3), 520);
+  }
+
+  @ClockErrorTest
+  void restartedNodeWithWrongClockGetsTimeFromOneSurvivor(long errorMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(1).kill();
+    cluster.getNode(2).kill();
+    cluster.advance(ofSeconds(30));
+    cluster.getNode(1).stepWallClock(ofMillis(errorMillis));
+    cluster.getNode(1).start();
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS + 3);
+  }
+
+  @ClockErrorTest
+  void restartedNodeGetsTimeFromSurvivorWithWrongClock(long errorMillis) {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofMillis(errorMillis));
+    cluster.startAll();
+    cluster.getNode(1).kill();
+    cluster.advance(ofMinutes(20));
+    cluster.getNode(2).kill();
+    cluster.advance(ofMinutes(1));
+    cluster.getNode(1).start();
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), 520);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, -40, 3_600_000, -3_600_000})
+  void stepOfAllWallClocksIsQuarantined(long stepMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(stepMillis)));
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(14), TIGHT_MILLIS);
+
+    cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(-stepMillis)));
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(20), TIGHT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void clusterCatchesUpAfterAllNodesWereSuspended(int nodeCount) {
+    var cluster = new ClockSimulation(nodeCount, 1);
+    cluster.nodes.forEach(node -> node.stepWallClock(ofHours(-8)));
+    cluster.startAll();
+    cluster.nodes.forEach(node -> node.stepWallClock(ofHours(8)));
+    cluster.advance(ofMinutes(14));
+    assertThat(cluster.getNode(0).getErrorMillis()).isCloseTo(-ofHours(8).toMillis(), within(5L));
+    cluster.advance(ofMinutes(2));
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @Test
+  void backwardCorrectionOfAllWallClocksIsSlewed() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(3)));
+    cluster.startAll();
+    cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(-3)));
+    cluster.advance(ofMinutes(15).plusSeconds(1_000));
+    assertThat(cluster.getNode(0).getErrorMillis()).isBetween(1_990L, 2_510L);
+    cluster.advance(ofSeconds(5_100));
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 700, 10_000, 3_600_000})
+  void pausedOrSuspendedNodeNeverUsesStaleInterval(long durationMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(0).pause(ofMillis(durationMillis));
+    cluster.assertSafeFor(ofSeconds(1));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
+
+    cluster.getNode(0).suspend(ofMillis(durationMillis));
+    cluster.assertSafeFor(ofSeconds(1));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
+
+    cluster.getNode(2).kill();
+    cluster.getNode(0).suspend(ofMillis(durationMillis));
+    cluster.assertSafeFor(ofSeconds(1));
+    cluster.assertAccurateFor(ofSeconds(5), 710);
+  }
+
+  @Test
+  void suspendedSurvivorTakesTheTimeOfRestartedNode() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(1).kill();
+    cluster.getNode(2).kill();
+    cluster.getNode(0).suspend(ofMinutes(10));
+    cluster.getNode(1).start();
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @Test
+  void nodeWhoseClocksBothStoppedRecoversAtTheFirstPeerMessage() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.getNode(0).suspend(ofSeconds(10));
+    cluster.getNode(0).stepWallClock(ofSeconds(-10));
+    cluster.advance(Duration.ZERO);
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @Test
+  void survivorWhoseClocksBothJumpAheadTakesThePeersTime() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.getNode(0).stepWallClock(ofHours(1));
+    cluster.getNode(0).stepMonotonicClock(ofHours(1));
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @Test
+  void isolatedNodeLosesItsIntervalUntilContactResumes() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    Node node = cluster.getNode(0);
+    node.isolated = true;
+    cluster.assertSafeFor(ofSeconds(4));
+    assertThat(node.clock.getInterval()).isNull();
+    node.isolated = false;
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
+  }
+
+  @Test
+  void restartedClusterWaitsForMajorityThatAgrees() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofHours(1));
+    cluster.getNode(0).start();
+    cluster.getNode(1).start();
+    cluster.advance(ofMinutes(1));
+    assertThat(cluster.getNode(0).clock.getInterval()).isNull();
+    assertThat(cluster.getNode(1).clock.getInterval()).isNull();
+    cluster.getNode(2).start();
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
+  }
+
+  @Test
+  void threeClocksThatAllDisagreeGiveNoTime() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofHours(1));
+    cluster.getNode(1).stepWallClock(ofHours(2));
+    cluster.startAll();
+    cluster.nodes.forEach(node -> assertThat(node.clock.getInterval()).isNull());
+  }
+
+  @Test
+  void skewedClocksAgreeOnTheMedianAndKeepItWhenItsNodeDies() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofMillis(-80));
+    cluster.getNode(2).stepWallClock(ofMillis(400));
+    cluster.startAll().assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+    cluster.getNode(1).kill();
+    cluster.assertAccurateFor(ofMinutes(5), TIGHT_MILLIS + 3);
+  }
+
+  @Test
+  void driftDoesNotAccumulate() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.nodes.forEach(node -> node.driftPartsPerMillion = 450);
+    cluster.getNode(2).stepWallClock(ofHours(1));
+    cluster.startAll().assertAccurateFor(ofDays(1), TIGHT_MILLIS);
+  }
+
+  @Test
+  void lastTwoOfManyNodesFindEachOther() {
+    var cluster = new ClockSimulation(40, 1).startAll();
+    cluster.nodes.stream().filter(n -> cluster.nodes.indexOf(n) % 20 != 0).forEach(Node::kill);
+    cluster.assertSafeFor(ofMillis(4_500));
+    cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
+  }
+
+  @Test
+  void messageRatePerNodeIsIndependentOfClusterSize() {
+    var cluster = new ClockSimulation(300, 1).startAll();
+    cluster.messageCount = 0;
+    cluster.advance(ofSeconds(5));
+    assertThat(cluster.messageCount / 300 / 5).isBetween(15L, 17L);
+    cluster.nodes.forEach(node -> node.assertAccurate(TIGHT_MILLIS));
+  }
+
+  @Test
+  void slowNetworkWidensTheIntervalByAtMostTheRoundTrips() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.maxLatencyNanos = ofMillis(700).toNanos();
+    cluster.startAll().assertAccurateFor(ofMinutes(1), 1_410);
+  }
+
+  @ParameterizedTest
+  @MethodSource("provideSeeds")
+  void randomFaultsWithOneWrongClockNeverGiveWrongTime(long seed) {
+    var cluster = new ClockSimulation(seed % 2 == 0 ? 3 : 5, seed);
+    cluster.lossProbability = 0.05;
+    cluster.maxLatencyNanos = cluster.random.nextLong(100_000, 20_000_000);
+    cluster.nodes.forEach(node -> node.driftPartsPerMillion = cluster.random.nextInt(-400, 400));
+    cluster.startAll();
+    for (int step = 0; step < 60; step++) {
+      injectRandomFault(cluster);
+      cluster.assertSafeFor(ofMillis(cluster.random.nextLong(10, 5_000)));
+    }
+    cluster.lossProbability = 0;
+    cluster.nodes.forEach(node -> node.isolated = false);
+    cluster.nodes.stream().filter(node -> node.clock == null).forEach(Node::start);
+    cluster.assertSafeFor(ofSeconds(1));
+    cluster.assertAccurateFor(ofSeconds(5), 50);
+  }
+
+  static LongStream provideSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 60));
+  }
+
+  /** Any node fails, but only the clocks of node 0 are wrong. */
+  private static void injectRandomFault(ClockSimulation cluster) {
+    Node node = cluster.getNode(cluster.random.nextInt(cluster.nodes.size()));
+    Node faultyNode = cluster.getNode(0);
+    Duration duration = ofMillis(1L << cluster.random.nextInt(1, 14));
+    switch (cluster.random.nextInt(6)) {
+      case 0 -> faultyNode.stepWallClock(duration.multipliedBy(cluster.random.nextInt(-500, 500)));
+      case 1 -> faultyNode.stepWallClock(duration.multipliedBy(cluster.random.nextInt(-1, 2)));
+      case 2 -> node.isolated = !node.isolated;
+      case 3 -> node.pause(duration);
+      case 4 -> {
+        // Not detectable locally: a suspension within the wall clock's resolution, or one that an
+        // unobserved backward step cancels out (nodeWhoseClocksBothStopped...).
+        cluster.assertSafeFor(ofSeconds(1));
+        faultyNode.suspend(duration.plusMillis(2));
+      }
+      default -> {
+        if (node.clock == null) {
+          node.start();
+        } else {
+          node.kill();
+        }
+      }
+    }
+  }
+}
