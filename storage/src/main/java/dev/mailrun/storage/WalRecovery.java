@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -81,14 +82,20 @@ public final class WalRecovery {
    */
   public WriteAheadLog openLog(WalSettings settings, Executor background, RandomGenerator random) {
     disk.createDirectory(WalSegment.DIRECTORY);
-    for (long basePosition : WalSegment.listBasePositions(disk).reversed()) {
-      if (!validBasePositions.contains(basePosition)) {
-        disk.delete(WalSegment.getPath(basePosition));
-      }
-    }
-    disk.syncDirectory(WalSegment.DIRECTORY);
+    deleteSegments(base -> base >= startPosition && !validBasePositions.contains(base));
     SpareSegments spares = new SpareSegments(disk, settings, background);
-    return new WriteAheadLog(disk, settings, spares, random, validBasePositions, endPosition);
+    WriteAheadLog log =
+        new WriteAheadLog(disk, settings, spares, random, validBasePositions, endPosition);
+    // Only now is the header that released these segments certain to be synced.
+    deleteSegments(base -> base < startPosition);
+    return log;
+  }
+
+  private void deleteSegments(Predicate<Long> basePositionFilter) {
+    WalSegment.listBasePositions(disk).reversed().stream()
+        .filter(basePositionFilter)
+        .forEach(basePosition -> disk.delete(WalSegment.getPath(basePosition)));
+    disk.syncDirectory(WalSegment.DIRECTORY);
   }
 
   private void replaySegments(RecordVisitor visitor) {
@@ -125,7 +132,7 @@ public final class WalRecovery {
       try (Disk.OpenFile _ = segment.file()) {
         WalSegment.Header header = segment.readHeader();
         headers.put(basePosition, header);
-        // A start position equal to the first base position stands in for an unreadable one.
+        // Without a readable header, the log is assumed to start at its first file.
         long knownStart = header != null ? header.startPosition() : headers.firstKey();
         startPosition = Math.max(startPosition, knownStart);
       }

@@ -58,6 +58,15 @@ record WalSegment(long basePosition, Disk.OpenFile file) {
     file.write(0, Checksums.addChecksum(body.clear()));
   }
 
+  /** Records that the log starts here, so that it stays replayable if the newest file is lost. */
+  void markAsFirst() {
+    Header header = readHeader();
+    if (header != null) {
+      writeHeader(
+          new Header(basePosition, header.syncedPosition(), header.nonce(), header.sealed()));
+    }
+  }
+
   /** Returns null if the header is damaged or belongs to another base position. */
   @Nullable Header readHeader() {
     ByteBuffer body = Checksums.readVerified(file, HEADER_BYTES);

@@ -149,6 +149,7 @@ public final class WriteAheadLog implements AutoCloseable {
       released.file().close();
       spares.recycle(WalSegment.getPath(released.basePosition()));
     }
+    segments.firstEntry().getValue().markAsFirst();
     // A recycled file must not reappear under its old name once it has new contents.
     disk.syncDirectory(WalSegment.DIRECTORY);
     writable = true;

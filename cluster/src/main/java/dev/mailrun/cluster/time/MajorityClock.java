@@ -239,7 +239,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
 
   private boolean isMoreTrusted(PeerSample peer) {
     if (!peer.hasSynchronized()) {
-      return steadyClock.getStatus() == CLOCK_STATUS_INTERRUPTED && steadyClock.isLagConfirmedBy(peer);
+      return steadyClock.getStatus() == CLOCK_STATUS_INTERRUPTED
+          && steadyClock.isLagConfirmedBy(peer);
     }
     int statusOrder = peer.status().compareTo(steadyClock.getStatus());
     return statusOrder > 0

@@ -1,0 +1,129 @@
+package dev.mailrun.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.storage.DataDirectory.Origin;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  private static final ByteString OLD_VALUE = ByteString.copyFromUtf8("old".repeat(500));
+  private static final ByteString NEW_VALUE = ByteString.copyFromUtf8("new".repeat(400));
+
+  private final MemoryDisk disk = new MemoryDisk();
+
+  @Test
+  void movedDirectoryIsOriginalAndCopiedDirectoryIsNot(@TempDir Path root) throws IOException {
+    assertThat(detectOrigin(new FileSystemDisk(root.resolve("first")))).isEqualTo(Origin.NEW);
+    Path moved = Files.move(root.resolve("first"), root.resolve("moved"));
+    assertThat(detectOrigin(new FileSystemDisk(moved))).isEqualTo(Origin.ORIGINAL);
+
+    Path copy = root.resolve("copy");
+    for (String path : List.of("", "lock", "metadata", "metadata/format")) {
+      Files.copy(moved.resolve(path), copy.resolve(path), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    assertThat(detectOrigin(new FileSystemDisk(copy))).isEqualTo(Origin.COPY);
+  }
+
+  @Test
+  void copyIsReportedUntilAccepted() {
+    detectOrigin(disk);
+    MemoryDisk copy = disk.copyFiles();
+    assertThat(detectOrigin(copy)).isEqualTo(Origin.COPY);
+    try (DataDirectory directory = DataDirectory.open(copy)) {
+      assertThat(directory.getOrigin()).isEqualTo(Origin.COPY);
+      directory.acceptCopy();
+    }
+    assertThat(detectOrigin(copy)).isEqualTo(Origin.ORIGINAL);
+  }
+
+  @Test
+  void damagedOrMissingFormatFileCountsAsCopy() {
+    try (DataDirectory directory = DataDirectory.open(disk)) {
+      directory.write("identity", OLD_VALUE);
+    }
+    disk.flipBit("metadata/format", 9, 0);
+    assertThat(detectOrigin(disk)).isEqualTo(Origin.COPY);
+    disk.delete("metadata/format");
+    assertThat(detectOrigin(disk)).isEqualTo(Origin.COPY);
+  }
+
+  @Test
+  void secondProcessIsRefusedUntilTheFirstIsKilled(@TempDir Path root) throws Exception {
+    try (ChildProcess _ = ChildProcess.start(LockHolder.class, root)) {
+      assertThatThrownBy(() -> DataDirectory.open(new FileSystemDisk(root)))
+          .hasMessage("data directory %s is locked by another process", root);
+    }
+    assertThat(detectOrigin(new FileSystemDisk(root))).isEqualTo(Origin.ORIGINAL);
+  }
+
+  @Test
+  void newerFormatIsRefused() {
+    try (DataDirectory directory = DataDirectory.open(disk)) {
+      directory.write("format", ByteString.fromHex("00000002"));
+    }
+    assertThatThrownBy(() -> DataDirectory.open(disk)).hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void damagedFileIsCorruptionAndMissingFileIsNull() {
+    DataDirectory directory = DataDirectory.open(disk);
+    directory.write("map", OLD_VALUE);
+    disk.flipBit("metadata/map", 700, 1);
+    assertThatThrownBy(() -> directory.read("map")).isInstanceOf(CorruptionException.class);
+    disk.truncate("metadata/map", 0);
+    assertThatThrownBy(() -> directory.read("map")).isInstanceOf(CorruptionException.class);
+    directory.delete("map");
+    assertThat(directory.read("map")).isNull();
+  }
+
+  @Property
+  void powerLossLeavesTheOldOrNewValueAndNeverLooksLikeCopy(
+      @ForAll long seed, @ForAll @IntRange(max = 24) int operationCount) {
+    MemoryDisk failingDisk = new MemoryDisk();
+    failingDisk.failAfter(operationCount);
+    ByteString confirmed = null;
+    ByteString attempted = null;
+    try {
+      DataDirectory directory = DataDirectory.open(failingDisk);
+      for (ByteString value : List.of(OLD_VALUE, NEW_VALUE)) {
+        attempted = value;
+        directory.write("map", value);
+        confirmed = value;
+      }
+    } catch (UncheckedIOException e) {
+      assertThat(e).hasMessageContaining("injected");
+    }
+    failingDisk.losePower(new SplittableRandom(seed));
+    DataDirectory directory = DataDirectory.open(failingDisk);
+    assertThat(directory.getOrigin()).isNotEqualTo(Origin.COPY);
+    assertThat(directory.read("map")).isIn(confirmed, attempted);
+  }
+
+  private static Origin detectOrigin(Disk disk) {
+    try (DataDirectory directory = DataDirectory.open(disk)) {
+      return directory.getOrigin();
+    }
+  }
+
+  static final class LockHolder {
+    public static void main(String[] args) throws IOException {
+      try (DataDirectory _ = DataDirectory.open(new FileSystemDisk(Path.of(args[0])))) {
+        ChildProcess.signalReady();
+        ChildProcess.waitForParentExit();
+      }
+    }
+  }
+}

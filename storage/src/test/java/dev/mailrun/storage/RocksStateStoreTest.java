@@ -1,0 +1,148 @@
+package dev.mailrun.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.engine.store.KeyValueReader.Cursor;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksStateStoreTest extends StateStoreContract {
+  private static final StoreSettings SMALL_SETTINGS = new StoreSettings(8 << 20, 1 << 20);
+  private static final byte[] COUNTER_KEY = encodeKey(0);
+  private static final byte[] END_KEY = {0x40, 0};
+
+  @TempDir Path directory;
+
+  @Override
+  StateStore openStore() {
+    return RocksStateStore.open(directory, SMALL_SETTINGS);
+  }
+
+  @Test
+  void killedProcessLeavesAllTablesAtTheSameWriteAndNoLibraryFile() throws IOException {
+    ChildProcess.start(CrashingWriter.class, directory).close();
+    assertThat(directory).isDirectoryNotContaining("glob:**.so");
+    try (StateStore store = openStore()) {
+      byte[] counter = store.get(Table.REPLICAS, COUNTER_KEY);
+      // Full memtables caused flushes after the explicit one, and the last writes are lost.
+      assertThat(ByteBuffer.wrap(counter).getInt())
+          .isStrictlyBetween(CrashingWriter.FLUSHED_COUNT, CrashingWriter.WRITE_COUNT);
+      for (Table table : Table.values()) {
+        assertThat(store.get(table, COUNTER_KEY)).as("%s", table).isEqualTo(counter);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RUNS", "PAYLOADS", "TIMERS"})
+  void damagedValueIsCorruptionInEveryKindOfRead(Table table) {
+    List<byte[]> keys = writeValues(table);
+    Disk disk = new FileSystemDisk(directory);
+    try (Disk.OpenFile file = disk.open(findLargestDataFile(disk))) {
+      file.write(file.getSize() / 2, ByteBuffer.allocate(16));
+    }
+    try (StateStore store = openStore();
+        Cursor cursor = store.openCursor(table, END_KEY)) {
+      assertThatThrownBy(() -> store.getAll(table, keys)).isInstanceOf(CorruptionException.class);
+      assertThatThrownBy(() -> keys.forEach(key -> store.get(table, key)))
+          .isInstanceOf(CorruptionException.class);
+      assertThatThrownBy(() -> readAllValues(cursor)).isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST-.*", ".*\\.sst"})
+  void missingFileIsCorruptionAndTheStoreCanBeDestroyed(String namePattern) {
+    writeValues(Table.RUNS);
+    Disk disk = new FileSystemDisk(directory);
+    disk.list("").stream().filter(name -> name.matches(namePattern)).forEach(disk::delete);
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptionException.class);
+
+    RocksStateStore.destroy(directory);
+    try (StateStore store = openStore()) {
+      assertThat(store.get(Table.RUNS, encodeKey(1))).isNull();
+    }
+  }
+
+  @Test
+  void useAfterCloseIsAnExceptionNotNativeCrash() {
+    StateStore store = openStore();
+    StateStore.Snapshot snapshot = store.openSnapshot();
+    Cursor cursor = snapshot.openCursor(Table.RUNS, END_KEY);
+    store.close();
+    assertThatThrownBy(() -> cursor.seek(COUNTER_KEY)).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> snapshot.get(Table.RUNS, COUNTER_KEY))
+        .isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(store::flush).isInstanceOf(IllegalStateException.class);
+    cursor.close();
+    snapshot.close();
+    store.close();
+  }
+
+  private List<byte[]> writeValues(Table table) {
+    List<byte[]> keys = new ArrayList<>();
+    WriteBatch batch = new WriteBatch();
+    for (int i = 0; i < 50; i++) {
+      keys.add(encodeKey(i));
+      batch.put(table, keys.getLast(), createBytes(8000));
+    }
+    try (StateStore store = openStore()) {
+      store.write(batch);
+    }
+    return keys;
+  }
+
+  private static List<byte[]> readAllValues(Cursor cursor) {
+    List<byte[]> values = new ArrayList<>();
+    for (boolean found = cursor.seek(COUNTER_KEY); found; found = cursor.next()) {
+      values.add(cursor.getValue());
+    }
+    return values;
+  }
+
+  private String findLargestDataFile(Disk disk) {
+    return disk.list("").stream()
+        .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
+        .max(Comparator.comparingLong(name -> directory.resolve(name).toFile().length()))
+        .orElseThrow();
+  }
+
+  private static byte[] encodeKey(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  /** Writes a counter to every table, and enough to RUNS that only its memtable fills up. */
+  static final class CrashingWriter {
+    static final int FLUSHED_COUNT = 10;
+    static final int WRITE_COUNT = 2_000;
+
+    public static void main(String[] args) throws IOException {
+      StateStore store = RocksStateStore.open(Path.of(args[0]), SMALL_SETTINGS);
+      for (int counter = 1; counter <= WRITE_COUNT; counter++) {
+        WriteBatch batch = new WriteBatch();
+        for (Table table : Table.values()) {
+          batch.put(table, COUNTER_KEY, encodeKey(counter));
+        }
+        batch.put(Table.RUNS, encodeKey(counter), new byte[4000]);
+        store.write(batch);
+        if (counter == FLUSHED_COUNT) {
+          store.flush();
+        }
+      }
+      ChildProcess.signalReady();
+      ChildProcess.waitForParentExit();
+    }
+  }
+}
