@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** The behaviour that both stores share, checked against sorted maps of hexadecimal strings. */
 abstract class StateStoreContract {
   private static final HexFormat HEX = HexFormat.of();
+  private static final List<Table> TABLES = List.of(Table.values());
   private static final int[] SLOTS = {0, 1, 127, 128, 255, 256, 16_383, 16_384};
 
   final SplittableRandom random = new SplittableRandom(1);
@@ -69,7 +70,7 @@ abstract class StateStoreContract {
   private void writeRandomBatch(StateStore store, Map<Table, NavigableMap<String, String>> model) {
     WriteBatch batch = new WriteBatch();
     for (int count = random.nextInt(200); count > 0; count--) {
-      Table table = Table.values()[random.nextInt(Table.values().length)];
+      Table table = TABLES.get(random.nextInt(TABLES.size()));
       String key = createKey();
       if (random.nextInt(3) == 0) {
         batch.delete(table, HEX.parseHex(key));

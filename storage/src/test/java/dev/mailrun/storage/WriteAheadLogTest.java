@@ -79,7 +79,7 @@ class WriteAheadLogTest {
   @Test
   void releasedSegmentsAreReusedAndTheirRecordsNeverReplayed() {
     WriteAheadLog log = openLog(disk);
-    disk.setCapacityBytes(5 * SETTINGS.segmentBytes());
+    disk.setCapacityBytes(5L * SETTINGS.segmentBytes());
     for (int i = 0; i < 100; i++) {
       ByteString record = appendRecords(log, 1).getFirst();
       log.releaseBelow(log.getEndPosition());

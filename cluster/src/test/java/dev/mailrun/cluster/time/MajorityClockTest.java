@@ -122,7 +122,7 @@ class MajorityClockTest {
     cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(-3)));
     cluster.advance(ofMinutes(15).plusSeconds(1_000));
     assertThat(cluster.getNode(0).getErrorMillis()).isBetween(1_990L, 2_510L);
-    cluster.advance(ofSeconds(5_100));
+    cluster.advance(ofMinutes(85));
     cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
   }
 
