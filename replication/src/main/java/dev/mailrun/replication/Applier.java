@@ -1,0 +1,340 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.Entry;
+import dev.mailrun.raft.Membership;
+import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.proto.AppliedState;
+import dev.mailrun.replication.proto.GroupOutline;
+import dev.mailrun.replication.proto.ReplicaRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one instance of a group's state machine: announcements, application and checkpoints. */
+final class Applier implements Replica {
+  /** Leaves room for the envelope in a frame of the peer connection. */
+  private static final int MAX_COMMAND_BYTES = 15 << 20;
+
+  /** Application pauses at this multiple of the checkpoint size. */
+  private static final int MAX_DIRTY_CHECKPOINTS = 4;
+
+  /** A forced configuration raises the term by this many bits' worth; see {@link RaftNode}. */
+  private static final int FORCED_TERM_BITS = 20;
+
+  private static final int VERSION_INDEX_BITS = 48;
+
+  private final HostContext context;
+  private final ReplicationSettings.Apply settings;
+  private final Group group;
+  private final SlotRange slots;
+  private final ReadQueue reads = new ReadQueue();
+  private final StateMachine machine;
+  private Membership membership;
+  private GroupOutline outline;
+  private long appliedIndex;
+  private long announcedIndex;
+
+  /** The first split in the log, or {@link Long#MAX_VALUE}. This instance ends there. */
+  private long splitIndex;
+
+  private long leadingTerm;
+  private boolean waitingForData;
+  private boolean proposalRefused;
+  private boolean closed;
+  private long checkpointIndex;
+  private long checkpointDueNanos;
+  private boolean checkpointRequested;
+  private boolean checkpointInFlight;
+
+  Applier(HostContext context, Group group, AppliedState state) {
+    this.context = context;
+    this.settings = context.settings.apply();
+    this.group = group;
+    slots = Records.decodeSlots(state.getSlots());
+    membership = Membership.decode(state.getMembership());
+    outline =
+        GroupOutline.newBuilder()
+            .setSlots(state.getSlots())
+            .setConfigurationVersion(state.getConfigurationVersion())
+            .build();
+    appliedIndex = state.getIndex();
+    announcedIndex = appliedIndex;
+    checkpointIndex = appliedIndex;
+    checkpointDueNanos = context.getNanoTime();
+    List<Entry> splits = group.log.findEntries(Entry.Type.HOST, appliedIndex, group.getLastIndex());
+    splitIndex = splits.isEmpty() ? Long.MAX_VALUE : splits.getFirst().index();
+    machine = context.factory.create(this, state.getMetadata());
+  }
+
+  /**
+   * Returns the version of the configuration that {@code entry} starts. A forced configuration
+   * outranks those that the lost replicas may have committed at higher indexes.
+   */
+  static long computeConfigurationVersion(Entry entry) {
+    return ((entry.term() >> FORCED_TERM_BITS) << VERSION_INDEX_BITS) | entry.index();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  GroupOutline getOutline() {
+    return outline;
+  }
+
+  /** Returns whether the log holds a membership change or a split that is not applied. */
+  boolean hasPendingChange() {
+    RaftNode raft = group.getRaft();
+    return splitIndex != Long.MAX_VALUE
+        || (raft != null
+            && !(raft.isMembershipCommitted() && raft.getMembership().equals(membership)));
+  }
+
+  /** Returns whether so much is committed and unapplied that a follower should take no more. */
+  boolean isBacklogged() {
+    EntryCache cache = group.log.cache;
+    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(group.durable.getCommitIndex())
+        > 2 * settings.maxBacklogBytes();
+  }
+
+  void onAppended(Entry entry) {
+    if (entry.type() == Entry.Type.HOST) {
+      splitIndex = Math.min(splitIndex, entry.index());
+    }
+  }
+
+  void onTruncated(long fromIndex) {
+    announcedIndex = Math.min(announcedIndex, fromIndex - 1);
+    if (splitIndex >= fromIndex) {
+      splitIndex = Long.MAX_VALUE;
+    }
+  }
+
+  /** Tells the state machine of a change of leadership, and completes the reads that are ready. */
+  void updateLeadership() {
+    if (leadingTerm != 0 && getCurrentLeader() == null) {
+      endLeadership();
+    }
+    RaftNode leader = group.getLeader();
+    if (closed || leader == null) {
+      return;
+    }
+    if (leadingTerm == 0 && appliedIndex >= leader.getLeaderFirstIndex()) {
+      leadingTerm = leader.getTerm();
+      machine.onLeadershipStart(leadingTerm);
+    }
+    reads.advance(leader, appliedIndex);
+    if (proposalRefused && acceptsProposal(leader)) {
+      proposalRefused = false;
+      context.requestTurn();
+    }
+  }
+
+  private void endLeadership() {
+    leadingTerm = 0;
+    machine.onLeadershipEnd();
+    reads.failAll();
+  }
+
+  /** Returns the core if it still leads the term that the state machine was told of. */
+  private @Nullable RaftNode getCurrentLeader() {
+    RaftNode leader = group.getLeader();
+    return leader != null && leader.getTerm() == leadingTerm ? leader : null;
+  }
+
+  /** Returns whether a read was confirmed without a message, as in a group of one voter. */
+  boolean hasConfirmedRead() {
+    RaftNode leader = getCurrentLeader();
+    return leader != null && reads.hasConfirmedRead(leader);
+  }
+
+  void announceEntries() {
+    EntryCache cache = group.log.cache;
+    long lastIndex = closed ? 0 : Math.min(cache.getLastIndex(), splitIndex - 1);
+    while (announcedIndex < lastIndex
+        && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex)
+            < settings.announceBytes()) {
+      Entry entry = cache.getEntry(++announcedIndex);
+      if (entry.type() == Entry.Type.COMMAND) {
+        machine.onAppend(entry.index(), entry.term(), entry.data());
+      }
+    }
+  }
+
+  /** Only synced entries are applied, so the store is never ahead of the log. */
+  private boolean isNextEntryReady() {
+    RaftNode raft = group.getRaft();
+    return !closed
+        && raft != null
+        && appliedIndex < Math.min(raft.getCommitIndex(), raft.getDurableIndex());
+  }
+
+  /** Applies one entry other than a split. Returns its size, or 0 if none can be applied now. */
+  int applyNextEntry() {
+    if (!isNextEntryReady()
+        || waitingForData
+        || appliedIndex + 1 == splitIndex
+        || machine.getDirtyBytes() > MAX_DIRTY_CHECKPOINTS * settings.checkpointBytes()) {
+      return 0;
+    }
+    announceEntries();
+    Entry entry = group.log.cache.getEntry(appliedIndex + 1);
+    if (entry.type() == Entry.Type.COMMAND) {
+      // Set first, because the state machine may call resumeApply before it returns.
+      waitingForData = true;
+      if (!machine.apply(entry.index(), entry.term(), entry.data())) {
+        return 0;
+      }
+      waitingForData = false;
+    } else if (entry.type() == Entry.Type.MEMBERSHIP) {
+      membership = Membership.decode(entry.data());
+      outline =
+          outline.toBuilder().setConfigurationVersion(computeConfigurationVersion(entry)).build();
+      // A new learner declines a snapshot whose membership lacks it.
+      checkpointRequested = true;
+      context.markStatusChanged();
+    }
+    appliedIndex++;
+    return entry.getSizeBytes();
+  }
+
+  /** Returns the split that is next to be applied, if {@link #drainState} may be called. */
+  @Nullable Entry getReadySplit() {
+    return appliedIndex + 1 == splitIndex && isNextEntryReady() && !checkpointInFlight
+        ? group.log.cache.getEntry(splitIndex)
+        : null;
+  }
+
+  boolean isCheckpointDue(long nowNanos) {
+    boolean intervalPassed = nowNanos - checkpointDueNanos >= 0;
+    return !closed
+        && !checkpointInFlight
+        && (checkpointRequested
+            || (appliedIndex > checkpointIndex && intervalPassed)
+            || machine.getDirtyBytes() >= settings.checkpointBytes());
+  }
+
+  /** Writes the state machine's changes and the applied index in one atomic batch. */
+  void startCheckpoint() {
+    long index = appliedIndex;
+    long intervalNanos = settings.checkpointInterval().toNanos();
+    checkpointIndex = index;
+    checkpointDueNanos =
+        context.getNanoTime()
+            + context.environment.random().nextLong(intervalNanos * 3 / 4, intervalNanos * 5 / 4);
+    checkpointRequested = false;
+    checkpointInFlight = true;
+    WriteBatch batch = new WriteBatch();
+    AppliedState state = drainState(batch);
+    Records.putReplica(batch, group.id, ReplicaRecord.newBuilder().setState(state).build());
+    context.writeStore(
+        store -> store.write(batch),
+        () -> {
+          checkpointInFlight = false;
+          if (!closed) {
+            group.onStored(index);
+            machine.onWritesStored();
+          }
+        });
+  }
+
+  /** Moves the state machine's changes to {@code batch}, and describes the resulting state. */
+  AppliedState drainState(WriteBatch batch) {
+    return AppliedState.newBuilder()
+        .setMetadata(machine.drainWrites(batch))
+        .setIndex(appliedIndex)
+        .setTerm(group.getTerm(appliedIndex))
+        .setSlots(outline.getSlots())
+        .setMembership(membership.encode())
+        .setConfigurationVersion(outline.getConfigurationVersion())
+        .build();
+  }
+
+  void checkpointAndClose() {
+    if (!closed && !checkpointInFlight) {
+      startCheckpoint();
+    }
+    close();
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      if (leadingTerm != 0) {
+        endLeadership();
+      }
+      machine.close();
+    }
+  }
+
+  @Override
+  public int getGroupId() {
+    return group.id;
+  }
+
+  @Override
+  public SlotRange getSlots() {
+    return slots;
+  }
+
+  @Override
+  public long getTerm() {
+    return group.durable.getHardState().term();
+  }
+
+  @Override
+  public int getLeaderNodeId() {
+    RaftNode raft = group.getRaft();
+    return raft == null ? 0 : raft.getLeaderId();
+  }
+
+  @Override
+  public long propose(ByteString data) {
+    if (data.isEmpty() || data.size() > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "a command has %d bytes; expected 1 to %d".formatted(data.size(), MAX_COMMAND_BYTES));
+    }
+    RaftNode leader = getCurrentLeader();
+    if (leader == null || !acceptsProposal(leader)) {
+      proposalRefused = true;
+      return 0;
+    }
+    context.requestTurn();
+    return leader.propose(Entry.Type.COMMAND, data);
+  }
+
+  private boolean acceptsProposal(RaftNode leader) {
+    return leader.canPropose()
+        && splitIndex == Long.MAX_VALUE
+        && group.log.cache.getBytesAfter(appliedIndex) < settings.maxBacklogBytes();
+  }
+
+  @Override
+  public void confirmRead(ReadCallback callback) {
+    RaftNode leader = getCurrentLeader();
+    if (leader == null) {
+      context.environment.loop().execute(() -> callback.onRead(false));
+    } else {
+      reads.add(leader.requestRead(), callback);
+      context.requestTurn();
+    }
+  }
+
+  @Override
+  public void resumeApply() {
+    waitingForData = false;
+    context.requestTurn();
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    checkpointRequested = true;
+    context.requestTurn();
+  }
+}

@@ -1,0 +1,240 @@
+package dev.mailrun.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.Entry;
+import dev.mailrun.raft.Membership;
+import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.proto.AppliedState;
+import dev.mailrun.replication.proto.ReplicaRecord;
+import dev.mailrun.replication.proto.Split;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates, splits and destroys the members of a node. Each operation writes the store first, in an
+ * order that leaves a state which {@link HostRecovery} accepts after a crash at any point.
+ */
+final class GroupLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupLifecycle.class);
+
+  /** The index, term and configuration version of a new group's state. */
+  private static final long INITIAL_VERSION = 1;
+
+  private final HostContext context;
+  private final LogTruncator truncator;
+  private final IntConsumer onGroupStarted;
+
+  /** {@code onGroupStarted} receives the ID of a new group that has begun to handle messages. */
+  GroupLifecycle(HostContext context, LogTruncator truncator, IntConsumer onGroupStarted) {
+    this.context = context;
+    this.truncator = truncator;
+    this.onGroupStarted = onGroupStarted;
+  }
+
+  void restore(HostRecovery.RecoveredGroup recovered) {
+    Group group = addGroup(recovered.durable());
+    ReplicaRecord record = recovered.record();
+    group.removedVersion = record.getRemovedVersion();
+    if (record.hasState()) {
+      group.attachState(record.getState());
+    } else if (recovered.awaitsSplit()) {
+      group.busy = true;
+    } else {
+      group.restartRaft();
+      if (record.hasPartialSlots()) {
+        group.slots = Records.decodeSlots(record.getPartialSlots());
+        discardState(group, null, () -> {});
+      }
+    }
+  }
+
+  /** Adds a member for a group that a peer says this node belongs to. */
+  void addStatelessGroup(int groupId, SlotRange slots) {
+    boolean neverHosted =
+        context.groups.values().stream().anyMatch(group -> group.durable.provesNeverHosted(slots));
+    Group group = addGroup(new DurableGroupState(groupId, !neverHosted));
+    group.setOnRaftStarted(() -> onGroupStarted.accept(groupId));
+    group.restartRaft();
+  }
+
+  private Group addGroup(DurableGroupState durable) {
+    Group group = new Group(context, durable);
+    context.groups.put(group.id, group);
+    return group;
+  }
+
+  void bootstrap(int groupId, SlotRange slots, List<Integer> voters, ByteString metadata) {
+    Group existing = context.groups.get(groupId);
+    boolean used = existing != null && (existing.busy || existing.getLastIndex() > 0);
+    if (used || context.isOccupied(slots, groupId)) {
+      return;
+    }
+    Group group = existing != null ? existing : addGroup(new DurableGroupState(groupId, false));
+    group.busy = true;
+    group.slots = slots;
+    if (group.durable.isSuspect()) {
+      // A peer's message arrived first and created the member.
+      group.durable.setSuspect(false);
+      group.restartRaft();
+    }
+    AppliedState state =
+        AppliedState.newBuilder()
+            .setIndex(INITIAL_VERSION)
+            .setTerm(INITIAL_VERSION)
+            .setConfigurationVersion(INITIAL_VERSION)
+            .setSlots(Records.encodeSlots(slots))
+            .setMembership(Membership.ofVoters(voters).encode())
+            .setMetadata(metadata)
+            .build();
+    installState(group, state, () -> prepareStart(group, voters.getFirst() == context.nodeId));
+  }
+
+  /** Makes the keys in the member's slots its state. The log follows once that is durable. */
+  void installState(Group group, AppliedState state, Runnable onInstalled) {
+    WriteBatch batch =
+        Records.putReplica(new WriteBatch(), group.id, createStartRecord(group, state));
+    context.writeStore(
+        store -> store.write(batch),
+        () ->
+            truncator.requestFlush(
+                () -> {
+                  group.attachState(state);
+                  onInstalled.run();
+                }));
+  }
+
+  private static ReplicaRecord createStartRecord(Group group, AppliedState state) {
+    return ReplicaRecord.newBuilder()
+        .setState(state)
+        .setStartsLog(true)
+        .setSuspect(group.durable.isSuspect())
+        .build();
+  }
+
+  private void prepareStart(Group group, boolean campaign) {
+    group.setOnRaftStarted(
+        () -> {
+          if (campaign) {
+            requireNonNull(group.getRaft()).campaign();
+          }
+          onGroupStarted.accept(group.id);
+        });
+  }
+
+  /**
+   * Writes the parent's changes and the records of both halves in one batch. Nothing waits for a
+   * flush: the log learns that the split is committed no later than it takes a record of the child,
+   * so after a crash the parent applies the split again without a leader.
+   */
+  void applySplit(Group parent, Applier applier, Entry entry) {
+    Split split = Records.parse(Split.parser(), entry.data());
+    SlotRange slots = applier.getSlots();
+    Group child = prepareChild(parent, split.getNewGroupId(), entry.index());
+    RaftNode leader = parent.getLeader();
+    if (leader != null) {
+      leader.requestHeartbeat();
+    }
+    parent.busy = true;
+    parent.durable.markDirty();
+
+    WriteBatch batch = new WriteBatch();
+    AppliedState.Builder state =
+        applier.drainState(batch).toBuilder()
+            .setIndex(entry.index())
+            .setTerm(entry.term())
+            .setConfigurationVersion(Applier.computeConfigurationVersion(entry));
+    applier.close();
+    AppliedState lower = withSlots(state, slots.firstSlot(), split.getSplitSlot());
+    AppliedState upper = withSlots(state, split.getSplitSlot(), slots.endSlot());
+    Records.putReplica(batch, parent.id, ReplicaRecord.newBuilder().setState(lower).build());
+    Records.putReplica(batch, child.id, createStartRecord(child, upper));
+    context.writeStore(
+        store -> store.write(batch),
+        () -> {
+          LOG.info("Split group {} from {} at slot {}", child.id, parent.id, split.getSplitSlot());
+          parent.onStored(entry.index());
+          parent.replaceApplier(lower);
+          child.attachState(upper);
+          prepareStart(child, leader != null);
+        });
+  }
+
+  private Group prepareChild(Group parent, int childId, long splitIndex) {
+    Group child = context.groups.get(childId);
+    if (child == null) {
+      child = addGroup(new DurableGroupState(childId, parent.durable.mayHaveLostChild(splitIndex)));
+    } else if (child.slots != null) {
+      throw new IllegalStateException(
+          "group %d splits into group %d, which holds %s"
+              .formatted(parent.id, childId, child.slots));
+    }
+    child.busy = true;
+    return child;
+  }
+
+  private static AppliedState withSlots(AppliedState.Builder state, int firstSlot, int endSlot) {
+    return state.setSlots(Records.encodeSlots(new SlotRange(firstSlot, endSlot))).build();
+  }
+
+  boolean destroy(Group group, long configurationVersion) {
+    Applier applier = group.getApplier();
+    if (applier == null || group.busy || group.hasCommittedSplit()) {
+      return false;
+    }
+    long knownVersion = applier.getOutline().getConfigurationVersion();
+    if (knownVersion > configurationVersion && applier.getMembership().contains(context.nodeId)) {
+      return false;
+    }
+    LOG.info("Destroying the replica of group {}", group.id);
+    group.removedVersion = Math.max(configurationVersion, knownVersion);
+    discardState(group, null, () -> truncator.requestFlush(() -> {}));
+    return true;
+  }
+
+  /**
+   * Deletes the member's keys. Its record names their slots until they are gone.
+   *
+   * @param snapshotSlots the slots that a snapshot is about to fill, for which the member stays
+   *     busy; null to release all slots
+   */
+  void discardState(Group group, @Nullable SlotRange snapshotSlots, Runnable onDiscarded) {
+    SlotRange oldSlots = group.slots;
+    long lastIndex = group.getLastIndex();
+    group.detachState();
+    group.slots = snapshotSlots;
+    group.busy = snapshotSlots != null;
+    WriteBatch before = createStatelessBatch(group, oldSlots);
+    WriteBatch after = createStatelessBatch(group, snapshotSlots);
+    context.writeStore(
+        store -> {
+          if (oldSlots != null) {
+            store.write(before);
+            store.deleteSlots(oldSlots);
+          }
+          store.write(after);
+        },
+        () -> {
+          group.onStored(lastIndex);
+          group.log.cache.evict(group.log.getWrittenIndex(), 0);
+          onDiscarded.run();
+        });
+  }
+
+  private static WriteBatch createStatelessBatch(Group group, @Nullable SlotRange partialSlots) {
+    ReplicaRecord.Builder record =
+        ReplicaRecord.newBuilder()
+            .setDiscardedIndex(group.getLastIndex())
+            .setRemovedVersion(group.removedVersion);
+    if (partialSlots != null) {
+      record.setPartialSlots(Records.encodeSlots(partialSlots));
+    }
+    return Records.putReplica(new WriteBatch(), group.id, record.build());
+  }
+}

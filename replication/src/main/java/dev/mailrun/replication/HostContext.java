@@ -1,0 +1,77 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The services that all parts of a {@link ReplicaHost} share. Confined to the loop. */
+final class HostContext {
+  final int nodeId;
+  final ReplicationSettings settings;
+  final HostEnvironment environment;
+  final StateMachine.Factory factory;
+  final WriteAheadLog wal;
+  final BlockingTasks tasks;
+  final PeerLinks peers;
+
+  /** Every group that this node has a record of, including destroyed ones. */
+  final NavigableMap<Integer, Group> groups = new TreeMap<>();
+
+  /** The snapshots that leaders have asked for since the last turn. */
+  final List<SnapshotSender.Target> requestedSnapshots = new ArrayList<>();
+
+  /** Whether the change listeners must run in the next turn. */
+  boolean statusChanged;
+
+  /** Whether the host starts no new work. */
+  boolean shuttingDown;
+
+  /** Whether the host has also left its groups. */
+  boolean stopped;
+
+  HostContext(
+      int nodeId,
+      ReplicationSettings settings,
+      HostEnvironment environment,
+      StateMachine.Factory factory,
+      HostRecovery.Result recovered) {
+    this.nodeId = nodeId;
+    this.settings = settings;
+    this.environment = environment;
+    this.factory = factory;
+    this.wal = recovered.wal();
+    this.tasks = new BlockingTasks(environment);
+    this.peers = new PeerLinks(environment.messenger(), recovered.ledger());
+  }
+
+  long getNanoTime() {
+    return environment.loop().getNanoTime();
+  }
+
+  void requestTurn() {
+    environment.turns().requestTurn();
+  }
+
+  void markStatusChanged() {
+    statusChanged = true;
+    requestTurn();
+  }
+
+  /** Runs {@code write} after all earlier ones, and then {@code onVisible} on the loop. */
+  void writeStore(Consumer<StateStore> write, Runnable onVisible) {
+    tasks.run(
+        environment.executors().storeWriter(), () -> write.accept(environment.store()), onVisible);
+  }
+
+  /** Returns whether a group other than {@code groupId} has keys in {@code slots}. */
+  boolean isOccupied(SlotRange slots, int groupId) {
+    return groups.values().stream()
+        .anyMatch(
+            group -> group.id != groupId && group.slots != null && group.slots.overlaps(slots));
+  }
+}

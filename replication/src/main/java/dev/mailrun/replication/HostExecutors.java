@@ -1,0 +1,18 @@
+package dev.mailrun.replication;
+
+import java.util.concurrent.Executor;
+
+/**
+ * The executors for a host's blocking work.
+ *
+ * @param walWriter runs tasks one at a time, in order
+ * @param walBackground preallocates and deletes log files
+ * @param storeWriter runs tasks one at a time, in order
+ * @param readers reads the store and the log, in any order
+ */
+public record HostExecutors(
+    Executor walWriter,
+    Executor walBackground,
+    Executor storeWriter,
+    Executor storeFlusher,
+    Executor readers) {}

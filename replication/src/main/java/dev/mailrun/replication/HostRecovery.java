@@ -1,0 +1,199 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.raft.Entry;
+import dev.mailrun.raft.Membership;
+import dev.mailrun.replication.proto.AppliedState;
+import dev.mailrun.replication.proto.LogRecord;
+import dev.mailrun.replication.proto.NodeRecord;
+import dev.mailrun.replication.proto.ReplicaRecord;
+import dev.mailrun.replication.proto.Split;
+import dev.mailrun.storage.CorruptionException;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.WalRecovery;
+import dev.mailrun.storage.WalSettings;
+import dev.mailrun.storage.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds a node's groups from its store and write-ahead log, and decides whether the node may
+ * have lost synced data. One finding makes every replica suspect, since they share the disk.
+ */
+final class HostRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(HostRecovery.class);
+
+  /** Exists from before a damaged log is truncated until the suspect flags are durable. */
+  private static final String DAMAGE_FILE = "damaged-log";
+
+  /**
+   * One group, whose log continues from its stored state if it has any.
+   *
+   * @param awaitsSplit whether a committed split that is not applied yet will supply the state
+   */
+  record RecoveredGroup(DurableGroupState durable, ReplicaRecord record, boolean awaitsSplit) {}
+
+  /** The outcome, all of which is durable. */
+  record Result(WriteAheadLog wal, IncarnationLedger ledger, List<RecoveredGroup> groups) {}
+
+  private final int nodeId;
+  private final HostEnvironment environment;
+  private final NavigableMap<Integer, ReplicaRecord> records;
+  private final NavigableMap<Integer, DurableGroupState> groups = new TreeMap<>();
+  private final Set<Integer> awaitingSplit = new TreeSet<>();
+  private final List<String> findings = new ArrayList<>();
+  private @Nullable NodeRecord nodeRecord;
+
+  HostRecovery(int nodeId, HostEnvironment environment) {
+    this.nodeId = nodeId;
+    this.environment = environment;
+    this.records = Records.readReplicas(environment.store());
+  }
+
+  Result recover(WalSettings settings) {
+    DataDirectory directory = environment.directory();
+    WalRecovery replay = WalRecovery.replay(directory.getDisk(), this::replayRecord);
+    inspectFiles(replay);
+    records.forEach(this::reconcileStoredGroup);
+    groups.values().forEach(this::reconcileStatelessGroup);
+
+    var ledger = new IncarnationLedger(nodeRecord, replay.getEndPosition(), environment.random());
+    if (!findings.isEmpty() || nodeRecord == null) {
+      findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
+      ledger.recordLoss(0);
+      groups.values().forEach(group -> group.setSuspect(true));
+    }
+    WriteAheadLog wal =
+        replay.openLog(settings, environment.executors().walBackground(), environment.random());
+    RecordBatch batch = new RecordBatch(wal.getEndPosition());
+    groups.values().forEach(group -> group.writeTo(batch));
+    ledger.writeTo(batch);
+    batch.appendTo(wal);
+
+    directory.delete(DAMAGE_FILE);
+    if (directory.getOrigin() == DataDirectory.Origin.COPY) {
+      directory.acceptCopy();
+    }
+    return new Result(wal, ledger, groups.values().stream().map(this::describeGroup).toList());
+  }
+
+  private RecoveredGroup describeGroup(DurableGroupState group) {
+    return new RecoveredGroup(
+        group, getRecord(group.groupId), awaitingSplit.contains(group.groupId));
+  }
+
+  private ReplicaRecord getRecord(int groupId) {
+    return records.getOrDefault(groupId, ReplicaRecord.getDefaultInstance());
+  }
+
+  private void replayRecord(long position, ByteString data) {
+    LogRecord record = Records.parse(LogRecord.parser(), data);
+    switch (record.getKindCase()) {
+      case NODE -> nodeRecord = record.getNode();
+      case GROUP -> {
+        DurableGroupState group =
+            groups.computeIfAbsent(
+                record.getGroup().getGroupId(), id -> new DurableGroupState(id, true));
+        group.replay(position, record.getGroup());
+        group.log.cache.evict(getUnneededIndex(group.groupId), 0);
+      }
+      case KIND_NOT_SET ->
+          throw new IllegalStateException("unsupported log record at position " + position);
+    }
+  }
+
+  /** Returns the index up to which no entry of a group will be applied. */
+  private long getUnneededIndex(int groupId) {
+    ReplicaRecord record = getRecord(groupId);
+    return records.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.max(record.getState().getIndex(), record.getDiscardedIndex());
+  }
+
+  private void inspectFiles(WalRecovery replay) {
+    DataDirectory directory = environment.directory();
+    if (directory.getOrigin() == DataDirectory.Origin.COPY) {
+      findings.add("the data directory is a copy");
+    }
+    if (hasDamageFile()) {
+      findings.add("the repair of a damaged log was interrupted");
+    }
+    boolean missing = replay.getStatus() == WalRecovery.Status.MISSING && !records.isEmpty();
+    if (missing || replay.getStatus() == WalRecovery.Status.CORRUPT) {
+      records.forEach((groupId, record) -> requireOtherVoter(groupId, record, replay));
+      findings.add("the log is damaged: " + replay.getDetail());
+      directory.write(DAMAGE_FILE, ByteString.EMPTY);
+    }
+  }
+
+  private boolean hasDamageFile() {
+    try {
+      return environment.directory().read(DAMAGE_FILE) != null;
+    } catch (CorruptionException e) {
+      return true;
+    }
+  }
+
+  /** Leaves the files untouched if no peer could restore what the repair would discard. */
+  private void requireOtherVoter(int groupId, ReplicaRecord record, WalRecovery replay) {
+    if (record.hasState()
+        && Membership.decode(record.getState().getMembership()).voters().equals(List.of(nodeId))) {
+      throw new IllegalStateException(
+          "the log is damaged (%s) and group %d has no other voter; restore a backup"
+              .formatted(replay.getDetail(), groupId));
+    }
+  }
+
+  private void reconcileStoredGroup(int groupId, ReplicaRecord record) {
+    boolean suspect = !record.getStartsLog() || record.getSuspect();
+    DurableGroupState group =
+        groups.computeIfAbsent(groupId, id -> new DurableGroupState(id, suspect));
+    if (!record.hasState()) {
+      return;
+    }
+    AppliedState state = record.getState();
+    if (!group.log.continues(state) && (!record.getStartsLog() || group.log.isAheadOf(state))) {
+      findings.add(
+          "the log of group %d lacks stored index %d".formatted(groupId, state.getIndex()));
+    }
+    group.alignWith(state);
+    findPendingSplits(group, state.getIndex());
+  }
+
+  /** A child may have logged entries although the split did not reach the flushed store. */
+  private void findPendingSplits(DurableGroupState parent, long appliedIndex) {
+    for (Entry entry :
+        parent.log.findEntries(Entry.Type.HOST, appliedIndex, parent.getCommitIndex())) {
+      int childId = Records.parse(Split.parser(), entry.data()).getNewGroupId();
+      DurableGroupState child = groups.get(childId);
+      if (child != null && awaitingSplit.add(childId)) {
+        AppliedState start =
+            AppliedState.newBuilder().setIndex(entry.index()).setTerm(entry.term()).build();
+        if (child.log.continues(start)) {
+          findPendingSplits(child, entry.index());
+        }
+      }
+    }
+  }
+
+  private void reconcileStatelessGroup(DurableGroupState group) {
+    ReplicaRecord record = getRecord(group.groupId);
+    if (record.hasState() || awaitingSplit.contains(group.groupId)) {
+      return;
+    }
+    long lastIndex = group.log.getLastIndex();
+    if (lastIndex > record.getDiscardedIndex()) {
+      findings.add("the store lacks the state of group " + group.groupId);
+      group.resetLog(0, 0);
+    } else {
+      group.log.compact(lastIndex);
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package dev.mailrun.replication;
+
+/** Counters of a {@link ReplicaHost} since its start, and the current size of its log. */
+public record HostStatistics(
+    long walBytes,
+    long walSyncCount,
+    long walSyncNanos,
+    long storeFlushCount,
+    long installedSnapshotCount) {}

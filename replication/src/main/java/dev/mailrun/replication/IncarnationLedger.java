@@ -1,0 +1,139 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.replication.proto.LogRecord;
+import dev.mailrun.replication.proto.NodeRecord;
+import dev.mailrun.replication.proto.PeerBatch;
+import dev.mailrun.replication.proto.PeerMark;
+import dev.mailrun.replication.proto.SyncMark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a disk that was rolled back in place, with evidence from outside that disk. Every batch
+ * of messages carries how far the sender has synced its log, and what it remembers of the receiver.
+ * A node compares that with its own history before it handles any message of the batch.
+ *
+ * <p>A peer replaces its mark of an earlier incarnation only after the new one has verified that
+ * mark, so a restart cannot erase the evidence. Until then it ignores the new incarnation, and from
+ * then on the old one.
+ */
+final class IncarnationLedger {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_INCARNATIONS = 64;
+
+  private final List<SyncMark> earlierIncarnations = new ArrayList<>();
+  private final Map<Integer, SyncMark> peerMarks = new TreeMap<>();
+  private SyncMark current;
+  private boolean lossRecorded;
+  private boolean peerMarksChanged;
+  private boolean dirty = true;
+
+  /** Starts an incarnation after those of {@code stored}, whose log ends at {@code endPosition}. */
+  IncarnationLedger(@Nullable NodeRecord stored, long endPosition, RandomGenerator random) {
+    long generation = 1;
+    if (stored != null) {
+      if (stored.getFormatVersion() != FORMAT_VERSION) {
+        throw new IllegalStateException(
+            "the log has record format version %d; this release supports version %d"
+                .formatted(stored.getFormatVersion(), FORMAT_VERSION));
+      }
+      stored.getPeersList().forEach(peer -> peerMarks.put(peer.getNodeId(), peer.getMark()));
+      List<SyncMark> marks = stored.getIncarnationsList();
+      int firstRetained = Math.max(0, marks.size() - MAX_INCARNATIONS);
+      earlierIncarnations.addAll(marks.subList(firstRetained, marks.size() - 1));
+      earlierIncarnations.add(marks.getLast().toBuilder().setPosition(endPosition).build());
+      generation = marks.getLast().getGeneration() + 1;
+    }
+    current =
+        SyncMark.newBuilder()
+            .setIncarnationId(random.nextLong(1, Long.MAX_VALUE))
+            .setGeneration(generation)
+            .setPosition(endPosition)
+            .build();
+  }
+
+  SyncMark getOwnMark() {
+    return current;
+  }
+
+  @Nullable SyncMark getPeerMark(int nodeId) {
+    return peerMarks.get(nodeId);
+  }
+
+  /** Notes that the log is durable up to {@code position}, with state that peers may rely on. */
+  void onSynced(long position) {
+    current = current.toBuilder().setPosition(position).build();
+  }
+
+  /** Returns whether a peer's mark of an earlier incarnation is in accord with this disk. */
+  boolean accountsFor(SyncMark mark) {
+    SyncMark oldest = earlierIncarnations.isEmpty() ? current : earlierIncarnations.getFirst();
+    return mark.getGeneration() < oldest.getGeneration()
+        || earlierIncarnations.stream()
+            .anyMatch(
+                own ->
+                    own.getIncarnationId() == mark.getIncarnationId()
+                        && own.getPosition() >= mark.getPosition());
+  }
+
+  /**
+   * Notes that all incarnations up to {@code lostGeneration} may have lost data.
+   *
+   * @return whether the caller must make every replica suspect, which is needed once per process
+   */
+  boolean recordLoss(long lostGeneration) {
+    earlierIncarnations.clear();
+    long generation = Math.max(current.getGeneration(), lostGeneration + 1);
+    current = current.toBuilder().setGeneration(generation).build();
+    dirty = true;
+    boolean first = !lossRecorded;
+    lossRecorded = true;
+    return first;
+  }
+
+  /** Records the sender's mark. Returns false unless it is of the sender's accepted incarnation. */
+  boolean acceptSender(int nodeId, PeerBatch batch) {
+    SyncMark known = peerMarks.get(nodeId);
+    SyncMark mark = batch.getSender();
+    if (known != null && known.getIncarnationId() == mark.getIncarnationId()) {
+      if (mark.getPosition() <= known.getPosition()) {
+        return true;
+      }
+    } else if (known != null && !known.equals(batch.getVerified())) {
+      return false;
+    }
+    peerMarks.put(nodeId, mark);
+    peerMarksChanged = true;
+    return true;
+  }
+
+  /** Schedules the write of changed peer marks, which would be too frequent in every batch. */
+  void tick() {
+    dirty |= peerMarksChanged;
+  }
+
+  boolean isDirty() {
+    return dirty;
+  }
+
+  void markDirty() {
+    dirty = true;
+  }
+
+  void writeTo(RecordBatch batch) {
+    NodeRecord.Builder record =
+        NodeRecord.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .addAllIncarnations(earlierIncarnations)
+            .addIncarnations(current);
+    peerMarks.forEach(
+        (nodeId, mark) -> record.addPeers(PeerMark.newBuilder().setNodeId(nodeId).setMark(mark)));
+    batch.add(LogRecord.newBuilder().setNode(record).build());
+    dirty = false;
+    peerMarksChanged = false;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.mailrun.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Flushes the store as the log grows, and releases the log behind the flushed state. Neither an
+ * idle group nor a slow follower can hold the log beyond its size limit.
+ */
+final class LogTruncator {
+  private final HostContext context;
+  private final ReplicationSettings.Log settings;
+  private final LogWriter writer;
+  private final List<Runnable> waiters = new ArrayList<>();
+  private boolean flushing;
+  private long flushPosition;
+  private long flushCount;
+
+  LogTruncator(HostContext context, LogWriter writer) {
+    this.context = context;
+    this.settings = context.settings.log();
+    this.writer = writer;
+    this.flushPosition = context.wal.getStartPosition();
+  }
+
+  long getFlushCount() {
+    return flushCount;
+  }
+
+  /** Runs {@code onFlushed} when all store writes that are visible now are durable. */
+  void requestFlush(Runnable onFlushed) {
+    waiters.add(onFlushed);
+    context.requestTurn();
+  }
+
+  void flushIfDue() {
+    long endPosition = context.wal.getEndPosition();
+    if (flushing
+        || (waiters.isEmpty() && endPosition - flushPosition < settings.flushIntervalBytes())) {
+      return;
+    }
+    flushing = true;
+    flushPosition = endPosition;
+    List<Runnable> completions = new ArrayList<>();
+    context.groups.values().forEach(group -> completions.add(group.beginFlush()));
+    completions.addAll(waiters);
+    waiters.clear();
+    context.tasks.run(
+        context.environment.executors().storeFlusher(),
+        context.environment.store()::flush,
+        () -> {
+          flushing = false;
+          flushCount++;
+          completions.forEach(Runnable::run);
+          truncate();
+        });
+  }
+
+  private void truncate() {
+    long endPosition = context.wal.getEndPosition();
+    long position = endPosition - settings.retainedBytes();
+    for (Group group : context.groups.values()) {
+      position = Math.min(position, getRequiredPosition(group, endPosition));
+    }
+    if (position - context.wal.getStartPosition() < settings.files().segmentBytes()) {
+      return;
+    }
+    for (Group group : context.groups.values()) {
+      long flushedIndex = group.getFlushedIndex();
+      if (group.log.getPosition(flushedIndex + 1) < position) {
+        group.log.markUnwritten(flushedIndex + 1);
+      }
+      group.log.compact(Math.min(flushedIndex, group.log.findLastIndexBelow(position)));
+    }
+    writer.releaseBelow(position);
+  }
+
+  /** Unflushed entries that are all in memory hold nothing back: they are written again. */
+  private long getRequiredPosition(Group group, long endPosition) {
+    GroupLog log = group.log;
+    long unflushedIndex = group.getFlushedIndex() + 1;
+    long position =
+        unflushedIndex < log.cache.getFirstIndex() ? log.getPosition(unflushedIndex) : endPosition;
+    long pinnedIndex = group.loader.getPinnedIndex();
+    if (pinnedIndex > log.getBaseIndex()
+        && log.getPosition(pinnedIndex) >= endPosition - settings.maxRetainedBytes()) {
+      position = Math.min(position, log.getPosition(pinnedIndex));
+    }
+    return position;
+  }
+}

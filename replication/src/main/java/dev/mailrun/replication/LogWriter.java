@@ -1,0 +1,90 @@
+package dev.mailrun.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Group commit: one write and one sync carry the records of all groups. The next batch accumulates
+ * in the groups' logs while one is in flight.
+ */
+final class LogWriter {
+  private final HostContext context;
+  private final List<Runnable> afterNextBatch = new ArrayList<>();
+  private long endPosition;
+  private boolean writing;
+  private long writeStartNanos;
+  private long syncCount;
+  private long syncNanos;
+
+  LogWriter(HostContext context) {
+    this.context = context;
+    this.endPosition = context.wal.getEndPosition();
+  }
+
+  long getSyncCount() {
+    return syncCount;
+  }
+
+  long getSyncNanos() {
+    return syncNanos;
+  }
+
+  /** Returns for how long the current batch has been in flight, or 0. */
+  long getStallNanos() {
+    return writing ? context.getNanoTime() - writeStartNanos : 0;
+  }
+
+  /** Rewrites the state of the node and of every group, and then releases older records. */
+  void releaseBelow(long position) {
+    context.groups.values().forEach(group -> group.durable.markDirty());
+    context.peers.ledger.markDirty();
+    afterNextBatch.add(() -> runOnWriter(() -> context.wal.releaseBelow(position), () -> {}));
+  }
+
+  /** Starts a batch, unless one is in flight or nothing has changed. */
+  void writeBatch() {
+    if (writing) {
+      return;
+    }
+    RecordBatch batch = new RecordBatch(endPosition);
+    List<Runnable> completions = new ArrayList<>();
+    addGroupRecords(batch, completions);
+    if (context.peers.ledger.isDirty()) {
+      context.peers.ledger.writeTo(batch);
+      completions.addFirst(context.peers::onLedgerSynced);
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
+    completions.addAll(afterNextBatch);
+    afterNextBatch.clear();
+    endPosition = batch.getEndPosition();
+    writing = true;
+    writeStartNanos = context.getNanoTime();
+    runOnWriter(
+        () -> batch.appendTo(context.wal),
+        () -> {
+          syncCount++;
+          syncNanos += getStallNanos();
+          writing = false;
+          completions.forEach(Runnable::run);
+        });
+  }
+
+  private void addGroupRecords(RecordBatch batch, List<Runnable> completions) {
+    for (Group group : context.groups.values()) {
+      if (group.durable.isDirty()) {
+        completions.add(group.writeTo(batch));
+      }
+    }
+    // The ledger's own records do not count, or idle nodes would record each other forever.
+    if (!batch.isEmpty()) {
+      long position = batch.getEndPosition();
+      completions.add(() -> context.peers.ledger.onSynced(position));
+    }
+  }
+
+  private void runOnWriter(Runnable work, Runnable onDone) {
+    context.tasks.run(context.environment.executors().walWriter(), work, onDone);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.mailrun.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.Message;
+import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.proto.GroupMessage;
+import dev.mailrun.replication.proto.PeerBatch;
+import dev.mailrun.replication.proto.SnapshotRequest;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Delivers the peers' messages, and creates the members that a group expects on this node. */
+final class MessageRouter implements PeerMessenger.Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageRouter.class);
+  private static final int MAX_DEFERRED_REQUESTS = 256;
+
+  private record DeferredRequest(int senderId, GroupMessage message) {}
+
+  private final HostContext context;
+  private final GroupLifecycle lifecycle;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotReceiver snapshotReceiver;
+
+  /** By group: a vote request of this tick that overtook the split which creates the member. */
+  private final Map<Integer, DeferredRequest> deferredRequests = new HashMap<>();
+
+  MessageRouter(
+      HostContext context,
+      GroupLifecycle lifecycle,
+      SnapshotSender snapshotSender,
+      SnapshotReceiver snapshotReceiver) {
+    this.context = context;
+    this.lifecycle = lifecycle;
+    this.snapshotSender = snapshotSender;
+    this.snapshotReceiver = snapshotReceiver;
+  }
+
+  @Override
+  public void onMessage(int nodeId, ByteString data) throws InvalidProtocolBufferException {
+    if (context.stopped) {
+      return;
+    }
+    PeerBatch batch = PeerBatch.parseFrom(data);
+    if (context.peers.admit(nodeId, batch, mark -> onDataLost(nodeId, mark.getGeneration()))) {
+      for (GroupMessage message : batch.getMessagesList()) {
+        route(nodeId, message);
+      }
+    }
+    context.requestTurn();
+  }
+
+  @Override
+  public void onDisconnect(int nodeId) {
+    context.peers.onDisconnect(nodeId);
+    for (Group group : context.groups.values()) {
+      RaftNode raft = group.getRaft();
+      if (raft != null) {
+        raft.onPeerDisconnected(nodeId);
+      }
+    }
+    context.requestTurn();
+  }
+
+  void onGroupStarted(int groupId) {
+    DeferredRequest request = deferredRequests.remove(groupId);
+    if (request != null) {
+      route(request.senderId(), request.message());
+    }
+  }
+
+  void tick() {
+    deferredRequests.clear();
+  }
+
+  private void onDataLost(int witnessId, long lostGeneration) {
+    context.peers.holdUntilSynced();
+    if (context.peers.ledger.recordLoss(lostGeneration)) {
+      LOG.warn("Node {} lost data that node {} knows it had synced", context.nodeId, witnessId);
+      context.groups.values().forEach(Group::markSuspect);
+    }
+  }
+
+  private void route(int senderId, GroupMessage message) {
+    Group group = context.groups.get(message.getGroupId());
+    if (message.hasSnapshotChunk()) {
+      snapshotReceiver.onChunk(senderId, message);
+    } else if (message.hasSnapshotReply()) {
+      snapshotSender.onReply(message.getSnapshotReply());
+    } else if (group == null || group.getRaft() == null) {
+      routeToAbsentMember(senderId, message, group == null);
+    } else if (message.hasSnapshotRequest()) {
+      snapshotSender.start(new SnapshotSender.Target(group, senderId));
+    } else if (group.getApplier() == null) {
+      routeToStatelessMember(group, senderId, message);
+    } else if (!message.hasAppend() || !group.getApplier().isBacklogged()) {
+      deliver(group, senderId, message);
+    }
+  }
+
+  /** If a local replica holds the slots, the group is its child and a split will create it. */
+  private void routeToAbsentMember(int senderId, GroupMessage message, boolean unknown) {
+    if (unknown && message.hasOutline() && !context.shuttingDown) {
+      SlotRange slots = Records.decodeSlots(message.getOutline().getSlots());
+      if (!context.isOccupied(slots, message.getGroupId())) {
+        lifecycle.addStatelessGroup(message.getGroupId(), slots);
+      }
+    }
+    if (message.hasVoteRequest() && deferredRequests.size() < MAX_DEFERRED_REQUESTS) {
+      deferredRequests.put(message.getGroupId(), new DeferredRequest(senderId, message));
+    }
+  }
+
+  private void routeToStatelessMember(Group group, int senderId, GroupMessage message) {
+    boolean predatesRemoval =
+        message.hasOutline()
+            && message.getOutline().getConfigurationVersion() <= group.removedVersion;
+    if (message.hasAppend() || predatesRemoval) {
+      return;
+    }
+    deliver(group, senderId, message);
+    if (message.hasHeartbeat() && !group.busy) {
+      context.peers.send(
+          senderId,
+          group.createMessage().setSnapshotRequest(SnapshotRequest.getDefaultInstance()).build());
+    }
+  }
+
+  private void deliver(Group group, int senderId, GroupMessage wire) {
+    Message message = MessageCodec.decode(wire);
+    if (message != null) {
+      boolean wasSuspect = group.durable.isSuspect();
+      requireNonNull(group.getRaft()).receive(senderId, message);
+      if (!wasSuspect && group.durable.isSuspect()) {
+        // The leader holds an acknowledgement of entries that the log lacks.
+        onDataLost(senderId, 0);
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.replication.proto.GroupMessage;
+import dev.mailrun.replication.proto.PeerBatch;
+import dev.mailrun.replication.proto.SyncMark;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects each turn's messages into one batch per peer, headed by the ledger's marks. */
+final class PeerLinks {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final class Link {
+    final List<GroupMessage> messages = new ArrayList<>();
+    @Nullable SyncMark verifiedMark;
+    boolean due;
+    boolean handshakePending;
+    long sentPosition = -1;
+  }
+
+  final IncarnationLedger ledger;
+
+  private final PeerMessenger messenger;
+  private final Map<Integer, Link> links = new TreeMap<>();
+  private final List<Integer> dueNodeIds = new ArrayList<>();
+  private boolean lossUnsynced;
+
+  PeerLinks(PeerMessenger messenger, IncarnationLedger ledger) {
+    this.messenger = messenger;
+    this.ledger = ledger;
+  }
+
+  void send(int nodeId, GroupMessage message) {
+    if (!lossUnsynced) {
+      markDue(nodeId).messages.add(message);
+    }
+  }
+
+  /** Sends this node's mark to a peer that has not been sent its current value. */
+  void publishMark(int nodeId) {
+    if (getLink(nodeId).sentPosition != ledger.getOwnMark().getPosition()) {
+      markDue(nodeId);
+    }
+  }
+
+  void onDisconnect(int nodeId) {
+    getLink(nodeId).sentPosition = -1;
+  }
+
+  /** Repeats the handshakes that are incomplete. */
+  void tick() {
+    links.forEach(
+        (nodeId, link) -> {
+          if (link.handshakePending) {
+            link.handshakePending = false;
+            markDue(nodeId);
+          }
+        });
+  }
+
+  /** Holds all output, since a peer discards its evidence once this node confirms it. */
+  void holdUntilSynced() {
+    lossUnsynced = true;
+  }
+
+  /** Notes that a batch with the ledger's record is durable. */
+  void onLedgerSynced() {
+    lossUnsynced &= ledger.isDirty();
+  }
+
+  /**
+   * Handles the marks of a batch, and returns whether its messages may be handled.
+   *
+   * @param onLoss receives the peer's mark of this node if the disk does not account for it
+   */
+  boolean admit(int nodeId, PeerBatch batch, Consumer<SyncMark> onLoss)
+      throws InvalidProtocolBufferException {
+    if (batch.getFormatVersion() != FORMAT_VERSION) {
+      throw new InvalidProtocolBufferException(
+          "node %d uses replication format version %d; this release supports version %d"
+              .formatted(nodeId, batch.getFormatVersion(), FORMAT_VERSION));
+    }
+    Link link = getLink(nodeId);
+    SyncMark ownMark = batch.getReceiver();
+    boolean addressedToCurrent =
+        !batch.hasReceiver()
+            || ownMark.getIncarnationId() == ledger.getOwnMark().getIncarnationId();
+    if (addressedToCurrent) {
+      link.verifiedMark = null;
+    } else if (!ownMark.equals(link.verifiedMark)) {
+      if (!ledger.accountsFor(ownMark)) {
+        onLoss.accept(ownMark);
+      }
+      link.verifiedMark = ownMark;
+      markDue(nodeId);
+    }
+    boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
+    link.handshakePending |= !admitted;
+    return admitted;
+  }
+
+  void flush() {
+    if (lossUnsynced) {
+      return;
+    }
+    for (int nodeId : dueNodeIds) {
+      flushLink(nodeId, getLink(nodeId));
+    }
+    dueNodeIds.clear();
+  }
+
+  private void flushLink(int nodeId, Link link) {
+    PeerBatch.Builder batch =
+        PeerBatch.newBuilder().setFormatVersion(FORMAT_VERSION).setSender(ledger.getOwnMark());
+    SyncMark peerMark = ledger.getPeerMark(nodeId);
+    if (peerMark != null) {
+      batch.setReceiver(peerMark);
+    }
+    if (link.verifiedMark != null) {
+      batch.setVerified(link.verifiedMark);
+    }
+    long sizeBytes = 0;
+    for (GroupMessage message : link.messages) {
+      if (sizeBytes > 0 && sizeBytes + message.getSerializedSize() > MAX_BATCH_BYTES) {
+        messenger.send(nodeId, PeerChannel.REPLICATION, batch.build());
+        batch.clearMessages();
+        sizeBytes = 0;
+      }
+      batch.addMessages(message);
+      sizeBytes += message.getSerializedSize();
+    }
+    messenger.send(nodeId, PeerChannel.REPLICATION, batch.build());
+    link.messages.clear();
+    link.due = false;
+    link.sentPosition = ledger.getOwnMark().getPosition();
+  }
+
+  private Link markDue(int nodeId) {
+    Link link = getLink(nodeId);
+    if (!link.due) {
+      link.due = true;
+      dueNodeIds.add(nodeId);
+    }
+    return link;
+  }
+
+  private Link getLink(int nodeId) {
+    return links.computeIfAbsent(nodeId, _ -> new Link());
+  }
+}

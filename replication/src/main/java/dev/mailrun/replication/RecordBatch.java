@@ -1,0 +1,43 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.replication.proto.LogRecord;
+import dev.mailrun.storage.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records for one atomic append to the write-ahead log. Their positions are known in advance. */
+final class RecordBatch {
+  private final List<ByteString> records = new ArrayList<>();
+  private long endPosition;
+
+  RecordBatch(long startPosition) {
+    endPosition = startPosition;
+  }
+
+  /** Returns the position that the record will have. */
+  long add(LogRecord record) {
+    long position = endPosition;
+    ByteString encoded = record.toByteString();
+    records.add(encoded);
+    endPosition += WriteAheadLog.getStoredBytes(encoded.size());
+    return position;
+  }
+
+  boolean isEmpty() {
+    return records.isEmpty();
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Blocks until the records are durable. */
+  void appendTo(WriteAheadLog wal) {
+    wal.append(records);
+    if (wal.getEndPosition() != endPosition) {
+      throw new IllegalStateException(
+          "the log ends at position %d; expected %d".formatted(wal.getEndPosition(), endPosition));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.Entry;
+import dev.mailrun.replication.proto.EntryType;
+import dev.mailrun.replication.proto.LogEntry;
+import dev.mailrun.replication.proto.ReplicaRecord;
+import dev.mailrun.replication.proto.StoredSlots;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Converts between stored records and the types that the code uses. */
+final class Records {
+  private Records() {}
+
+  /** Parses data whose checksum was verified, so that a failure means a defect. */
+  static <T> T parse(Parser<T> parser, ByteString data) {
+    try {
+      return parser.parseFrom(data);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("invalid replication record of " + data.size() + " bytes", e);
+    }
+  }
+
+  static StoredSlots encodeSlots(SlotRange slots) {
+    return StoredSlots.newBuilder()
+        .setFirstSlot(slots.firstSlot())
+        .setEndSlot(slots.endSlot())
+        .build();
+  }
+
+  static SlotRange decodeSlots(StoredSlots slots) {
+    return new SlotRange(slots.getFirstSlot(), slots.getEndSlot());
+  }
+
+  static LogEntry encodeEntry(Entry entry) {
+    EntryType type =
+        switch (entry.type()) {
+          case COMMAND -> EntryType.ENTRY_TYPE_COMMAND;
+          case NO_OP -> EntryType.ENTRY_TYPE_NO_OP;
+          case MEMBERSHIP -> EntryType.ENTRY_TYPE_MEMBERSHIP;
+          case HOST -> EntryType.ENTRY_TYPE_SPLIT;
+        };
+    return LogEntry.newBuilder().setTerm(entry.term()).setType(type).setData(entry.data()).build();
+  }
+
+  static List<Entry> decodeEntries(long previousIndex, List<LogEntry> encoded) {
+    List<Entry> entries = new ArrayList<>(encoded.size());
+    for (LogEntry entry : encoded) {
+      long index = previousIndex + 1 + entries.size();
+      entries.add(new Entry(index, entry.getTerm(), decodeType(entry), entry.getData()));
+    }
+    return entries;
+  }
+
+  private static Entry.Type decodeType(LogEntry entry) {
+    return switch (entry.getType()) {
+      case ENTRY_TYPE_COMMAND -> Entry.Type.COMMAND;
+      case ENTRY_TYPE_NO_OP -> Entry.Type.NO_OP;
+      case ENTRY_TYPE_MEMBERSHIP -> Entry.Type.MEMBERSHIP;
+      case ENTRY_TYPE_SPLIT -> Entry.Type.HOST;
+      case UNRECOGNIZED ->
+          throw new IllegalArgumentException("unsupported entry type " + entry.getTypeValue());
+    };
+  }
+
+  /** Returns the key of a group in {@link Table#REPLICAS}. */
+  static byte[] encodeReplicaKey(int groupId) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(groupId).array();
+  }
+
+  static WriteBatch putReplica(WriteBatch batch, int groupId, ReplicaRecord record) {
+    batch.put(Table.REPLICAS, encodeReplicaKey(groupId), record.toByteArray());
+    return batch;
+  }
+
+  static ReplicaRecord parseReplica(byte[] value) {
+    return parse(ReplicaRecord.parser(), ByteString.copyFrom(value));
+  }
+
+  static NavigableMap<Integer, ReplicaRecord> readReplicas(KeyValueReader store) {
+    NavigableMap<Integer, ReplicaRecord> records = new TreeMap<>();
+    try (KeyValueReader.Cursor cursor = store.openCursor(Table.REPLICAS, encodeReplicaKey(-1))) {
+      for (boolean found = cursor.seek(encodeReplicaKey(0)); found; found = cursor.next()) {
+        records.put(ByteBuffer.wrap(cursor.getKey()).getInt(), parseReplica(cursor.getValue()));
+      }
+    }
+    return records;
+  }
+}

@@ -1,0 +1,360 @@
+package dev.mailrun.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.Entry;
+import dev.mailrun.raft.Membership;
+import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.proto.Split;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.peer.PeerChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hosts all Raft groups of one node on one write-ahead log, one store and one connection per peer.
+ * After {@link #open} it is confined to the loop. See docs/replication.md.
+ */
+public final class ReplicaHost implements ReplicaManager {
+  /** A leader whose log has been syncing for this long hands over to a faster follower. */
+  private static final int STALL_TICKS = 10;
+
+  private static final int SIZE_REFRESH_TICKS = 30;
+
+  private final HostContext context;
+  private final LogWriter writer;
+  private final LogTruncator truncator;
+  private final GroupLifecycle lifecycle;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotReceiver snapshotReceiver;
+  private final MessageRouter router;
+  private final ApplyScheduler applyScheduler;
+  private final List<HostRecovery.RecoveredGroup> recoveredGroups;
+  private final List<Runnable> changeListeners = new ArrayList<>();
+  private @Nullable GracefulShutdown shutdown;
+  private long tickCount;
+  private boolean refreshingSizes;
+
+  private ReplicaHost(HostContext context, List<HostRecovery.RecoveredGroup> recoveredGroups) {
+    this.context = context;
+    this.recoveredGroups = recoveredGroups;
+    writer = new LogWriter(context);
+    truncator = new LogTruncator(context, writer);
+    lifecycle = new GroupLifecycle(context, truncator, this::onGroupStarted);
+    snapshotSender = new SnapshotSender(context);
+    snapshotReceiver = new SnapshotReceiver(context, lifecycle);
+    router = new MessageRouter(context, lifecycle, snapshotSender, snapshotReceiver);
+    applyScheduler = new ApplyScheduler(context, lifecycle);
+  }
+
+  /**
+   * Replays the write-ahead log, which the host owns from then on. It blocks.
+   *
+   * @throws IllegalStateException if the log is damaged and holds the only copy of a group
+   */
+  public static ReplicaHost open(
+      int nodeId,
+      ReplicationSettings settings,
+      HostEnvironment environment,
+      StateMachine.Factory factory) {
+    HostRecovery.Result recovered =
+        new HostRecovery(nodeId, environment).recover(settings.log().files());
+    return new ReplicaHost(
+        new HostContext(nodeId, settings, environment, factory, recovered), recovered.groups());
+  }
+
+  /** Creates the state machines of the stored replicas, and joins their groups. */
+  public void start() {
+    context.environment.messenger().register(PeerChannel.REPLICATION, router);
+    context.environment.turns().addStage(TurnScheduler.Phase.APPLY, this::runApplyStage);
+    context.environment.turns().addStage(TurnScheduler.Phase.REPLICATE, this::runReplicateStage);
+    recoveredGroups.forEach(lifecycle::restore);
+    tick();
+  }
+
+  public HostStatistics getStatistics() {
+    return new HostStatistics(
+        context.wal.getEndPosition() - context.wal.getStartPosition(),
+        writer.getSyncCount(),
+        writer.getSyncNanos(),
+        truncator.getFlushCount(),
+        snapshotReceiver.getInstalledCount());
+  }
+
+  private void onGroupStarted(int groupId) {
+    router.onGroupStarted(groupId);
+  }
+
+  private void runApplyStage() {
+    if (context.stopped) {
+      return;
+    }
+    applyScheduler.runTurn();
+    if (context.statusChanged) {
+      context.statusChanged = false;
+      changeListeners.forEach(Runnable::run);
+    }
+  }
+
+  private void runReplicateStage() {
+    if (!context.stopped) {
+      context.groups.values().forEach(this::flushGroup);
+      context.requestedSnapshots.forEach(snapshotSender::start);
+      context.requestedSnapshots.clear();
+      writer.writeBatch();
+      context.peers.flush();
+    }
+    if (shutdown != null) {
+      shutdown.advance();
+    }
+    truncator.flushIfDue();
+  }
+
+  private void flushGroup(Group group) {
+    RaftNode raft = group.getRaft();
+    Applier applier = group.getApplier();
+    if (raft != null && applier != null) {
+      raft.flush();
+      applier.announceEntries();
+      if (applier.hasConfirmedRead()) {
+        context.requestTurn();
+      }
+    }
+  }
+
+  private void tick() {
+    if (context.stopped) {
+      return;
+    }
+    long tickNanos = context.settings.tickInterval().toNanos();
+    context.environment.loop().schedule(tickNanos, this::tick);
+    boolean stalled = writer.getStallNanos() > STALL_TICKS * tickNanos;
+    for (Group group : context.groups.values()) {
+      group.tick();
+      publishMark(group);
+      RaftNode leader = group.getLeader();
+      if (stalled && leader != null) {
+        Successors.transferLeadership(leader, leader.getDurableIndex() + 1);
+      }
+    }
+    context.peers.tick();
+    context.peers.ledger.tick();
+    router.tick();
+    snapshotSender.tick();
+    snapshotReceiver.tick();
+    if (tickCount++ % SIZE_REFRESH_TICKS == 0) {
+      refreshSizes();
+    }
+    context.requestTurn();
+  }
+
+  /** Followers exchange no Raft messages, but each must be able to reveal the other's rollback. */
+  private void publishMark(Group group) {
+    RaftNode raft = group.getRaft();
+    if (raft != null) {
+      for (int voterId : raft.getMembership().voters()) {
+        if (voterId != context.nodeId) {
+          context.peers.publishMark(voterId);
+        }
+      }
+    }
+  }
+
+  private void refreshSizes() {
+    if (refreshingSizes) {
+      return;
+    }
+    refreshingSizes = true;
+    List<Group> groups = List.copyOf(context.groups.values());
+    List<@Nullable SlotRange> ranges = new ArrayList<>();
+    groups.forEach(group -> ranges.add(group.slots));
+    StateStore store = context.environment.store();
+    context.tasks.call(
+        context.environment.executors().readers(),
+        () -> ranges.stream().map(s -> s == null ? 0L : store.estimateSizeBytes(s)).toList(),
+        sizes -> {
+          refreshingSizes = false;
+          for (int i = 0; i < sizes.size(); i++) {
+            groups.get(i).sizeBytes = sizes.get(i);
+          }
+        });
+  }
+
+  @Override
+  public void bootstrapGroup(
+      int groupId, SlotRange slots, List<Integer> voters, ByteString metadata) {
+    if (groupId < 0 || !voters.contains(context.nodeId)) {
+      throw new IllegalArgumentException(
+          "expected groupId >= 0 and node %d among the voters, got %d and %s"
+              .formatted(context.nodeId, groupId, voters));
+    }
+    if (!context.shuttingDown) {
+      lifecycle.bootstrap(groupId, slots, voters, metadata);
+    }
+  }
+
+  @Override
+  public List<ReplicaStatus> listReplicas() {
+    return context.groups.keySet().stream().map(this::getStatus).filter(Objects::nonNull).toList();
+  }
+
+  @Override
+  public @Nullable ReplicaStatus getStatus(int groupId) {
+    Group group = context.groups.get(groupId);
+    Applier applier = group == null ? null : group.getApplier();
+    if (group == null || applier == null) {
+      return null;
+    }
+    RaftNode leader = group.getLeader();
+    return new ReplicaStatus(
+        groupId,
+        applier.getSlots(),
+        describeRole(group.getRaft()),
+        applier.getLeaderNodeId(),
+        applier.getTerm(),
+        applier.getMembership().voters(),
+        applier.getMembership().learners(),
+        applier.getOutline().getConfigurationVersion(),
+        applier.hasPendingChange(),
+        group.getLastIndex(),
+        group.durable.getCommitIndex(),
+        applier.getAppliedIndex(),
+        group.durable.isSuspect(),
+        group.sizeBytes,
+        leader == null ? List.of() : describeFollowers(group, leader));
+  }
+
+  private static ReplicaStatus.Role describeRole(@Nullable RaftNode raft) {
+    if (raft == null) {
+      return ReplicaStatus.Role.FOLLOWER;
+    }
+    return switch (raft.getRole()) {
+      case FOLLOWER -> ReplicaStatus.Role.FOLLOWER;
+      case PRE_CANDIDATE, CANDIDATE -> ReplicaStatus.Role.CANDIDATE;
+      case LEADER -> ReplicaStatus.Role.LEADER;
+    };
+  }
+
+  private List<ReplicaStatus.Follower> describeFollowers(Group group, RaftNode leader) {
+    return leader.getMembership().getMembers().stream()
+        .filter(id -> id != context.nodeId)
+        .map(id -> new ReplicaStatus.Follower(id, leader.getMatchIndex(id), isCaughtUp(group, id)))
+        .toList();
+  }
+
+  /** A follower that is served from memory lags by a bounded number of bytes. */
+  private static boolean isCaughtUp(Group group, int nodeId) {
+    RaftNode leader = group.getLeader();
+    return leader != null
+        && leader.isFollowerResponsive(nodeId)
+        && leader.getMatchIndex(nodeId) + 1 >= group.log.cache.getFirstIndex();
+  }
+
+  @Override
+  public void addChangeListener(Runnable listener) {
+    changeListeners.add(listener);
+  }
+
+  @Override
+  public boolean addLearner(int groupId, int nodeId) {
+    return startChange(
+        groupId,
+        (_, leader) ->
+            !leader.getMembership().contains(nodeId)
+                && leader.proposeMembership(leader.getMembership().withLearner(nodeId)) != 0);
+  }
+
+  @Override
+  public boolean promoteLearner(int groupId, int nodeId) {
+    return startChange(
+        groupId,
+        (group, leader) ->
+            leader.getMembership().learners().contains(nodeId)
+                && isCaughtUp(group, nodeId)
+                && leader.proposeMembership(leader.getMembership().withVoter(nodeId)) != 0);
+  }
+
+  @Override
+  public boolean removeMember(int groupId, int nodeId) {
+    return startChange(
+        groupId,
+        (_, leader) ->
+            nodeId != context.nodeId
+                && leader.getMembership().contains(nodeId)
+                && leader.proposeMembership(leader.getMembership().without(nodeId)) != 0);
+  }
+
+  @Override
+  public boolean transferLeadership(int groupId, int nodeId) {
+    return startChange(
+        groupId, (group, leader) -> isCaughtUp(group, nodeId) && leader.transferLeadership(nodeId));
+  }
+
+  @Override
+  public boolean splitGroup(int groupId, int splitSlot, int newGroupId) {
+    Split split = Split.newBuilder().setSplitSlot(splitSlot).setNewGroupId(newGroupId).build();
+    return startChange(
+        groupId,
+        (group, leader) ->
+            requireNonNull(group.slots).contains(splitSlot)
+                && splitSlot > group.slots.firstSlot()
+                && newGroupId > 0
+                && !context.groups.containsKey(newGroupId)
+                && leader.propose(Entry.Type.HOST, split.toByteString()) != 0);
+  }
+
+  private boolean startChange(int groupId, Change change) {
+    Group group = context.groups.get(groupId);
+    if (group == null || context.shuttingDown) {
+      return false;
+    }
+    RaftNode leader = group.getLeader();
+    Applier applier = group.getApplier();
+    context.requestTurn();
+    return leader != null
+        && applier != null
+        && !applier.hasPendingChange()
+        && change.start(group, leader);
+  }
+
+  private interface Change {
+    boolean start(Group group, RaftNode leader);
+  }
+
+  @Override
+  public boolean destroyReplica(int groupId, long configurationVersion) {
+    Group group = context.groups.get(groupId);
+    return group != null && !context.shuttingDown && lifecycle.destroy(group, configurationVersion);
+  }
+
+  @Override
+  public boolean forceSingleVoter(int groupId) {
+    Group group = context.groups.get(groupId);
+    RaftNode raft = group == null || group.getApplier() == null ? null : group.getRaft();
+    if (raft == null || context.shuttingDown) {
+      return false;
+    }
+    Membership single = Membership.ofVoters(List.of(context.nodeId));
+    if (!raft.getMembership().equals(single)) {
+      raft.forceMembership(single);
+      context.requestTurn();
+    }
+    return true;
+  }
+
+  @Override
+  public void shutDown(Runnable onStopped) {
+    if (shutdown != null) {
+      throw new IllegalStateException("shutDown was already called on node " + context.nodeId);
+    }
+    context.shuttingDown = true;
+    snapshotSender.abortAll();
+    shutdown = new GracefulShutdown(context, truncator, onStopped);
+    context.requestTurn();
+  }
+}

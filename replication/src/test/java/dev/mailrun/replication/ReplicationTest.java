@@ -1,0 +1,162 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest {
+  private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
+
+  private final TestCluster cluster = TestCluster.createWithGroup(1, 3);
+  private final TestNode leader = cluster.getNode(1);
+  private final TestNode follower = cluster.getNode(3);
+
+  @Test
+  void firstVoterLeadsANewGroup() {
+    assertThat(follower.host.getStatus(GROUP_ID).leaderNodeId()).isEqualTo(1);
+    assertThat(leader.host.getStatus(GROUP_ID).followers())
+        .hasSize(2)
+        .allMatch(ReplicaStatus.Follower::caughtUp);
+  }
+
+  @Test
+  void bootstrapDoesNotResetAnExistingGroup() {
+    cluster.write(20);
+    cluster.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1, 2, 3));
+    cluster.write(20);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void singleVoterCommitsAndConfirmsReadsWithoutWaitingForATick() {
+    TestCluster single = new TestCluster(1, 1);
+    single.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    single.write(10);
+    single.waitForConvergence();
+
+    single.findLeaders(0).getFirst().verifyRead(single.acknowledged.getLast());
+    single.scheduler.runFor(5);
+
+    assertThat(single.confirmedReadCount).isEqualTo(1);
+  }
+
+  @Test
+  void groupsShareOneSyncAndOneMessagePerPeer() {
+    TestCluster shared = new TestCluster(1, 3);
+    int groupCount = 16;
+    int width = Slots.COUNT / groupCount;
+    for (int i = 0; i < groupCount; i++) {
+      shared.bootstrap(i + 1, new SlotRange(i * width, (i + 1) * width), List.of(1, 2, 3));
+    }
+    shared.waitForConvergence();
+    shared.scheduler.runFor(1_050);
+    long syncCount = shared.getNode(1).host.getStatistics().walSyncCount();
+    shared.messageCount = 0;
+
+    for (int i = 0; i < groupCount; i++) {
+      assertThat(shared.propose(i * width)).isTrue();
+    }
+    shared.waitUntil(() -> shared.acknowledged.size() == groupCount);
+
+    assertThat(shared.getNode(1).host.getStatistics().walSyncCount()).isEqualTo(syncCount + 1);
+    assertThat(shared.messageCount).isEqualTo(4);
+  }
+
+  @Test
+  void idleClusterDoesNotWriteItsLog() {
+    cluster.scheduler.runFor(2_000);
+    long syncCount = follower.host.getStatistics().walSyncCount();
+    cluster.scheduler.runFor(10_000);
+    assertThat(follower.host.getStatistics().walSyncCount()).isEqualTo(syncCount);
+  }
+
+  @Test
+  void acknowledgedCommandsSurvivePowerLossOfAllNodes() {
+    cluster.write(500);
+    cluster.nodes.forEach(TestNode::losePower);
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.nodes).noneMatch(TestNode::hasSuspectReplica);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void closedConnectionStartsAnElectionBeforeTheTimeout() {
+    leader.kill();
+    assertThat(cluster.tryWrite(400)).isTrue();
+  }
+
+  @Test
+  void isolatedLeaderConfirmsNoRead() {
+    cluster.isolate(leader.id);
+    KeySetMachine deposed = leader.machines.get(GROUP_ID);
+    List<Boolean> results = new ArrayList<>();
+    deposed.replica.confirmRead(results::add);
+
+    cluster.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results).containsExactly(false);
+    assertThat(deposed.leadingTerm).isZero();
+  }
+
+  @Test
+  void leaderWithoutAQuorumBoundsItsUncommittedBytes() {
+    cluster.isolate(leader.id);
+    long acceptedCount = IntStream.range(0, 10_000).filter(_ -> cluster.propose()).count();
+    assertThat(acceptedCount * 200).isBetween(1L, cluster.settings.apply().maxBacklogBytes());
+  }
+
+  @Test
+  void leaderWithAStalledLogHandsOver() {
+    leader.walDelayMicros = 60_000_000;
+    assertThat(cluster.tryWrite(2_000)).isTrue();
+    assertThat(follower.host.getStatus(GROUP_ID).leaderNodeId()).isNotEqualTo(leader.id);
+  }
+
+  @Test
+  void groupElectsALeaderWhenEverySyncOutlastsTheElectionTimeout() {
+    cluster.nodes.forEach(node -> node.walDelayMicros = 3_000_000);
+    leader.kill();
+    assertThat(cluster.tryWrite(40_000)).isTrue();
+  }
+
+  @Test
+  void followerCatchesUpFromTheLogBeyondTheCache() {
+    cluster.isolate(follower.id);
+    cluster.write(60);
+    cluster.heal();
+    cluster.waitForConvergence();
+    assertThat(follower.host.getStatistics().installedSnapshotCount()).isZero();
+  }
+
+  @Test
+  void shutdownHandsOverAndLeavesNothingToApply() {
+    cluster.write(30);
+    boolean[] stopped = {false};
+    leader.host.shutDown(() -> stopped[0] = true);
+    cluster.waitUntil(() -> stopped[0]);
+    long appliedIndex = leader.host.getStatus(GROUP_ID).appliedIndex();
+
+    assertThat(follower.host.getStatus(GROUP_ID).leaderNodeId()).isIn(2, 3);
+    assertThat(leader.machines).isEmpty();
+    leader.losePower();
+    leader.start();
+    assertThat(leader.host.getStatus(GROUP_ID).appliedIndex()).isEqualTo(appliedIndex);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void emptyAndOversizedCommandsAreRejected() {
+    Replica replica = leader.machines.get(GROUP_ID).replica;
+    assertThatThrownBy(() -> replica.propose(ByteString.EMPTY)).hasMessageContaining("0 bytes");
+    assertThatThrownBy(() -> replica.propose(ByteString.copyFrom(new byte[16 << 20])))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+}

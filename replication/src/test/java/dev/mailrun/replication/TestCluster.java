@@ -1,0 +1,236 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Hosts on a simulated network, with a record of what they acknowledged and applied. */
+final class TestCluster {
+  static final int FIRST_GROUP_ID = 1;
+
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  final Scheduler scheduler;
+  final ReplicationSettings settings = ReplicationSettings.TINY;
+  final List<TestNode> nodes = new ArrayList<>();
+  final List<ByteString> acknowledged = new ArrayList<>();
+  int confirmedReadCount;
+  int messageCount;
+
+  /** The share of messages that are lost, and the share that are repeated after a long delay. */
+  double messageFaultRate;
+
+  private final Set<List<Integer>> blockedLinks = new HashSet<>();
+  private final Map<List<Integer>, Long> lastArrivalNanos = new HashMap<>();
+  private final Map<List<Long>, Long> digests = new HashMap<>();
+  private final Map<List<Long>, Integer> leaderIds = new HashMap<>();
+  private long serialNumber;
+
+  TestCluster(long seed, int nodeCount) {
+    scheduler = new Scheduler(seed);
+    for (int id = 1; id <= nodeCount; id++) {
+      nodes.add(new TestNode(this, id));
+    }
+    nodes.forEach(TestNode::start);
+  }
+
+  /** Returns a cluster in which nodes 1 to 3 hold one group with all slots, and node 1 leads. */
+  static TestCluster createWithGroup(long seed, int nodeCount) {
+    TestCluster cluster = new TestCluster(seed, nodeCount);
+    cluster.bootstrap(FIRST_GROUP_ID, SlotRange.ALL, List.of(1, 2, 3));
+    cluster.write(1);
+    cluster.waitForConvergence();
+    return cluster;
+  }
+
+  TestNode getNode(int id) {
+    return nodes.get(id - 1);
+  }
+
+  List<TestNode> listUpNodes() {
+    return nodes.stream().filter(TestNode::isUp).toList();
+  }
+
+  void bootstrap(int groupId, SlotRange slots, List<Integer> voters) {
+    voters.forEach(id -> getNode(id).host.bootstrapGroup(groupId, slots, voters, ByteString.EMPTY));
+  }
+
+  void block(int senderId, int receiverId) {
+    blockedLinks.add(List.of(senderId, receiverId));
+  }
+
+  void isolate(int nodeId) {
+    for (TestNode peer : nodes) {
+      block(nodeId, peer.id);
+      block(peer.id, nodeId);
+    }
+  }
+
+  void heal() {
+    blockedLinks.clear();
+  }
+
+  void transmit(int senderId, int receiverId, ByteString message) {
+    messageCount++;
+    List<Integer> link = List.of(senderId, receiverId);
+    if (blockedLinks.contains(link) || scheduler.random.nextDouble() < messageFaultRate) {
+      return;
+    }
+    Runnable delivery =
+        () -> {
+          if (getNode(receiverId).isUp()) {
+            getNode(receiverId).process.deliver(senderId, message);
+          }
+        };
+    long nowNanos = scheduler.getNanoTime();
+    long arrivalNanos =
+        lastArrivalNanos.merge(
+            link, nowNanos + scheduler.random.nextLong(100_000, 2_000_000), Math::max);
+    scheduler.schedule(arrivalNanos - nowNanos, delivery);
+    if (scheduler.random.nextDouble() < messageFaultRate) {
+      scheduler.schedule(scheduler.random.nextLong(3_000_000_000L), delivery);
+    }
+  }
+
+  void recordDigest(int groupId, long index, long digest) {
+    Long first = digests.putIfAbsent(List.of((long) groupId, index), digest);
+    if (first != null) {
+      assertThat(digest).as("the digest of group %d at index %d", groupId, index).isEqualTo(first);
+    }
+  }
+
+  void recordLeader(int groupId, long term, int nodeId) {
+    Integer first = leaderIds.putIfAbsent(List.of((long) groupId, term), nodeId);
+    if (first != null) {
+      assertThat(nodeId).as("the leader of group %d in term %d", groupId, term).isEqualTo(first);
+    }
+  }
+
+  /** Returns the machines that believe they lead the slot, including deposed ones. */
+  List<KeySetMachine> findLeaders(int slot) {
+    List<KeySetMachine> leaders = new ArrayList<>();
+    for (TestNode node : nodes) {
+      for (KeySetMachine machine : node.machines.values()) {
+        if (machine.leadingTerm != 0 && machine.replica.getSlots().contains(slot)) {
+          leaders.add(machine);
+        }
+      }
+    }
+    return leaders;
+  }
+
+  /** Offers a new command for a random slot to its leaders, and returns whether one took it. */
+  boolean propose() {
+    return propose(scheduler.random.nextInt(Slots.COUNT));
+  }
+
+  boolean propose(int slot) {
+    boolean proposed = false;
+    for (KeySetMachine leader : findLeaders(slot)) {
+      proposed |= leader.propose(KeySetMachine.createCommand(slot, serialNumber++));
+    }
+    return proposed;
+  }
+
+  /** Returns whether {@code count} more commands were acknowledged within the timeout. */
+  boolean tryWrite(int count, long timeoutMillis, Runnable proposer) {
+    int expectedCount = acknowledged.size() + count;
+    for (long millis = 0;
+        millis < timeoutMillis && acknowledged.size() < expectedCount;
+        millis += 5) {
+      proposer.run();
+      scheduler.runFor(5);
+    }
+    return acknowledged.size() >= expectedCount;
+  }
+
+  boolean tryWrite(long timeoutMillis) {
+    return tryWrite(1, timeoutMillis, this::propose);
+  }
+
+  void write(int count) {
+    assertThat(tryWrite(count, TIMEOUT_MILLIS, this::propose)).as(describe()).isTrue();
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(TIMEOUT_MILLIS, condition)).as(this::describe).isTrue();
+  }
+
+  /** Repeats {@code request} on the leader of a group until it is accepted. */
+  void requestOnLeader(int groupId, Predicate<ReplicaHost> request) {
+    for (int attempt = 0; attempt < 600; attempt++) {
+      for (TestNode node : listUpNodes()) {
+        KeySetMachine machine = node.machines.get(groupId);
+        if (machine != null && machine.leadingTerm != 0 && request.test(node.host)) {
+          return;
+        }
+      }
+      scheduler.runFor(50);
+    }
+    throw new AssertionError("no leader accepted the request: " + describe());
+  }
+
+  List<ReplicaStatus> listLeaders() {
+    return listUpNodes().stream()
+        .flatMap(node -> node.host.listReplicas().stream())
+        .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+        .toList();
+  }
+
+  /** Waits until every running member is up to date, and checks that it holds every command. */
+  void waitForConvergence() {
+    for (long millis = 0; !hasConverged(); millis += 100) {
+      assertThat(millis).as(this::describe).isLessThan(TIMEOUT_MILLIS);
+      scheduler.runFor(100);
+    }
+    for (ReplicaStatus leader : listLeaders()) {
+      for (TestNode node : listUpMembers(leader)) {
+        KeySetMachine machine = node.machines.get(leader.groupId());
+        assertThat(acknowledged)
+            .filteredOn(command -> leader.slots().contains(KeySetMachine.getSlot(command)))
+            .as("the commands of group %d on node %d", leader.groupId(), node.id)
+            .allMatch(machine::contains);
+      }
+    }
+  }
+
+  private List<TestNode> listUpMembers(ReplicaStatus status) {
+    return listUpNodes().stream()
+        .filter(node -> status.voters().contains(node.id) || status.learners().contains(node.id))
+        .toList();
+  }
+
+  private boolean hasConverged() {
+    List<ReplicaStatus> leaders = listLeaders();
+    return leaders.stream().mapToInt(leader -> leader.slots().size()).sum() == Slots.COUNT
+        && leaders.stream().map(ReplicaStatus::groupId).distinct().count() == leaders.size()
+        && leaders.stream()
+            .allMatch(leader -> listUpMembers(leader).stream().allMatch(n -> isCurrent(n, leader)));
+  }
+
+  private static boolean isCurrent(TestNode node, ReplicaStatus leader) {
+    ReplicaStatus status = node.host.getStatus(leader.groupId());
+    return status != null
+        && !status.suspect()
+        && status.term() == leader.term()
+        && status.appliedIndex() == leader.lastIndex();
+  }
+
+  String describe() {
+    StringBuilder text = new StringBuilder();
+    for (TestNode node : listUpNodes()) {
+      node.host.listReplicas().forEach(s -> text.append("\nnode " + node.id + ": " + s));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.MemoryDisk;
+import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.transport.TurnScheduler;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** A node's disk and store, which outlive its processes. */
+final class TestNode {
+  /** A copy of everything that a node has made durable. */
+  record Backup(MemoryDisk disk, MemoryStateStore store) {}
+
+  final int id;
+  final Map<Integer, KeySetMachine> machines = new TreeMap<>();
+  MemoryDisk disk = new MemoryDisk();
+  MemoryStateStore store = new MemoryStateStore();
+  TestProcess process;
+  ReplicaHost host;
+  Throwable fatalError;
+  boolean diskFaultInjected;
+  int walDelayMicros = 1_000;
+  int flushDelayMicros = 50_000;
+
+  private final TestCluster cluster;
+
+  TestNode(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+  }
+
+  boolean isUp() {
+    return host != null;
+  }
+
+  void start() {
+    process = new TestProcess(cluster, id);
+    TurnScheduler turns = new TurnScheduler(process);
+    turns.setLingerNanos(1_000_000);
+    Executor background = process.createExecutor(() -> 5_000);
+    HostExecutors executors =
+        new HostExecutors(
+            process.createExecutor(() -> walDelayMicros),
+            background,
+            process.createExecutor(() -> 4_000),
+            process.createExecutor(() -> flushDelayMicros),
+            process.createExecutor(() -> 2_000));
+    HostEnvironment environment =
+        new HostEnvironment(
+            process,
+            turns,
+            process,
+            DataDirectory.open(disk),
+            store,
+            executors,
+            cluster.scheduler.random.split(),
+            this::onFatalError);
+    host = ReplicaHost.open(id, cluster.settings, environment, this::createMachine);
+    host.start();
+  }
+
+  private StateMachine createMachine(Replica replica, ByteString metadata) {
+    KeySetMachine machine = new KeySetMachine(cluster, this, replica, metadata);
+    assertThat(machines.put(replica.getGroupId(), machine)).isNull();
+    return machine;
+  }
+
+  private void onFatalError(Throwable error) {
+    if (!diskFaultInjected || !(error instanceof UncheckedIOException)) {
+      throw new AssertionError("node " + id + " failed", error);
+    }
+    fatalError = error;
+    losePower();
+  }
+
+  /** Ends the process. Its peers see their connections close. */
+  void kill() {
+    stopProcess();
+    disk.killProcess();
+    cluster.listUpNodes().forEach(peer -> peer.process.reportDisconnect(id));
+  }
+
+  void losePower() {
+    stopProcess();
+    disk.losePower(cluster.scheduler.random);
+  }
+
+  private void stopProcess() {
+    process.kill();
+    host = null;
+    diskFaultInjected = false;
+    machines.clear();
+    store = store.copyAfterCrash(cluster.scheduler.random);
+  }
+
+  void emptyDisk() {
+    restore(new Backup(new MemoryDisk(), new MemoryStateStore()));
+  }
+
+  Backup copyFiles() {
+    return new Backup(disk.copyFiles(), store.copyFlushed());
+  }
+
+  Backup copyBlocks() {
+    return new Backup(disk.copyBlocks(), store.copyFlushed());
+  }
+
+  void restore(Backup backup) {
+    disk = backup.disk();
+    store = backup.store();
+  }
+
+  /** Flips a bit in the header of the newest log segment. */
+  void corruptLog() {
+    String segment =
+        disk.list("wal").stream().filter(name -> name.endsWith(".wal")).toList().getLast();
+    disk.flipBit("wal/" + segment, 9, 0);
+  }
+
+  boolean hasSuspectReplica() {
+    return host.listReplicas().stream().anyMatch(ReplicaStatus::suspect);
+  }
+}

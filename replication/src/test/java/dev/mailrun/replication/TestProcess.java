@@ -1,0 +1,96 @@
+package dev.mailrun.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** One run of a node: its loop, executors and connections, which all end when it is killed. */
+final class TestProcess implements EventLoop, PeerMessenger {
+  private final TestCluster cluster;
+  private final Scheduler scheduler;
+  private final int nodeId;
+  private Receiver receiver;
+  private boolean alive = true;
+
+  TestProcess(TestCluster cluster, int nodeId) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+    this.nodeId = nodeId;
+  }
+
+  void kill() {
+    alive = false;
+  }
+
+  /** Returns an executor that runs tasks in order, each after a delay in microseconds. */
+  Executor createExecutor(Supplier<Integer> maxDelayMicros) {
+    long[] busyUntilNanos = {0};
+    return task -> {
+      long delayNanos = 1000L * maxDelayMicros.get();
+      busyUntilNanos[0] =
+          Math.max(busyUntilNanos[0], getNanoTime())
+              + scheduler.random.nextLong(delayNanos / 2, delayNanos);
+      schedule(busyUntilNanos[0] - getNanoTime(), task);
+    };
+  }
+
+  void deliver(int senderId, ByteString message) {
+    try {
+      receiver.onMessage(senderId, message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  void reportDisconnect(int peerId) {
+    execute(() -> receiver.onDisconnect(peerId));
+  }
+
+  @Override
+  public long getNanoTime() {
+    return scheduler.getNanoTime();
+  }
+
+  @Override
+  public ScheduledTask schedule(long delayNanos, Runnable task) {
+    boolean[] cancelled = {false};
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (alive && !cancelled[0]) {
+            task.run();
+          }
+        });
+    return () -> cancelled[0] = true;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(10_000, task);
+  }
+
+  @Override
+  public void register(PeerChannel channel, Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void send(int receiverId, PeerChannel channel, MessageLite message) {
+    cluster.transmit(nodeId, receiverId, message.toByteString());
+  }
+
+  @Override
+  public void sendNow(int receiverId, PeerChannel channel, MessageLite message) {
+    send(receiverId, channel, message);
+  }
+
+  @Override
+  public boolean isWritable(int receiverId) {
+    return true;
+  }
+}
