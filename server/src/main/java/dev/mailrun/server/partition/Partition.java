@@ -71,7 +71,10 @@ public final class Partition implements StateMachine, RunListener {
     while (!announced.isEmpty() && announced.getLast().index() >= index) {
       announced.removeLast().unpinRuns();
     }
-    CommandBatch batch = leadership == null ? null : leadership.getProposer().findBatch(index);
+    CommandBatch batch =
+        leadership != null && leadership.getTerm() == term
+            ? leadership.getProposer().findBatch(index)
+            : null;
     if (batch == null) {
       batch = parseBatch(data);
     }
@@ -103,6 +106,10 @@ public final class Partition implements StateMachine, RunListener {
       }
     }
     announced.removeFirst();
+    if (leadership != null && leadership.getTerm() != term) {
+      throw new IllegalStateException(
+          "The leader of term " + leadership.getTerm() + " applies an entry of term " + term);
+    }
     applyCommands(entry);
     return true;
   }

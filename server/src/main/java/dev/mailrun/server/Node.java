@@ -1,0 +1,202 @@
+package dev.mailrun.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.replication.HostEnvironment;
+import dev.mailrun.replication.HostExecutors;
+import dev.mailrun.replication.ReplicaHost;
+import dev.mailrun.replication.ReplicaManager;
+import dev.mailrun.replication.StateMachine;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.dispatch.WorkerDiscovery;
+import dev.mailrun.server.partition.IndexGauges;
+import dev.mailrun.server.partition.NodeTime;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.server.rpc.AdmissionControl;
+import dev.mailrun.server.rpc.ClientService;
+import dev.mailrun.server.rpc.LoopbackNetwork;
+import dev.mailrun.server.rpc.RequestHandler;
+import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.client.ClusterClient;
+import dev.mailrun.transport.client.FrameBatcher;
+import dev.mailrun.transport.client.NodeConnection;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One node of a cluster, without HTTP. It is constructed and used on its loop, and is deterministic
+ * given its {@link NodeEnvironment}.
+ */
+public final class Node {
+  private static final long DISK_CHECK_PERIOD_NANOS = SECONDS.toNanos(1);
+  private static final long DELIVERY_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final int MAX_FORWARDED_REQUESTS = 32_768;
+  private static final long MAX_FORWARDED_BYTES = 128 << 20;
+
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
+  private final TurnScheduler turns;
+  private final AdmissionControl admission = new AdmissionControl();
+  private final Partitions partitions;
+  private final ClusterMember member;
+  private final ClientService clientService;
+  private final ClusterClient client;
+  private final WorkerDiscovery workerDiscovery;
+  private PartitionPolicy policy;
+  private long mapVersion;
+
+  public Node(NodeConfig config, NodeEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+    turns = new TurnScheduler(environment.loop());
+    policy = config.policy();
+    PartitionContext context = createPartitionContext();
+    partitions = new Partitions(context, config.resources().runCacheBytes());
+    member = createMember(partitions);
+    var dispatcher = new Dispatcher(turns, context.metrics());
+    partitions.addLeadershipListener(dispatcher::onLeadershipStart);
+    clientService =
+        new ClientService(
+            context,
+            new RequestHandler(partitions, dispatcher, admission, () -> mapVersion),
+            dispatcher,
+            environment.networks().authorizer(),
+            member::getMap);
+    client = createClient(clientService);
+    workerDiscovery =
+        new WorkerDiscovery(
+            environment.loop(), environment.random(), member.getMessenger(), dispatcher);
+  }
+
+  /** Recovers the node's replicas, and opens the client and peer ports. */
+  public void start() throws IOException {
+    partitions.start(
+        member.getClock(),
+        (command, callback) -> client.submit(command, DELIVERY_TIMEOUT_NANOS, callback));
+    var lingerPolicy =
+        new LingerPolicy(
+            environment.loop(), turns, partitions::getCommandCount, config.resources().maxLinger());
+    turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
+    new IndexGauges(partitions).start();
+    workerDiscovery.start();
+    checkFreeDiskSpace();
+    member.setCommandCounter(partitions::getCommandCount);
+    member.addMapListener(this::adoptMap);
+    member.start();
+    environment
+        .networks()
+        .client()
+        .listen(config.clientListenAddress(), clientService::createSession);
+  }
+
+  /** Returns a client that reaches every run of the cluster, for use on the node's loop. */
+  public ClusterClient getClient() {
+    return client;
+  }
+
+  public ClusterMember getClusterMember() {
+    return member;
+  }
+
+  private PartitionContext createPartitionContext() {
+    return new PartitionContext(
+        environment.loop(),
+        turns,
+        new NodeTime(environment.loop(), turns),
+        environment.storage().store(),
+        environment.storage().prefetcher(),
+        environment.storage().scanner(),
+        () -> policy,
+        new NodeMetrics(environment.meterRegistry()));
+  }
+
+  private ClusterMember createMember(StateMachine.Factory stateMachines) {
+    var memberEnvironment =
+        new MemberEnvironment(
+            environment.loop(),
+            turns,
+            environment.networks().peer(),
+            environment.random(),
+            environment.wallClockMillis(),
+            environment.storage().directory(),
+            environment.storage().fileWriter(),
+            environment.onFatalError());
+    return new ClusterMember(
+        config.member(),
+        memberEnvironment,
+        this::openReplicas,
+        PartitionEngine.STATE_MACHINE_VERSION,
+        stateMachines);
+  }
+
+  private ReplicaManager openReplicas(
+      int nodeId, PeerMessenger messenger, StateMachine.Factory stateMachines) {
+    NodeEnvironment.Storage storage = environment.storage();
+    var hostEnvironment =
+        new HostEnvironment(
+            environment.loop(),
+            turns,
+            messenger,
+            storage.directory(),
+            storage.store(),
+            new HostExecutors(
+                storage.walWriter(),
+                storage.fileWriter(),
+                storage.storeWriter(),
+                storage.storeFlusher(),
+                storage.scanner()),
+            environment.random(),
+            environment.onFatalError());
+    ReplicaHost host =
+        ReplicaHost.open(nodeId, config.replication(), hostEnvironment, stateMachines);
+    host.start();
+    return host;
+  }
+
+  private ClusterClient createClient(ClientService localService) {
+    var network =
+        new LoopbackNetwork(
+            environment.loop(),
+            environment.networks().client(),
+            config.member().clientAddress(),
+            localService::createSession);
+    return new ClusterClient(
+        new NodeConnection.Context(environment.loop(), network, FrameBatcher.attachTo(turns)),
+        environment.random(),
+        new ClusterClient.Settings(
+            List.of(),
+            environment.networks().nodeToken(),
+            MAX_FORWARDED_REQUESTS,
+            MAX_FORWARDED_BYTES));
+  }
+
+  private void adoptMap(ClusterMap map) {
+    mapVersion = map.getVersion();
+    policy = policy.toBuilder().setStateMachineVersion(map.getStateMachineVersion()).build();
+    client.updateMap(map);
+    workerDiscovery.updateMap(map, member.getNodeId());
+  }
+
+  private void checkFreeDiskSpace() {
+    NodeEnvironment.Storage storage = environment.storage();
+    storage
+        .scanner()
+        .execute(
+            () -> {
+              long freeBytes = storage.directory().getDisk().getFreeBytes();
+              environment.loop().execute(() -> onFreeDiskSpace(freeBytes));
+            });
+  }
+
+  private void onFreeDiskSpace(long freeBytes) {
+    admission.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
+    environment.loop().schedule(DISK_CHECK_PERIOD_NANOS, this::checkFreeDiskSpace);
+  }
+}
