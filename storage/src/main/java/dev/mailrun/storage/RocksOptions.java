@@ -18,8 +18,11 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB's configuration, and the owner of the native objects that express it. */
+/** RocksDB's configuration (journal/rocksdb-tuning.md), and the owner of its native objects. */
 final class RocksOptions implements AutoCloseable {
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final double MEMTABLE_BLOOM_RATIO = 0.01;
+
   private final List<AbstractNativeReference> ownedObjects = new ArrayList<>();
   private final StoreSettings settings;
   private final Cache blockCache;
@@ -60,14 +63,22 @@ final class RocksOptions implements AutoCloseable {
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
             .setCacheIndexAndFilterBlocks(true)
-            .setPinL0FilterAndIndexBlocksInCache(true)
-            .setFilterPolicy(own(new BloomFilter(10)));
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    if (family != ColumnFamily.INDEXES) {
+      table.setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)));
+    }
     long memtableBytes = settings.memtableBytes() / (family == ColumnFamily.RECORDS ? 1 : 2);
     ColumnFamilyOptions options =
         own(new ColumnFamilyOptions())
             .setWriteBufferSize(memtableBytes)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(table);
+    if (family == ColumnFamily.RECORDS) {
+      // Most reads miss the memtable, and a miss in its skip list costs about 4 microseconds.
+      options
+          .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
+          .setMemtableWholeKeyFiltering(true);
+    }
     return new ColumnFamilyDescriptor(family.getStoredName().getBytes(UTF_8), options);
   }
 

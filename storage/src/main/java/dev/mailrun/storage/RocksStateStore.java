@@ -24,6 +24,9 @@ import org.rocksdb.util.Environment;
 /**
  * The store on RocksDB, without RocksDB's own log: the Raft log covers unflushed writes. Damaged
  * data is a {@link CorruptionException}, and any other error an {@link UncheckedIOException}.
+ *
+ * <p>{@link #getAll} reads key by key, because RocksJava's {@code multiGetAsList} reports a failed
+ * read as a missing key.
  */
 public final class RocksStateStore implements StateStore {
   private static final String CURRENT_FILE = "CURRENT";
@@ -120,11 +123,6 @@ public final class RocksStateStore implements StateStore {
   }
 
   @Override
-  public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
-    return guard.call(() -> readValues(options.read, table, keys));
-  }
-
-  @Override
   public Cursor openCursor(Table table, byte[] endKey) {
     return guard.call(() -> createCursor(options.read, table, endKey));
   }
@@ -154,16 +152,6 @@ public final class RocksStateStore implements StateStore {
   private byte @Nullable [] readValue(ReadOptions readOptions, Table table, byte[] key)
       throws RocksDBException {
     return database.get(getFamily(table), readOptions, StoreKeys.encodeKey(table, key));
-  }
-
-  /** Reads key by key: RocksJava's multiGetAsList reports a failed read as a missing key. */
-  private List<byte @Nullable []> readValues(
-      ReadOptions readOptions, Table table, List<byte[]> keys) throws RocksDBException {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    for (byte[] key : keys) {
-      values.add(readValue(readOptions, table, key));
-    }
-    return values;
   }
 
   private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey) {
