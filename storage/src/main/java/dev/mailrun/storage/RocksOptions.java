@@ -11,8 +11,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
-import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
@@ -80,13 +78,6 @@ final class RocksOptions implements AutoCloseable {
       options
           .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
           .setMemtableWholeKeyFiltering(true);
-    }
-    if (family == ColumnFamily.RECORDS) {
-      options
-          .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setLevel0FileNumCompactionTrigger(8)
-          .setCompactionOptionsUniversal(
-              own(new CompactionOptionsUniversal()).setMaxSizeAmplificationPercent(60));
     }
     return new ColumnFamilyDescriptor(family.getStoredName().getBytes(UTF_8), options);
   }
