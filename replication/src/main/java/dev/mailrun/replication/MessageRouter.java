@@ -58,7 +58,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
 
   @Override
   public void onDisconnect(int nodeId) {
-    context.peers.onDisconnect(nodeId);
+
     for (Group group : context.groups.values()) {
       RaftNode raft = group.getRaft();
       if (raft != null) {

@@ -18,11 +18,17 @@ final class PeerLinks {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** How long a restarted node waits for peers that may know of a rollback. */
+  private static final int WITNESS_TIMEOUT_TICKS = 4;
+
+  private static final int REPUBLISH_TICKS = 10;
+
   private static final class Link {
     final List<GroupMessage> messages = new ArrayList<>();
     @Nullable SyncMark verifiedMark;
     boolean due;
     boolean handshakePending;
+    boolean heardFrom;
     long sentPosition = -1;
   }
 
@@ -32,6 +38,7 @@ final class PeerLinks {
   private final Map<Integer, Link> links = new TreeMap<>();
   private final List<Integer> dueNodeIds = new ArrayList<>();
   private boolean lossUnsynced;
+  private long tickCount;
 
   PeerLinks(PeerMessenger messenger, IncarnationLedger ledger) {
     this.messenger = messenger;
@@ -51,15 +58,15 @@ final class PeerLinks {
     }
   }
 
-  void onDisconnect(int nodeId) {
-    getLink(nodeId).sentPosition = -1;
-  }
-
-  /** Repeats the handshakes that are incomplete. */
+  /** Repeats incomplete handshakes, and periodically the marks, which may have been lost. */
   void tick() {
+    tickCount++;
     links.forEach(
         (nodeId, link) -> {
-          if (link.handshakePending) {
+          if (tickCount % REPUBLISH_TICKS == 0) {
+            link.sentPosition = -1;
+          }
+          if (link.handshakePending || (!link.heardFrom && tickCount <= WITNESS_TIMEOUT_TICKS)) {
             link.handshakePending = false;
             markDue(nodeId);
           }
@@ -103,8 +110,20 @@ final class PeerLinks {
       markDue(nodeId);
     }
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
-    link.handshakePending |= !admitted;
-    return admitted;
+    link.heardFrom = true;
+    if (!admitted && !link.handshakePending) {
+      link.handshakePending = true;
+      markDue(nodeId);
+    }
+    return admitted && !isAwaitingWitness();
+  }
+
+  /** Without the wait, the first peer to answer could complete an election with a stale disk. */
+  private boolean isAwaitingWitness() {
+    return tickCount <= WITNESS_TIMEOUT_TICKS
+        && links.entrySet().stream()
+            .anyMatch(
+                link -> !link.getValue().heardFrom && ledger.getPeerMark(link.getKey()) != null);
   }
 
   void flush() {

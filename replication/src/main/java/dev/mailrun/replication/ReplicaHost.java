@@ -155,9 +155,9 @@ public final class ReplicaHost implements ReplicaManager {
 
   /** Followers exchange no Raft messages, but each must be able to reveal the other's rollback. */
   private void publishMark(Group group) {
-    RaftNode raft = group.getRaft();
-    if (raft != null) {
-      for (int voterId : raft.getMembership().voters()) {
+    Applier applier = group.getApplier();
+    if (applier != null) {
+      for (int voterId : applier.getMembership().voters()) {
         if (voterId != context.nodeId) {
           context.peers.publishMark(voterId);
         }

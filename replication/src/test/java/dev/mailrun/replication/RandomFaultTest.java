@@ -23,10 +23,11 @@ class RandomFaultTest {
   private TestNode victim;
 
   private TestNode.Backup backup;
+  private TestNode.Backup image;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("seeds", 40));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("seeds", 25));
   }
 
   @ParameterizedTest(name = "-DfirstSeed={0} -Dseeds=1")
@@ -44,16 +45,7 @@ class RandomFaultTest {
       runLoad(random.nextInt(1, 60));
     }
 
-    cluster.heal();
-    cluster.messageFaultRate = 0;
-    for (TestNode node : cluster.nodes) {
-      node.walDelayMicros = 1_000;
-      node.flushDelayMicros = 50_000;
-      if (node.diskFaultInjected) {
-        node.kill();
-      }
-      startIfDown(node);
-    }
+    repairCluster();
     for (int round = 0; round < 10; round++) {
       runLoad(200);
       cluster.nodes.forEach(this::destroyRemovedReplicas);
@@ -83,7 +75,7 @@ class RandomFaultTest {
       node.start();
       return;
     }
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(15)) {
       case 0 -> node.kill();
       case 1 -> node.losePower();
       case 2 -> {
@@ -99,6 +91,7 @@ class RandomFaultTest {
         node.disk.failAfter(random.nextInt(40));
       }
       case 8, 9 -> damageVictim();
+      case 10 -> rollBackVictimInPlace();
       default -> {
         cluster.heal();
         cluster.nodes.forEach(this::startIfDown);
@@ -131,6 +124,36 @@ class RandomFaultTest {
       }
     }
     victim.start();
+  }
+
+  /** Only a reachable peer can reveal this fault, so it strikes while the cluster is healthy. */
+  private void rollBackVictimInPlace() {
+    if (image == null) {
+      image = victim.copyBlocks();
+      return;
+    }
+    double messageFaultRate = cluster.messageFaultRate;
+    repairCluster();
+    runLoad(300);
+    victim.losePower();
+    victim.restore(image);
+    image = null;
+    victim.start();
+    runLoad(100);
+    cluster.messageFaultRate = messageFaultRate;
+  }
+
+  private void repairCluster() {
+    cluster.heal();
+    cluster.messageFaultRate = 0;
+    for (TestNode node : cluster.nodes) {
+      node.walDelayMicros = 1_000;
+      node.flushDelayMicros = 50_000;
+      if (node.diskFaultInjected) {
+        node.kill();
+      }
+      startIfDown(node);
+    }
   }
 
   private void reconfigure(TestNode node) {

@@ -159,7 +159,11 @@ final class TestCluster {
   }
 
   void write(int count) {
-    assertThat(tryWrite(count, TIMEOUT_MILLIS, this::propose)).as(describe()).isTrue();
+    assertThat(tryWrite(count, TIMEOUT_MILLIS, this::propose)).as(this::describe).isTrue();
+  }
+
+  void writeToSlot(int slot, int count) {
+    assertThat(tryWrite(count, TIMEOUT_MILLIS, () -> propose(slot))).as(this::describe).isTrue();
   }
 
   void waitUntil(BooleanSupplier condition) {

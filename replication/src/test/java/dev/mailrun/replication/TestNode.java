@@ -3,6 +3,8 @@ package dev.mailrun.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.MemoryStateStore;
@@ -121,6 +123,18 @@ final class TestNode {
     String segment =
         disk.list("wal").stream().filter(name -> name.endsWith(".wal")).toList().getLast();
     disk.flipBit("wal/" + segment, 9, 0);
+  }
+
+  int countKeys() {
+    int keyCount = 0;
+    for (Table table : SnapshotReader.TABLES) {
+      try (KeyValueReader.Cursor cursor = store.openCursor(table, new byte[] {-1})) {
+        for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+          keyCount++;
+        }
+      }
+    }
+    return keyCount;
   }
 
   boolean hasSuspectReplica() {

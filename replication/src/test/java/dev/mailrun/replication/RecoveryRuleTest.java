@@ -1,0 +1,246 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.raft.DivergenceException;
+import dev.mailrun.storage.MemoryStateStore;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RecoveryRuleTest {
+  private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
+
+  enum Damage {
+    EMPTY_DISK,
+    RESTORED_FILES,
+    RESTORED_BLOCKS,
+    CORRUPT_LOG,
+    EMPTY_STORE,
+    RESTORED_STORE
+  }
+
+  private final TestCluster cluster = TestCluster.createWithGroup(2, 3);
+  private final TestNode leader = cluster.getNode(1);
+  private final TestNode victim = cluster.getNode(2);
+  private final TestNode lagging = cluster.getNode(3);
+  private final TestNode.Backup files = victim.copyFiles();
+  private final TestNode.Backup blocks = victim.copyBlocks();
+
+  /** Commits entries that only the leader and the victim hold, and then kills both. */
+  private void commitWithoutThirdNode() {
+    cluster.block(leader.id, lagging.id);
+    cluster.write(600);
+    leader.losePower();
+    victim.losePower();
+    cluster.heal();
+  }
+
+  private void restartDamaged(Damage damage) {
+    switch (damage) {
+      case EMPTY_DISK -> victim.emptyDisk();
+      case RESTORED_FILES -> victim.restore(files);
+      case RESTORED_BLOCKS -> victim.restore(blocks);
+      case CORRUPT_LOG -> victim.corruptLog();
+      case EMPTY_STORE -> victim.store = new MemoryStateStore();
+      case RESTORED_STORE -> victim.store = files.store();
+    }
+    victim.start();
+  }
+
+  @Test
+  void intactRestartCountsTowardAMajorityAtOnce() {
+    commitWithoutThirdNode();
+    victim.start();
+
+    assertThat(cluster.tryWrite(3_000)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void damagedReplicaElectsNobodyUntilTheLastGoodCopyReturns(Damage damage) {
+    commitWithoutThirdNode();
+    restartDamaged(damage);
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+    victim.losePower();
+    victim.start();
+    assertThat(cluster.tryWrite(5_000)).as("progress after another restart").isFalse();
+
+    leader.start();
+    cluster.waitForConvergence();
+    leader.kill();
+    assertThat(cluster.tryWrite(3_000)).as("progress with the refilled replica").isTrue();
+  }
+
+  @Test
+  void peerRemembersTheMarkAcrossItsOwnRestart() {
+    commitWithoutThirdNode();
+    cluster.scheduler.runFor(300);
+    lagging.losePower();
+    lagging.start();
+    restartDamaged(Damage.RESTORED_BLOCKS);
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+    assertThat(victim.hasSuspectReplica()).isTrue();
+  }
+
+  @Test
+  void restartsWithoutContactDoNotEraseTheEvidence() {
+    commitWithoutThirdNode();
+    cluster.isolate(victim.id);
+    restartDamaged(Damage.RESTORED_BLOCKS);
+    for (int i = 0; i < 3; i++) {
+      cluster.scheduler.runFor(2_000);
+      victim.kill();
+      victim.start();
+    }
+    cluster.heal();
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+  }
+
+  @Test
+  void restoredFilesAreDetectedWithoutAWitness() {
+    cluster.isolate(lagging.id);
+    commitWithoutThirdNode();
+    restartDamaged(Damage.RESTORED_FILES);
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+  }
+
+  @Test
+  void memberOfAnotherGroupRevealsARollback() {
+    TestCluster wide = new TestCluster(3, 4);
+    wide.bootstrap(1, new SlotRange(0, 100), List.of(1, 2, 3));
+    wide.bootstrap(2, new SlotRange(100, Slots.COUNT), List.of(4, 2, 1));
+    wide.waitForConvergence();
+    TestNode.Backup image = wide.getNode(2).copyBlocks();
+    wide.isolate(3);
+    wide.writeToSlot(0, 100);
+    wide.getNode(1).losePower();
+    wide.getNode(2).losePower();
+    wide.scheduler.runFor(2_000);
+    wide.heal();
+    wide.block(4, 2);
+    wide.getNode(2).restore(image);
+    wide.getNode(2).start();
+
+    assertThat(wide.tryWrite(1, 250, () -> wide.propose(0))).isFalse();
+    wide.heal();
+    assertThat(wide.tryWrite(1, 5_000, () -> wide.propose(0))).isFalse();
+  }
+
+  /** The undetectable combination of docs/replication.md, and its consequence. */
+  @Test
+  void rollbackInPlaceWithoutAWitnessHaltsTheNodeThatDiverged() {
+    cluster.isolate(lagging.id);
+    cluster.write(5);
+    cluster.scheduler.runFor(300);
+    leader.kill();
+    victim.kill();
+    cluster.heal();
+    restartDamaged(Damage.RESTORED_BLOCKS);
+    cluster.waitUntil(() -> !cluster.listLeaders().isEmpty());
+    leader.start();
+
+    assertThatThrownBy(() -> cluster.scheduler.runFor(5_000))
+        .isInstanceOf(DivergenceException.class);
+  }
+
+  @Test
+  void groupRefillsTwoEmptyDisksFromTheThird() {
+    cluster.write(100);
+    cluster.waitForConvergence();
+    for (TestNode node : List.of(leader, victim)) {
+      node.losePower();
+      node.emptyDisk();
+      node.start();
+    }
+    cluster.write(1);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void clusterResumesFromCopiesOfAllDirectoriesOnceEveryReplicaAnswers() {
+    cluster.write(100);
+    for (TestNode node : cluster.nodes) {
+      node.losePower();
+      node.restore(node.copyFiles());
+    }
+    leader.start();
+    victim.start();
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+
+    lagging.start();
+    cluster.write(1);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void lateEvidenceOfARepairedLossDoesNotMakeTheNodeSuspectAgain() {
+    TestCluster five = new TestCluster(4, 5);
+    five.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1, 2, 3, 4, 5));
+    five.write(100);
+    five.getNode(5).kill();
+    TestNode emptied = five.getNode(2);
+    emptied.kill();
+    emptied.emptyDisk();
+    emptied.start();
+    five.waitForConvergence();
+    five.scheduler.runFor(300);
+
+    List.of(1, 2, 3).forEach(id -> five.getNode(id).kill());
+    emptied.start();
+    five.getNode(5).start();
+    five.scheduler.runFor(1_000);
+
+    assertThat(five.tryWrite(5_000)).isTrue();
+  }
+
+  @Test
+  void damagedLogOfTheOnlyVoterIsLeftUntouched() {
+    TestCluster single = new TestCluster(1, 1);
+    TestNode node = single.getNode(1);
+    single.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    single.write(10);
+    node.kill();
+    node.corruptLog();
+
+    assertThatThrownBy(node::start).hasMessageContaining("group 1 has no other voter");
+
+    node.disk.killProcess();
+    node.corruptLog(); // Flips the same bit back.
+    node.start();
+    single.waitForConvergence();
+  }
+
+  @Test
+  void failedSyncStopsTheNodeWithoutAnAcknowledgement() {
+    lagging.kill();
+    victim.diskFaultInjected = true;
+    victim.disk.failSyncs();
+
+    assertThat(cluster.tryWrite(2_000)).isFalse();
+    assertThat(victim.fatalError).isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void fullDiskStopsTheNodeAndCorruptsNothing() {
+    victim.diskFaultInjected = true;
+    victim.disk.setCapacityBytes(0);
+    cluster.write(1_000);
+    assertThat(victim.fatalError).isInstanceOf(UncheckedIOException.class);
+
+    victim.disk.setCapacityBytes(Long.MAX_VALUE);
+    victim.start();
+    assertThat(victim.hasSuspectReplica()).isFalse();
+    cluster.waitForConvergence();
+  }
+}

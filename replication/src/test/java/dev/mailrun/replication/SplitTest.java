@@ -1,0 +1,132 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.MemoryStateStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SplitTest {
+  private static final int PARENT_ID = TestCluster.FIRST_GROUP_ID;
+  private static final int CHILD_ID = 2;
+  private static final int SPLIT_SLOT = 8_000;
+
+  private final TestCluster cluster = TestCluster.createWithGroup(5, 3);
+  private final TestNode leader = cluster.getNode(1);
+  private final TestNode follower = cluster.getNode(2);
+  private final TestNode lagging = cluster.getNode(3);
+
+  private void startSplit() {
+    cluster.requestOnLeader(PARENT_ID, host -> host.splitGroup(PARENT_ID, SPLIT_SLOT, CHILD_ID));
+  }
+
+  private boolean tryWriteToChild(long timeoutMillis) {
+    return cluster.tryWrite(1, timeoutMillis, () -> cluster.propose(SPLIT_SLOT));
+  }
+
+  @Test
+  void bothHalvesServeWithinATickAndNoDataMoves() {
+    cluster.write(100);
+    cluster.waitForConvergence();
+    cluster.nodes.forEach(node -> node.flushDelayMicros = 10_000_000);
+    startSplit();
+    assertThat(cluster.propose()).as("a proposal behind the split").isFalse();
+
+    assertThat(tryWriteToChild(50)).isTrue();
+    assertThat(cluster.tryWrite(1, 50, () -> cluster.propose(0))).isTrue();
+    cluster.waitForConvergence();
+    assertThat(follower.host.listReplicas())
+        .extracting(ReplicaStatus::slots)
+        .containsExactly(new SlotRange(0, SPLIT_SLOT), new SlotRange(SPLIT_SLOT, Slots.COUNT));
+    assertThat(cluster.nodes).allMatch(n -> n.host.getStatistics().installedSnapshotCount() == 0);
+  }
+
+  @Test
+  void invalidSplitsAreRefused() {
+    assertThat(leader.host.splitGroup(PARENT_ID, 0, CHILD_ID)).isFalse();
+    assertThat(leader.host.splitGroup(PARENT_ID, Slots.COUNT, CHILD_ID)).isFalse();
+    assertThat(leader.host.splitGroup(PARENT_ID, SPLIT_SLOT, PARENT_ID)).isFalse();
+    assertThat(follower.host.splitGroup(PARENT_ID, SPLIT_SLOT, CHILD_ID)).isFalse();
+  }
+
+  @Test
+  void childKeepsItsLogAndTermWhenTheSplitWasNotFlushed() {
+    cluster.nodes.forEach(node -> node.flushDelayMicros = 100_000_000);
+    startSplit();
+    cluster.writeToSlot(SPLIT_SLOT, 20);
+    cluster.waitForConvergence();
+    ReplicaStatus before = follower.host.getStatus(CHILD_ID);
+    MemoryStateStore flushed = follower.store.copyFlushed();
+    follower.losePower();
+    follower.store = flushed;
+    cluster.isolate(follower.id);
+    follower.start();
+    assertThat(follower.host.getStatus(CHILD_ID)).isNull();
+
+    cluster.waitUntil(() -> follower.host.getStatus(CHILD_ID) != null);
+
+    ReplicaStatus after = follower.host.getStatus(CHILD_ID);
+    assertThat(after.term()).isEqualTo(before.term());
+    assertThat(after.lastIndex()).isEqualTo(before.lastIndex());
+    assertThat(after.suspect()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 6, 8, 10, 12, 14, 16, 20, 30})
+  void powerLossOfAllNodesDuringASplitLosesNothing(int crashAfterMillis) {
+    cluster.write(50);
+    startSplit();
+    for (int millis = 0; millis < crashAfterMillis; millis++) {
+      cluster.propose();
+      cluster.scheduler.runFor(1);
+    }
+    cluster.nodes.forEach(TestNode::losePower);
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.nodes).noneMatch(TestNode::hasSuspectReplica);
+    cluster.write(50);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void followerThatMissedTheSplitFormsAMajorityForBothHalves() {
+    lagging.kill();
+    startSplit();
+    cluster.write(1_500);
+    leader.kill();
+    lagging.start();
+
+    assertThat(tryWriteToChild(8_000)).isTrue();
+    cluster.waitForConvergence();
+    assertThat(lagging.host.getStatistics().installedSnapshotCount()).isEqualTo(2);
+  }
+
+  /** The restored node recovers the parent first, and must not take the child for a new group. */
+  @Test
+  void childThatIsCreatedAgainAfterARollbackIsSuspect() {
+    TestNode.Backup backup = follower.copyFiles();
+    startSplit();
+    cluster.writeToSlot(SPLIT_SLOT, 5);
+    follower.kill();
+    follower.restore(backup);
+    follower.start();
+
+    cluster.waitUntil(() -> follower.host.getStatus(CHILD_ID) != null);
+
+    assertThat(follower.host.getStatus(CHILD_ID).suspect()).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void splitThatPrecedesTheRecoveryOfTheParentYieldsASuspectChild() {
+    DurableGroupState parent = new DurableGroupState(PARENT_ID, true);
+    parent.resetLog(10, 1);
+    parent.setSuspect(false);
+
+    assertThat(parent.mayHaveLostChild(10)).isTrue();
+    assertThat(parent.mayHaveLostChild(11)).isFalse();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.MemoryStateStore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TruncationTest {
+  private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
+
+  /** The retained bytes, one flush interval and one segment, with slack for a flush in progress. */
+  private static final long MAX_WAL_BYTES = 80 << 10;
+
+  @Test
+  void deadFollowerDoesNotHoldTheLogAndReturnsThroughASnapshot() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.getNode(3).kill();
+    cluster.write(2_000);
+    assertThat(cluster.getNode(1).host.getStatistics().walBytes()).isLessThan(MAX_WAL_BYTES);
+
+    cluster.getNode(3).start();
+    cluster.write(500);
+    cluster.waitForConvergence();
+    assertThat(cluster.getNode(3).host.getStatistics().installedSnapshotCount()).isEqualTo(1);
+  }
+
+  @Test
+  void idleGroupWithUncommittedEntriesDoesNotHoldTheLogOrLoseThem() {
+    TestCluster cluster = new TestCluster(1, 3);
+    TestNode node = cluster.getNode(1);
+    cluster.bootstrap(1, new SlotRange(0, 100), List.of(1, 3));
+    cluster.bootstrap(2, new SlotRange(100, Slots.COUNT), List.of(1, 2));
+    cluster.waitForConvergence();
+    cluster.getNode(3).kill();
+    assertThat(cluster.propose(0)).isTrue();
+    ReplicaStatus before = node.host.getStatus(1);
+
+    cluster.writeToSlot(100, 2_000);
+    assertThat(node.host.getStatistics().walBytes()).isLessThan(MAX_WAL_BYTES);
+    node.losePower();
+    node.start();
+
+    ReplicaStatus after = node.host.getStatus(1);
+    assertThat(after.lastIndex()).isEqualTo(before.lastIndex()).isGreaterThan(after.commitIndex());
+    assertThat(after.term()).isEqualTo(before.term());
+    assertThat(after.suspect()).isFalse();
+  }
+
+  @Test
+  void logIsKeptUntilTheStoreIsFlushed() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.nodes.forEach(node -> node.flushDelayMicros = 100_000_000);
+    cluster.write(1_000);
+    for (TestNode node : cluster.nodes) {
+      MemoryStateStore flushed = node.store.copyFlushed();
+      node.losePower();
+      node.store = flushed;
+      node.start();
+    }
+    assertThat(cluster.nodes).noneMatch(TestNode::hasSuspectReplica);
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20, 60, 120, 160, 200, 240})
+  void followerThatCrashesDuringAnInstallationStillVotes(int crashAfterMillis) {
+    TestCluster cluster = TestCluster.createWithGroup(crashAfterMillis, 3);
+    TestNode follower = cluster.getNode(3);
+    follower.kill();
+    cluster.write(600);
+    follower.start();
+    cluster.waitUntil(() -> follower.host.getStatus(GROUP_ID) == null);
+    cluster.scheduler.runFor(crashAfterMillis);
+    follower.losePower();
+    cluster.getNode(1).kill();
+    follower.start();
+
+    assertThat(cluster.tryWrite(5_000)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void abandonedInstallationLeavesNoKeys() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 4);
+    TestNode learner = cluster.getNode(4);
+    cluster.write(600);
+    cluster.requestOnLeader(GROUP_ID, host -> host.addLearner(GROUP_ID, learner.id));
+    cluster.waitUntil(() -> learner.countKeys() > 0);
+    cluster.isolate(learner.id);
+
+    cluster.waitUntil(() -> learner.countKeys() == 0);
+    assertThat(learner.host.listReplicas()).isEmpty();
+  }
+}
