@@ -1,0 +1,51 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.Commands.createPayload;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.WaitEntry;
+import java.util.List;
+
+/** Factories for the parts of commands. */
+final class Commands {
+  private Commands() {}
+
+  static Payload createPayload(String text) {
+    return Payload.newBuilder().setData(ByteString.copyFromUtf8(text)).build();
+  }
+
+  static StartRun.Builder createStart(String workflow) {
+    return StartRun.newBuilder().setWorkflow(workflow).setInput(createPayload("input"));
+  }
+
+  static SendEvent.Builder createSend(String name, String referenceId) {
+    return SendEvent.newBuilder()
+        .setName(name)
+        .setReferenceId(referenceId)
+        .setPayload(createPayload("payload of " + referenceId));
+  }
+
+  static WaitEntry.Builder createWait(String... names) {
+    return WaitEntry.newBuilder().addAllNames(List.of(names));
+  }
+
+  static HistoryEntry createEntry(WaitEntry.Builder wait) {
+    return HistoryEntry.newBuilder().setWait(wait).build();
+  }
+
+  static HistoryEntry createStep(String name, String result) {
+    return HistoryEntry.newBuilder()
+        .setStep(StepEntry.newBuilder().setName(name).setResult(createPayload(result)))
+        .build();
+  }
+
+  static CommitTask.Builder createCommit(HistoryEntry... entries) {
+    return CommitTask.newBuilder().addAllEntries(List.of(entries));
+  }
+}

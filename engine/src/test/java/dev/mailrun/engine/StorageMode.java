@@ -1,0 +1,14 @@
+package dev.mailrun.engine;
+
+/** The two extremes of cache state and layout, under which every result must be the same. */
+enum StorageMode {
+  INLINE_AND_CACHED,
+  SPILLED_AND_RESTARTED;
+
+  TestPartition createPartition() {
+    boolean spilled = this == SPILLED_AND_RESTARTED;
+    var partition = new TestPartition(spilled ? TestPartition.TINY_LIMITS : InlineLimits.DEFAULT);
+    partition.restartsBeforeCommands = spilled;
+    return partition;
+  }
+}

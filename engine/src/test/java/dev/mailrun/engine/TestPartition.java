@@ -1,0 +1,194 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.Commands.createStart;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DeadLetter;
+import dev.mailrun.protocol.ListCursor;
+import dev.mailrun.protocol.ListDeadLetters;
+import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** An engine with its store, a manual log time, and the leader's background work on demand. */
+final class TestPartition implements RunListener {
+  static final long START_TIME = 1_800_000_000_000L;
+
+  /** Spills nearly everything, so that short tests reach the paths of long runs. */
+  static final InlineLimits TINY_LIMITS = new InlineLimits(8, 80, 1);
+
+  record Notification(Table index, String runId, long dueTime) {}
+
+  final SortedMapStore store = new SortedMapStore();
+  final List<Notification> notifications = new ArrayList<>();
+  final List<String> closedRunIds = new ArrayList<>();
+  PartitionEngine engine;
+  long now = START_TIME;
+  long uncertaintyMillis;
+  long deadLetterCount;
+
+  /** Replaces the engine before each command, so that all state must come from the store. */
+  boolean restartsBeforeCommands;
+
+  private final InlineLimits limits;
+  private ByteString metadata = ByteString.EMPTY;
+  private WriteBatch inFlightBatch;
+
+  TestPartition(InlineLimits limits) {
+    this.limits = limits;
+    openEngine(SlotRange.ALL);
+  }
+
+  @Override
+  public void onDue(Table index, RunHandle run, long dueTime) {
+    notifications.add(new Notification(index, run.getRunId(), dueTime));
+  }
+
+  @Override
+  public void onClosed(RunHandle run) {
+    closedRunIds.add(run.getRunId());
+  }
+
+  @Override
+  public void onDeadLetters(long countDelta) {
+    deadLetterCount += countDelta;
+  }
+
+  TestRun getRun(String runId) {
+    return new TestRun(this, runId);
+  }
+
+  TestRun startRun(String runId) {
+    TestRun run = getRun(runId);
+    assertThat(run.start(createStart("shipment")).getCode()).isEqualTo(RESULT_CODE_STARTED);
+    return run;
+  }
+
+  void setPolicy(PartitionPolicy.Builder policy) {
+    engine.beginBatch(CommandBatch.newBuilder().setEarliest(now).setPolicy(policy).build());
+  }
+
+  CommandResult apply(Command command) {
+    assertThat(CommandValidator.validate(command)).isNull();
+    if (restartsBeforeCommands) {
+      restart(SlotRange.ALL);
+    }
+    engine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(now).setLatest(now + uncertaintyMillis).build());
+    return callPinned(command.getRunId(), handle -> engine.apply(handle, command));
+  }
+
+  <T> T callPinned(String runId, Function<RunHandle, T> action) {
+    RunHandle handle = engine.pinRun(runId);
+    try {
+      return action.apply(handle);
+    } finally {
+      handle.unpin();
+    }
+  }
+
+  /** Drains the engine, but leaves the batch invisible until {@link #finishCheckpoint}. */
+  WriteBatch beginCheckpoint() {
+    finishCheckpoint();
+    inFlightBatch = new WriteBatch();
+    metadata = engine.drainWrites(inFlightBatch);
+    return inFlightBatch;
+  }
+
+  void finishCheckpoint() {
+    if (inFlightBatch != null) {
+      store.write(inFlightBatch);
+      inFlightBatch = null;
+      engine.onWritesStored();
+    }
+  }
+
+  WriteBatch writeCheckpoint() {
+    WriteBatch batch = beginCheckpoint();
+    finishCheckpoint();
+    return batch;
+  }
+
+  void restart(SlotRange slots) {
+    writeCheckpoint();
+    openEngine(slots);
+  }
+
+  /**
+   * Does all due deliveries and purges, found through the stored indexes as a leader finds them.
+   */
+  void runBackgroundWork() {
+    for (int round = 0; round < 10_000; round++) {
+      List<String> senderIds = findDueRunIds(Table.OUTBOX);
+      List<String> purgedIds = findDueRunIds(Table.RETENTION);
+      if (senderIds.isEmpty() && purgedIds.isEmpty()) {
+        return;
+      }
+      senderIds.forEach(runId -> getRun(runId).deliverNext());
+      purgedIds.forEach(runId -> getRun(runId).purge());
+    }
+    throw new AssertionError("Background work remains after 10,000 rounds");
+  }
+
+  List<String> findDueRunIds(Table index) {
+    writeCheckpoint();
+    return store.getDueEntries(index).stream()
+        .filter(entry -> entry.dueTime() <= now)
+        .map(DueIndex.Entry::runId)
+        .toList();
+  }
+
+  List<DeadLetter> listDeadLetters(int pageSize) {
+    return listPages(
+            cursor ->
+                Query.newBuilder()
+                    .setListDeadLetters(
+                        ListDeadLetters.newBuilder().setLimit(pageSize).setCursor(cursor)))
+        .flatMap(page -> page.getDeadLettersList().stream())
+        .toList();
+  }
+
+  List<String> listRunIds(ListRuns.Builder filter) {
+    return listPages(cursor -> Query.newBuilder().setListRuns(filter.setCursor(cursor)))
+        .flatMap(page -> page.getRunsList().stream())
+        .map(RunDescription::getRunId)
+        .toList();
+  }
+
+  /** Follows the cursors as if the slots belonged to two partitions. */
+  private Stream<QueryResult> listPages(Function<ListCursor, Query.Builder> createQuery) {
+    writeCheckpoint();
+    int halfCount = Slots.COUNT / 2;
+    List<QueryResult> pages = new ArrayList<>();
+    QueryResult page = QueryResult.getDefaultInstance();
+    do {
+      int firstSlot = page.getNextCursor().getSlot() / halfCount * halfCount;
+      Query query = createQuery.apply(page.getNextCursor()).build();
+      assertThat(CommandValidator.validate(query)).isNull();
+      page = Listings.list(store, new SlotRange(firstSlot, firstSlot + halfCount), query);
+      assertThat(page.getCode()).isEqualTo(RESULT_CODE_OK);
+      pages.add(page);
+    } while (page.hasNextCursor());
+    return pages.stream();
+  }
+
+  private void openEngine(SlotRange slots) {
+    engine = new PartitionEngine(slots, metadata, new RunCache(store, 1 << 20, limits), this);
+  }
+}
