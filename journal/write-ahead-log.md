@@ -18,6 +18,15 @@ Only option 4 was built.
    crash in the page cache, and the next batch's sync carries it to the disk. It costs one more
    `pwrite` and one more dirty page per batch.
 
+Its measured cost, for 16 KiB batches on ext4, in four alternating runs of 6,000 appends each:
+
+| | p50 µs | Writer CPU µs per batch |
+|---|---|---|
+| With the header write | 234, 239, 212, 224 | 93, 87, 78, 75 |
+| Without | 195, 212, 229, 207 | 70, 75, 77, 66 |
+
+The slowest append, segment changes included, took 6.6 ms.
+
 What option 4 cannot see is a power loss before the header reaches the disk, together with damage to
 exactly the last synced batch. The peers' record of the node's synced position covers that case.
 

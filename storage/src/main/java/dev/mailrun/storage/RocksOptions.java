@@ -74,7 +74,7 @@ final class RocksOptions implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(table);
     if (family == ColumnFamily.RECORDS) {
-      // Most reads miss the memtable, and a miss in its skip list costs about 4 microseconds.
+      // Most reads miss the memtable, and a miss in its skip list costs about 3 microseconds.
       options
           .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
           .setMemtableWholeKeyFiltering(true);
