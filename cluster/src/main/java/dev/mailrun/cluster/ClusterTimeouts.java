@@ -27,6 +27,11 @@ public record ClusterTimeouts(Duration reportInterval, Duration nodeTimeout, Dur
     }
   }
 
+  /** Converts {@code duration} to report intervals, rounding up. */
+  public long countIntervals(Duration duration) {
+    return Math.ceilDiv(duration.toNanos(), reportInterval.toNanos());
+  }
+
   public ClusterTimeouts withRepairDelay(Duration newRepairDelay) {
     return new ClusterTimeouts(reportInterval, nodeTimeout, newRepairDelay);
   }

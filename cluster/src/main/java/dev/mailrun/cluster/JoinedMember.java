@@ -1,8 +1,10 @@
 package dev.mailrun.cluster;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.cluster.control.MapStateMachine;
-import dev.mailrun.cluster.control.StatusBuilder;
+import dev.mailrun.cluster.control.ControlContext;
+import dev.mailrun.cluster.control.ControlPlane;
+import dev.mailrun.cluster.control.ControllerHost;
+import dev.mailrun.cluster.control.LeaderPreference;
 import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
@@ -10,8 +12,6 @@ import dev.mailrun.cluster.peer.ConnectionMessenger;
 import dev.mailrun.cluster.time.ClockSettings;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MajorityClock;
-import dev.mailrun.cluster.wire.AdminError;
-import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaManager;
@@ -21,12 +21,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Assembles the components that exist only once a node has an identity. */
 final class JoinedMember {
-  private static final long MAX_READY_APPLY_LAG = 256;
   private static final Logger LOG = LoggerFactory.getLogger(JoinedMember.class);
 
   /** What outlives the transition from a waiting node to a member. */
@@ -44,6 +44,7 @@ final class JoinedMember {
   private final MapHistory history;
   private final MajorityClock clock;
   private final ReplicaManager replicas;
+  private final ControlPlane controlPlane;
   private List<Integer> clockPeers;
   private boolean caughtUp;
 
@@ -67,21 +68,35 @@ final class JoinedMember {
             context.environment().wallClockMillis(),
             () -> clockPeers,
             ClockSettings.DEFAULT);
+    var controllerHost = new ControllerHost(context.environment(), context.timeouts(), history);
     this.replicas =
         replicaManagerFactory.open(
             nodeId,
             context.messenger(),
             (replica, metadata) ->
                 replica.getGroupId() == Topology.CONTROLLER_GROUP_ID
-                    ? new MapStateMachine(replica, metadata, history, _ -> {})
+                    ? controllerHost.create(replica, metadata)
                     : partitionFactory.create(replica, metadata));
+    this.controlPlane =
+        new ControlPlane(
+            new ControlContext(
+                context.self(),
+                context.timeouts(),
+                context.environment(),
+                context.messenger(),
+                clock,
+                history,
+                replicas,
+                context.commandCounter()),
+            controllerHost);
   }
 
   void start() {
     LOG.info("Running as node {} of cluster {}", nodeId, context.store().getMap().getClusterId());
     clock.start();
+    controlPlane.start();
     if (context.store().isBootstrapPending()) {
-      bootstrapGroups(context.store().getFounding().getMap());
+      bootstrapGroups();
       replicas.addChangeListener(this::completeBootstrap);
       completeBootstrap();
     }
@@ -92,12 +107,7 @@ final class JoinedMember {
   }
 
   ClusterAdmin getAdmin() {
-    return (request, onResponse) ->
-        onResponse.accept(
-            request.hasInit()
-                ? AdminErrors.createError(
-                    AdminError.Code.ALREADY_INITIALIZED, "This node belongs to a cluster")
-                : StatusBuilder.describeMap(history.getTopology()));
+    return controlPlane.getAdmin();
   }
 
   List<ReplicaStatus> listReplicas() {
@@ -105,7 +115,7 @@ final class JoinedMember {
   }
 
   void requestJoin(NodeInfo applicant) {
-    LOG.debug("Node {} asks to join", applicant.getName());
+    controlPlane.requestJoin(applicant);
   }
 
   boolean isReady() {
@@ -115,6 +125,7 @@ final class JoinedMember {
   }
 
   void shutDown(Runnable onStopped) {
+    controlPlane.stop();
     replicas.shutDown(
         () -> {
           clock.close();
@@ -123,34 +134,42 @@ final class JoinedMember {
   }
 
   private boolean isServed(PartitionInfo partition) {
-    if (!partition.getReplicaNodeIdsList().contains(nodeId)) {
+    if (!isReplica(partition)) {
       return true;
     }
     ReplicaStatus status = replicas.getStatus(partition.getId());
-    return status != null
-        && status.leaderNodeId() != 0
-        && !status.suspect()
-        && status.commitIndex() - status.appliedIndex() <= MAX_READY_APPLY_LAG;
+    return status != null && LeaderPreference.isCaughtUp(status);
   }
 
-  private void bootstrapGroups(ClusterMap foundingMap) {
-    for (PartitionInfo group : new Topology(foundingMap).listGroups()) {
-      if (group.getReplicaNodeIdsList().contains(nodeId)) {
-        boolean controller = group.getId() == Topology.CONTROLLER_GROUP_ID;
-        replicas.bootstrapGroup(
-            group.getId(),
-            Topology.getSlots(group),
-            group.getReplicaNodeIdsList(),
-            controller ? foundingMap.toByteString() : ByteString.EMPTY);
-      }
+  private void bootstrapGroups() {
+    ByteString foundingMap = context.store().getFounding().getMap().toByteString();
+    for (PartitionInfo group : listFoundingGroups()) {
+      replicas.bootstrapGroup(
+          group.getId(),
+          Topology.getSlots(group),
+          group.getReplicaNodeIdsList(),
+          group.getId() == Topology.CONTROLLER_GROUP_ID ? foundingMap : ByteString.EMPTY);
     }
   }
 
-  /** A group with a leader exists durably on a majority, and can refill this node's replica. */
+  /** A replica has a status only once it is durable. */
   private void completeBootstrap() {
     if (context.store().isBootstrapPending()
-        && replicas.listReplicas().stream().allMatch(status -> status.leaderNodeId() != 0)) {
+        && listFoundingGroups().stream().allMatch(g -> replicas.getStatus(g.getId()) != null)) {
       context.store().markBootstrapped();
     }
+  }
+
+  /** Returns this node's groups in the first map, except those that it has left since. */
+  private List<PartitionInfo> listFoundingGroups() {
+    Topology current = history.getTopology();
+    return new Topology(context.store().getFounding().getMap())
+        .listGroups().stream()
+            .filter(group -> isReplica(group) && isReplica(current.findGroup(group.getId())))
+            .toList();
+  }
+
+  private boolean isReplica(@Nullable PartitionInfo group) {
+    return group != null && group.getReplicaNodeIdsList().contains(nodeId);
   }
 }

@@ -7,13 +7,14 @@ import dev.mailrun.transport.TurnScheduler;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * The time, randomness and I/O of a cluster member, which a simulator replaces.
  *
  * @param network the network of the peer port
- * @param fileWriter runs blocking writes to {@code directory}
+ * @param fileWriter runs blocking work: writes to {@code directory}, and the controller's planning
  * @param onFatalError stops the node; it may be called from any thread
  */
 public record MemberEnvironment(
@@ -24,4 +25,18 @@ public record MemberEnvironment(
     LongSupplier wallClockMillis,
     DataDirectory directory,
     Executor fileWriter,
-    Consumer<Throwable> onFatalError) {}
+    Consumer<Throwable> onFatalError) {
+
+  /** Runs {@code work} on {@code fileWriter}, and then {@code onResult} on the loop. */
+  public <T> void runBlocking(Supplier<T> work, Consumer<T> onResult) {
+    fileWriter.execute(
+        () -> {
+          try {
+            T result = work.get();
+            loop.execute(() -> onResult.accept(result));
+          } catch (RuntimeException e) {
+            onFatalError.accept(e);
+          }
+        });
+  }
+}

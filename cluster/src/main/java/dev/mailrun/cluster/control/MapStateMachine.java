@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * metadata, and an entry is a finished {@link MapUpdate}. Planning stays outside the log, so
  * controllers of different releases may plan differently without diverging.
  */
-public final class MapStateMachine implements StateMachine {
+final class MapStateMachine implements StateMachine {
   private final Replica replica;
   private final MapHistory history;
   private final Consumer<@Nullable MapStateMachine> onLeadershipChange;
   private ClusterMap map;
   private long pendingIndex;
+  private Runnable onPendingApplied = () -> {};
   private boolean dirty;
 
   /**
@@ -31,7 +32,7 @@ public final class MapStateMachine implements StateMachine {
    *
    * @param onLeadershipChange receives this instance when it starts to lead, and null when it stops
    */
-  public MapStateMachine(
+  MapStateMachine(
       Replica replica,
       ByteString metadata,
       MapHistory history,
@@ -50,8 +51,10 @@ public final class MapStateMachine implements StateMachine {
     return pendingIndex != 0;
   }
 
-  void propose(MapUpdate update) {
+  /** Proposes {@code update}. {@code onApplied} is dropped if the leadership ends first. */
+  void propose(MapUpdate update, Runnable onApplied) {
     pendingIndex = replica.propose(update.toByteString());
+    onPendingApplied = onApplied;
   }
 
   @Override
@@ -62,23 +65,24 @@ public final class MapStateMachine implements StateMachine {
     MapUpdate update = parse(MapUpdate.parser(), data);
     map = MapDeltas.applyUpdate(map, update);
     dirty = true;
-    if (index >= pendingIndex) {
-      pendingIndex = 0;
-    }
     history.apply(update);
     publishMap();
+    if (index == pendingIndex) {
+      pendingIndex = 0;
+      onPendingApplied.run();
+    }
     return true;
   }
 
   @Override
   public void onLeadershipStart(long term) {
-    pendingIndex = 0;
     publishMap();
     onLeadershipChange.accept(this);
   }
 
   @Override
   public void onLeadershipEnd() {
+    pendingIndex = 0;
     onLeadershipChange.accept(null);
   }
 

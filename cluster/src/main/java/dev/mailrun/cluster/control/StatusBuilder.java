@@ -3,10 +3,12 @@ package dev.mailrun.cluster.control;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.ClusterStatusOrBuilder;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionHealth;
 import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +49,25 @@ public final class StatusBuilder {
     return status;
   }
 
-  static PartitionHealth assessHealth(
+  /** Returns whether every group is healthy, unchanging, and led by its preferred leader. */
+  static boolean isAtRest(ClusterStatusOrBuilder status) {
+    return isAtRest(status.getController())
+        && status.getPartitionsList().stream().allMatch(StatusBuilder::isAtRest)
+        && status.getNodesList().stream()
+            .allMatch(
+                node ->
+                    node.getInfo().getIntent() == NodeIntent.NODE_INTENT_SERVE
+                        || node.getReplicaCount() == 0);
+  }
+
+  private static boolean isAtRest(PartitionStatus group) {
+    return group.getHealth() == PartitionHealth.PARTITION_HEALTH_HEALTHY
+        && !Topology.isMoving(group.getInfo())
+        && group.getInfo().getParentId() == 0
+        && group.getLeaderNodeId() == group.getInfo().getReplicaNodeIds(0);
+  }
+
+  private static PartitionHealth assessHealth(
       Topology topology, PartitionInfo group, @Nullable LeaderReport leader) {
     if (leader == null) {
       return topology.hasLiveMajority(group)

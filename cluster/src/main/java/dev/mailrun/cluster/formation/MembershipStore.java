@@ -137,10 +137,12 @@ public final class MembershipStore {
     if (dirty && !writing && !closed) {
       dirty = false;
       writing = true;
+      // The end of the bootstrap must not wait.
+      long pauseNanos = isBootstrapPending() ? 0 : MIN_WRITE_INTERVAL_NANOS;
       writeFile(
           MEMBERSHIP_FILE,
           membership,
-          () -> environment.loop().schedule(MIN_WRITE_INTERVAL_NANOS, this::allowNextWrite));
+          () -> environment.loop().schedule(pauseNanos, this::allowNextWrite));
     }
   }
 
@@ -150,17 +152,12 @@ public final class MembershipStore {
   }
 
   private void writeFile(String name, MessageLite contents, Runnable onDurable) {
-    environment
-        .fileWriter()
-        .execute(
-            () -> {
-              try {
-                environment.directory().write(name, contents.toByteString());
-                environment.loop().execute(onDurable);
-              } catch (RuntimeException e) {
-                environment.onFatalError().accept(e);
-              }
-            });
+    environment.runBlocking(
+        () -> {
+          environment.directory().write(name, contents.toByteString());
+          return name;
+        },
+        _ -> onDurable.run());
   }
 
   private <T> @Nullable T readFile(String name, Parser<T> parser) {

@@ -93,6 +93,18 @@ public final class Topology {
     return lastPartitionId;
   }
 
+  /** Appends a partition to {@code map}, or sets its controllers: the inverse of listGroups. */
+  public static void addGroup(ClusterMap.Builder map, PartitionInfo group) {
+    if (group.getId() == CONTROLLER_GROUP_ID) {
+      map.clearControllerNodeIds()
+          .addAllControllerNodeIds(group.getReplicaNodeIdsList())
+          .clearTargetControllerNodeIds()
+          .addAllTargetControllerNodeIds(group.getTargetNodeIdsList());
+    } else {
+      map.addPartitions(group);
+    }
+  }
+
   public static SlotRange getSlots(PartitionInfo group) {
     return new SlotRange(group.getFirstSlot(), group.getEndSlot());
   }

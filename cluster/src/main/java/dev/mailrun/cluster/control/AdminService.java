@@ -1,0 +1,110 @@
+package dev.mailrun.cluster.control;
+
+import static dev.mailrun.cluster.AdminErrors.createError;
+import static dev.mailrun.cluster.wire.AdminError.Code.ALREADY_INITIALIZED;
+import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
+import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
+import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
+
+import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ControlMessage;
+import dev.mailrun.cluster.wire.RecoverRequest;
+import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ReplicaStatus;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Executes operators' commands on a member, and serves the calls that other members make. */
+final class AdminService implements ClusterAdmin {
+  private final ControlContext context;
+  private final ControlChannel channel;
+  private final ReportRoute route;
+  private final ControllerHost controllerHost;
+  private final CallClient calls;
+
+  AdminService(
+      ControlContext context,
+      ControlChannel channel,
+      ReportRoute route,
+      ControllerHost controllerHost) {
+    this.context = context;
+    this.channel = channel;
+    this.route = route;
+    this.controllerHost = controllerHost;
+    this.calls =
+        new CallClient(
+            context.environment().loop(), channel, context.environment().random().nextLong());
+  }
+
+  @Override
+  public void execute(AdminRequest request, Consumer<AdminResponse> onResponse) {
+    switch (request.getKindCase()) {
+      case INIT ->
+          onResponse.accept(createError(ALREADY_INITIALIZED, "This node belongs to a cluster"));
+      case STATUS, SET_INTENT -> forwardToController(request, onResponse);
+      case RECOVER -> recoverGroup(request.getRecover(), onResponse);
+      case KIND_NOT_SET -> onResponse.accept(createError(INVALID_ARGUMENT, "The request is empty"));
+    }
+  }
+
+  void onReply(Reply reply) {
+    calls.onReply(reply);
+  }
+
+  /** A call that this node cannot serve now gets no reply, and the caller repeats it. */
+  void onCall(int senderId, Call call) {
+    Consumer<Reply.Builder> onReply =
+        reply ->
+            channel.send(senderId, ControlMessage.newBuilder().setReply(reply.setId(call.getId())));
+    Controller controller = controllerHost.getController();
+    if (call.hasInspectGroupId()) {
+      ReplicaStatus replica = context.replicas().getStatus(call.getInspectGroupId());
+      onReply.accept(Reply.newBuilder().setInspection(GroupRecovery.inspectReplica(replica)));
+    } else if (call.hasForceGroupId()) {
+      onReply.accept(Reply.newBuilder().setForced(forceSingleVoter(call.getForceGroupId())));
+    } else if (controller != null && call.hasAdmin()) {
+      new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
+    } else if (controller != null && call.hasReplacePartitionId()) {
+      new ControllerCommands(controller, onReply)
+          .replacePartition(call.getReplacePartitionId(), senderId);
+    }
+  }
+
+  /** Ignores a repeated call that arrives after the first has taken effect. */
+  private boolean forceSingleVoter(int groupId) {
+    ReplicaStatus replica = context.replicas().getStatus(groupId);
+    return replica != null
+        && (replica.leaderNodeId() != 0
+            || replica.voters().equals(List.of(context.getNodeId()))
+            || context.replicas().forceSingleVoter(groupId));
+  }
+
+  private void forwardToController(AdminRequest request, Consumer<AdminResponse> onResponse) {
+    calls.send(
+        route::chooseController,
+        Call.newBuilder().setAdmin(request),
+        reply -> {
+          if (reply.hasAdmin()) {
+            onResponse.accept(reply.getAdmin());
+          } else if (request.hasStatus()) {
+            onResponse.accept(StatusBuilder.describeMap(context.getTopology()));
+          } else {
+            onResponse.accept(createError(UNAVAILABLE, "No controller answered"));
+          }
+        });
+  }
+
+  private void recoverGroup(RecoverRequest request, Consumer<AdminResponse> onResponse) {
+    PartitionInfo group = context.getTopology().findGroup(request.getPartitionId());
+    if (group == null) {
+      onResponse.accept(createError(NOT_FOUND, "No partition has ID " + request.getPartitionId()));
+    } else {
+      new GroupRecovery(context, calls, route, group, request.getAcceptDataLoss(), onResponse)
+          .start();
+    }
+  }
+}

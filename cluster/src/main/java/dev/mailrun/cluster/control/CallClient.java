@@ -1,0 +1,51 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ControlMessage;
+import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/** Sends idempotent calls on the control channel, and repeats each until it gets a reply. */
+final class CallClient {
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_ATTEMPTS = 10;
+
+  private final EventLoop loop;
+  private final ControlChannel channel;
+  private final Map<Long, Consumer<Reply>> callbacksById = new HashMap<>();
+  private long lastCallId;
+
+  /** A random {@code lastCallId} keeps a reply to an earlier process from matching. */
+  CallClient(EventLoop loop, ControlChannel channel, long lastCallId) {
+    this.loop = loop;
+    this.channel = channel;
+    this.lastCallId = lastCallId;
+  }
+
+  /** Runs {@code onReply} once: with the first reply, or after 5 s with one that has no kind. */
+  void send(IntSupplier destination, Call.Builder call, Consumer<Reply> onReply) {
+    callbacksById.put(++lastCallId, onReply);
+    sendAttempt(destination, call.setId(lastCallId).build(), 0);
+  }
+
+  void onReply(Reply reply) {
+    Consumer<Reply> callback = callbacksById.remove(reply.getId());
+    if (callback != null) {
+      callback.accept(reply);
+    }
+  }
+
+  private void sendAttempt(IntSupplier destination, Call call, int attemptCount) {
+    if (attemptCount == MAX_ATTEMPTS) {
+      onReply(Reply.newBuilder().setId(call.getId()).build());
+    } else if (callbacksById.containsKey(call.getId())) {
+      channel.send(destination.getAsInt(), ControlMessage.newBuilder().setCall(call));
+      loop.schedule(RETRY_INTERVAL_NANOS, () -> sendAttempt(destination, call, attemptCount + 1));
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.map.MapHistory;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.ReplicaManager;
+import java.util.function.IntToLongFunction;
+
+/**
+ * The parts of a member that the control plane works with.
+ *
+ * @param self this node as it is configured now, which the map may not reflect yet
+ * @param commandCounter the cumulative command count of a local partition
+ */
+public record ControlContext(
+    NodeInfo self,
+    ClusterTimeouts timeouts,
+    MemberEnvironment environment,
+    ConnectionMessenger messenger,
+    ClusterClock clock,
+    MapHistory history,
+    ReplicaManager replicas,
+    IntToLongFunction commandCounter) {
+
+  int getNodeId() {
+    return self.getId();
+  }
+
+  Topology getTopology() {
+    return history.getTopology();
+  }
+}

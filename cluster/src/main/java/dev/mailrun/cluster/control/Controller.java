@@ -1,0 +1,179 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.map.MapDeltas;
+import dev.mailrun.cluster.map.MapHistory;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.placement.Observations;
+import dev.mailrun.cluster.placement.Planner;
+import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.MapUpdate;
+import dev.mailrun.cluster.wire.NodeReport;
+import dev.mailrun.cluster.wire.NodeStatus;
+import dev.mailrun.cluster.wire.ReportBatch;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The controller, for the duration of one leadership. In each round it records the reported facts
+ * in the map, plans from there, and commits the difference as one delta. It sends no commands: the
+ * map states the goal, and each {@link Reconciler} works toward it. A new leader therefore needs no
+ * state but the map.
+ */
+final class Controller {
+  /** The ticks that a new leader collects reports before it plans. */
+  private static final int WARM_UP_TICKS = 3;
+
+  /** While the map is unchanged and nothing was due, only load and timeouts can change the plan. */
+  private static final int IDLE_PLANNING_TICKS = 3;
+
+  private static final int MAX_PENDING_APPLICANTS = 4096;
+
+  private final MemberEnvironment environment;
+  private final ClusterTimeouts timeouts;
+  private final MapStateMachine machine;
+  private final MapHistory history;
+  private final FailureDetector failureDetector;
+  private final ReportTable reports = new ReportTable();
+  private final Map<String, NodeInfo> applicantsByName = new TreeMap<>();
+
+  /** The version for which the last round found nothing to change. */
+  private long settledVersion;
+
+  private boolean planning;
+  private boolean stopped;
+
+  Controller(
+      MemberEnvironment environment,
+      ClusterTimeouts timeouts,
+      MapStateMachine machine,
+      MapHistory history) {
+    this.environment = environment;
+    this.timeouts = timeouts;
+    this.machine = machine;
+    this.history = history;
+    this.failureDetector = new FailureDetector(timeouts, history.getTopology().getMap());
+  }
+
+  void start() {
+    environment.loop().schedule(timeouts.reportInterval().toNanos(), this::tick);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void addReports(ReportBatch batch) {
+    for (NodeReport report : batch.getReportsList()) {
+      reports.add(report);
+      failureDetector.recordReport(report.getNodeId());
+    }
+    for (NodeInfo applicant : batch.getApplicantsList()) {
+      if (applicantsByName.size() < MAX_PENDING_APPLICANTS) {
+        applicantsByName.put(applicant.getName(), applicant);
+      }
+    }
+  }
+
+  Topology getTopology() {
+    return history.getTopology();
+  }
+
+  /** Returns whether {@link #getTopology} is the committed map and a change may be proposed. */
+  boolean canPropose() {
+    return !machine.isProposalPending() && history.getVersion() == machine.getMap().getVersion();
+  }
+
+  boolean isWarmedUp() {
+    return reports.getTickCount() >= WARM_UP_TICKS;
+  }
+
+  boolean hasLeaderReport(int groupId) {
+    return reports.indexLeaderReports().containsKey(groupId);
+  }
+
+  /** Commits {@code next} as the following version. */
+  void proposeMap(ClusterMap next, Runnable onCommitted) {
+    Topology before = getTopology();
+    ClusterMap versioned = next.toBuilder().setVersion(before.getVersion() + 1).build();
+    machine.propose(
+        MapUpdate.newBuilder()
+            .addDeltas(MapDeltas.computeDelta(before.getMap(), versioned))
+            .build(),
+        () -> {
+          MapChangeLog.logChanges(before, getTopology());
+          onCommitted.run();
+        });
+  }
+
+  ClusterStatus buildStatus() {
+    ClusterStatus.Builder status =
+        StatusBuilder.buildStatus(getTopology(), reports.indexLeaderReports()::get);
+    for (NodeStatus.Builder node : status.getNodesBuilderList()) {
+      NodeReport report = reports.findReport(node.getInfo().getId());
+      node.setConnectionCount(report == null ? 0 : report.getConnectionCount());
+    }
+    boolean settled = settledVersion == history.getVersion() && StatusBuilder.isAtRest(status);
+    return status.setControllerAvailable(true).setSettled(settled).build();
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    reports.tick();
+    failureDetector.tick(machine.getMap());
+    if (!machine.isProposalPending() && !planning && isWarmedUp()) {
+      if (canPropose()) {
+        runRound();
+      } else {
+        adoptNewerMap();
+      }
+    }
+    start();
+  }
+
+  private void runRound() {
+    ClusterMap map = machine.getMap();
+    Observations observations = reports.createObservations(failureDetector.findLostNodeIds(map));
+    ClusterMap next = MapEdits.completeChanges(map, observations.reportsByGroupId());
+    next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
+    next = MapEdits.addNodes(next, applicantsByName.values());
+    next = MapEdits.raiseStateMachineVersion(next);
+    applicantsByName.clear();
+    if (settledVersion == map.getVersion()
+        && next.equals(map)
+        && reports.getTickCount() % IDLE_PLANNING_TICKS != 0) {
+      return;
+    }
+    // A round takes up to 100 ms at 1,000 nodes, and this loop also serves partitions.
+    ClusterMap input = next;
+    planning = true;
+    environment.runBlocking(
+        () -> Planner.plan(new Topology(input), observations), plan -> finishRound(map, plan));
+  }
+
+  private void finishRound(ClusterMap base, ClusterMap plan) {
+    planning = false;
+    if (stopped || !canPropose() || history.getVersion() != base.getVersion()) {
+      return;
+    }
+    if (!plan.equals(base)) {
+      proposeMap(plan, () -> {});
+    } else if (reports.listReports().size() >= countLiveNodes(base)) {
+      settledVersion = base.getVersion();
+    }
+  }
+
+  /** After a forced recovery of the controller group, other nodes may know later versions. */
+  private void adoptNewerMap() {
+    machine.propose(MapUpdate.newBuilder().setMap(getTopology().getMap()).build(), () -> {});
+  }
+
+  private long countLiveNodes(ClusterMap map) {
+    return map.getNodesList().stream().filter(node -> getTopology().isAlive(node.getId())).count();
+  }
+}

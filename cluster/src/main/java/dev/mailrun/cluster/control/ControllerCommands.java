@@ -1,0 +1,108 @@
+package dev.mailrun.cluster.control;
+
+import static dev.mailrun.cluster.AdminErrors.createError;
+import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
+import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
+import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.cluster.wire.SetIntentRequest;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.protocol.PartitionInfo;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the calls that need the leading controller. Without a reply, the caller retries. */
+final class ControllerCommands {
+  private final Controller controller;
+  private final Consumer<Reply.Builder> onReply;
+
+  ControllerCommands(Controller controller, Consumer<Reply.Builder> onReply) {
+    this.controller = controller;
+    this.onReply = onReply;
+  }
+
+  void executeAdminRequest(AdminRequest request) {
+    if (!request.hasSetIntent()) {
+      replyWithStatus();
+    } else if (controller.canPropose() && controller.isWarmedUp()) {
+      setIntent(request.getSetIntent());
+    }
+  }
+
+  /** Gives the slots of a leaderless partition to a new, empty one on {@code nodeId}. */
+  void replacePartition(int partitionId, int nodeId) {
+    Topology topology = controller.getTopology();
+    PartitionInfo lost = topology.findGroup(partitionId);
+    if (lost == null
+        || topology.findNode(nodeId) == null
+        || !controller.canPropose()
+        || !controller.isWarmedUp()
+        || controller.hasLeaderReport(partitionId)) {
+      return;
+    }
+    PartitionInfo replacement =
+        PartitionInfo.newBuilder()
+            .setId(topology.getLastPartitionId() + 1)
+            .setFirstSlot(lost.getFirstSlot())
+            .setEndSlot(lost.getEndSlot())
+            .addReplicaNodeIds(nodeId)
+            .build();
+    controller.proposeMap(
+        MapEdits.replacePartition(topology.getMap(), partitionId, replacement),
+        () -> onReply.accept(Reply.newBuilder().setReplacement(replacement)));
+  }
+
+  private void setIntent(SetIntentRequest request) {
+    ClusterMap map = controller.getTopology().getMap();
+    NodeInfo node = findNode(request.getNode());
+    if (request.getIntent() == NodeIntent.UNRECOGNIZED) {
+      reply(createError(INVALID_ARGUMENT, "Unknown intent " + request.getIntentValue()));
+    } else if (node == null) {
+      reply(createError(NOT_FOUND, "No node has that name or ID"));
+    } else if (node.getIntent() == request.getIntent()) {
+      replyWithStatus();
+    } else if (node.getIntent() == NodeIntent.NODE_INTENT_SERVE && !hasSpareNode(map)) {
+      reply(
+          createError(
+              FAILED_PRECONDITION,
+              "Replication factor %d needs as many nodes; add one before %s leaves"
+                  .formatted(map.getReplicationFactor(), node.getName())));
+    } else {
+      controller.proposeMap(
+          MapEdits.setIntent(map, node.getId(), request.getIntent()), this::replyWithStatus);
+    }
+  }
+
+  private @Nullable NodeInfo findNode(String nameOrId) {
+    NodeInfo named = controller.getTopology().findNodeByName(nameOrId);
+    if (named != null) {
+      return named;
+    }
+    return controller.getTopology().getMap().getNodesList().stream()
+        .filter(node -> Integer.toString(node.getId()).equals(nameOrId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean hasSpareNode(ClusterMap map) {
+    long stayingCount =
+        map.getNodesList().stream()
+            .filter(node -> node.getIntent() == NodeIntent.NODE_INTENT_SERVE)
+            .count();
+    return stayingCount > map.getReplicationFactor();
+  }
+
+  private void replyWithStatus() {
+    reply(AdminResponse.newBuilder().setStatus(controller.buildStatus()).build());
+  }
+
+  private void reply(AdminResponse response) {
+    onReply.accept(Reply.newBuilder().setAdmin(response));
+  }
+}

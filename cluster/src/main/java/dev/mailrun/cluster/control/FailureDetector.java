@@ -1,0 +1,70 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the nodes that have stopped reporting, during one controller leadership. It counts the
+ * controller's own ticks, so that a pause of the controller does not make other nodes look dead.
+ */
+final class FailureDetector {
+  /**
+   * When this many nodes, and this fraction of all, are dead at once, the likely cause is a network
+   * or power fault that will end. Copying their data would only load the remaining nodes.
+   */
+  private static final int MASS_FAILURE_NODE_COUNT = 3;
+
+  private static final double MASS_FAILURE_FRACTION = 0.05;
+  private static final int MASS_FAILURE_DELAY_FACTOR = 10;
+
+  private final long timeoutTicks;
+  private final long repairDelayTicks;
+  private final Map<Integer, Long> deathTicksByNodeId = new HashMap<>();
+  private long tickCount;
+
+  FailureDetector(ClusterTimeouts timeouts, ClusterMap map) {
+    this.timeoutTicks = timeouts.countIntervals(timeouts.nodeTimeout());
+    this.repairDelayTicks = timeouts.countIntervals(timeouts.repairDelay());
+    // Live nodes get a second timeout to find the new leader.
+    for (NodeInfo node : map.getNodesList()) {
+      boolean dead = node.getState() == NodeState.NODE_STATE_DEAD;
+      deathTicksByNodeId.put(node.getId(), dead ? 0 : 2 * timeoutTicks);
+    }
+  }
+
+  void tick(ClusterMap map) {
+    tickCount++;
+    Set<Integer> nodeIds =
+        map.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toSet());
+    deathTicksByNodeId.keySet().retainAll(nodeIds);
+    nodeIds.forEach(nodeId -> deathTicksByNodeId.putIfAbsent(nodeId, tickCount + timeoutTicks));
+  }
+
+  void recordReport(int nodeId) {
+    deathTicksByNodeId.put(nodeId, tickCount + timeoutTicks);
+  }
+
+  boolean isDead(int nodeId) {
+    return deathTicksByNodeId.getOrDefault(nodeId, Long.MAX_VALUE) <= tickCount;
+  }
+
+  /** Returns the dead nodes whose replicas are due to be rebuilt. */
+  Set<Integer> findLostNodeIds(ClusterMap map) {
+    Set<Integer> deadHolderIds = new HashSet<>(map.getControllerNodeIdsList());
+    map.getPartitionsList().forEach(p -> deadHolderIds.addAll(p.getReplicaNodeIdsList()));
+    deadHolderIds.removeIf(nodeId -> !isDead(nodeId));
+    boolean massFailure =
+        deadHolderIds.size()
+            >= Math.max(MASS_FAILURE_NODE_COUNT, MASS_FAILURE_FRACTION * map.getNodesCount());
+    long delayTicks = repairDelayTicks * (massFailure ? MASS_FAILURE_DELAY_FACTOR : 1);
+    deadHolderIds.removeIf(id -> tickCount - deathTicksByNodeId.getOrDefault(id, 0L) < delayTicks);
+    return deadHolderIds;
+  }
+}

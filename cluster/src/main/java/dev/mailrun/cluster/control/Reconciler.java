@@ -1,0 +1,98 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.ControlMessage;
+import dev.mailrun.cluster.wire.RemovalConfirmation;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ReplicaManager;
+import dev.mailrun.replication.ReplicaStatus;
+
+/**
+ * Moves the local replicas toward the map. It keeps no progress: each pass compares the map with
+ * the replica's state, so a crash or a leader change at any stage needs no recovery.
+ *
+ * <p>The map may be stale. That can cause a needless change, which Raft keeps safe, but it never
+ * deletes data: only the group's leader can confirm that a replica has been removed.
+ */
+final class Reconciler {
+  private final ControlContext context;
+  private final ControlChannel channel;
+  private final ReportRoute route;
+  private final ReplicaManager replicas;
+
+  Reconciler(ControlContext context, ControlChannel channel, ReportRoute route) {
+    this.context = context;
+    this.channel = channel;
+    this.route = route;
+    this.replicas = context.replicas();
+  }
+
+  /** Takes one step in each group that this node leads. */
+  void reconcileLedGroups() {
+    for (ReplicaStatus replica : replicas.listReplicas()) {
+      PartitionInfo group = context.getTopology().findGroup(replica.groupId());
+      if (group == null || replica.role() != ReplicaStatus.Role.LEADER) {
+        continue;
+      }
+      if (replica.slots().endSlot() > group.getEndSlot()) {
+        splitGroup(group);
+      } else if (route.isMapCurrent()) {
+        Reconfiguration.chooseNext(replica, context.getNodeId(), Topology.getDesiredNodeIds(group))
+            .ifPresent(step -> executeStep(group.getId(), step));
+      }
+    }
+  }
+
+  /** Asks about each local replica that the map does not assign to this node. */
+  void checkUnlistedReplicas() {
+    Topology topology = context.getTopology();
+    for (ReplicaStatus replica : replicas.listReplicas()) {
+      int groupId = replica.groupId();
+      PartitionInfo group = topology.findGroup(groupId);
+      if (group == null) {
+        // IDs enter the map in order, so an operator has replaced a lower one that is missing.
+        if (groupId < topology.getLastPartitionId()) {
+          replicas.destroyReplica(groupId, Long.MAX_VALUE);
+        }
+      } else if (!Topology.getDesiredNodeIds(group).contains(context.getNodeId())) {
+        for (int nodeId : Topology.getDesiredNodeIds(group)) {
+          channel.send(nodeId, ControlMessage.newBuilder().setRemovalCheckGroupId(groupId));
+        }
+      }
+    }
+  }
+
+  void onRemovalCheck(int senderId, int groupId) {
+    ReplicaStatus replica = replicas.getStatus(groupId);
+    if (replica != null
+        && replica.role() == ReplicaStatus.Role.LEADER
+        && !replica.changePending()
+        && !replica.voters().contains(senderId)
+        && !replica.learners().contains(senderId)) {
+      RemovalConfirmation.Builder confirmation =
+          RemovalConfirmation.newBuilder()
+              .setGroupId(groupId)
+              .setConfigurationVersion(replica.configurationVersion());
+      channel.send(senderId, ControlMessage.newBuilder().setRemovalConfirmation(confirmation));
+    }
+  }
+
+  void onRemovalConfirmation(RemovalConfirmation confirmation) {
+    replicas.destroyReplica(confirmation.getGroupId(), confirmation.getConfigurationVersion());
+  }
+
+  private void splitGroup(PartitionInfo parent) {
+    context.getTopology().getMap().getPartitionsList().stream()
+        .filter(child -> child.getParentId() == parent.getId())
+        .forEach(child -> replicas.splitGroup(parent.getId(), child.getFirstSlot(), child.getId()));
+  }
+
+  private void executeStep(int groupId, Reconfiguration step) {
+    switch (step.action()) {
+      case ADD_LEARNER -> replicas.addLearner(groupId, step.nodeId());
+      case PROMOTE_LEARNER -> replicas.promoteLearner(groupId, step.nodeId());
+      case REMOVE_MEMBER -> replicas.removeMember(groupId, step.nodeId());
+      case TRANSFER_LEADERSHIP -> replicas.transferLeadership(groupId, step.nodeId());
+    }
+  }
+}

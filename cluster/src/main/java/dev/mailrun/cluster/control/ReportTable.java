@@ -1,0 +1,65 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.placement.Observations;
+import dev.mailrun.cluster.wire.GroupReport;
+import dev.mailrun.cluster.wire.NodeReport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The recent reports that a leading controller holds in memory. They are never replicated. */
+final class ReportTable {
+  private static final int TTL_TICKS = 5;
+
+  private final Map<Integer, NodeReport> reportsByNodeId = new TreeMap<>();
+  private final Map<Integer, Long> receiptTicksByNodeId = new HashMap<>();
+  private long tickCount;
+
+  void tick() {
+    tickCount++;
+    receiptTicksByNodeId.values().removeIf(tick -> tickCount - tick > TTL_TICKS);
+    reportsByNodeId.keySet().retainAll(receiptTicksByNodeId.keySet());
+  }
+
+  long getTickCount() {
+    return tickCount;
+  }
+
+  void add(NodeReport report) {
+    reportsByNodeId.put(report.getNodeId(), report);
+    receiptTicksByNodeId.put(report.getNodeId(), tickCount);
+  }
+
+  @Nullable NodeReport findReport(int nodeId) {
+    return reportsByNodeId.get(nodeId);
+  }
+
+  Collection<NodeReport> listReports() {
+    return reportsByNodeId.values();
+  }
+
+  /** Returns, for each group, the report of the leader with the highest term. */
+  Map<Integer, LeaderReport> indexLeaderReports() {
+    Map<Integer, LeaderReport> leaders = new HashMap<>();
+    for (NodeReport node : reportsByNodeId.values()) {
+      for (GroupReport group : node.getGroupsList()) {
+        leaders.merge(
+            group.getGroupId(),
+            new LeaderReport(node.getNodeId(), group),
+            (a, b) -> a.report().getTerm() >= b.report().getTerm() ? a : b);
+      }
+    }
+    return leaders;
+  }
+
+  Observations createObservations(Set<Integer> lostNodeIds) {
+    Map<Integer, GroupReport> groups = new HashMap<>();
+    indexLeaderReports().forEach((groupId, leader) -> groups.put(groupId, leader.report()));
+    Map<Integer, Long> freeBytes = new HashMap<>();
+    reportsByNodeId.forEach((nodeId, report) -> freeBytes.put(nodeId, report.getFreeDiskBytes()));
+    return new Observations(groups, freeBytes, lostNodeIds, tickCount);
+  }
+}

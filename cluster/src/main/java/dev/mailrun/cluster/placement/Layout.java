@@ -1,0 +1,221 @@
+package dev.mailrun.cluster.placement;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.GroupReport;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable model of the map for one planning round, with running totals for each node. */
+final class Layout {
+  /**
+   * A partition's weight is its measured load plus an assumed load that is proportional to its
+   * slots. The assumed part balances disk use, and dominates when too little load is measured.
+   */
+  private static final double ASSUMED_LOAD_RATIO = 0.1;
+
+  private static final double ASSUMED_LOAD_PER_PARTITION = 100;
+
+  private final Topology topology;
+  private final Map<Integer, PlannedNode> nodesById = new LinkedHashMap<>();
+  private final Map<Integer, PlannedGroup> groupsById = new LinkedHashMap<>();
+  private final Map<Integer, PartitionInfo> childrenByParentId = new LinkedHashMap<>();
+  private final List<PlannedNode> servingNodes;
+  private final int zoneCount;
+  private int lastPartitionId;
+  private int moveCount;
+
+  Layout(Topology topology, Observations observations) {
+    this.topology = topology;
+    this.lastPartitionId = topology.getLastPartitionId();
+    topology
+        .getMap()
+        .getNodesList()
+        .forEach(node -> nodesById.put(node.getId(), new PlannedNode(node, observations)));
+    this.servingNodes = nodesById.values().stream().filter(PlannedNode::isServing).toList();
+    this.zoneCount = (int) Math.max(1, servingNodes.stream().map(n -> n.zone).distinct().count());
+    addGroups(observations);
+  }
+
+  List<PlannedNode> listServingNodes() {
+    return servingNodes;
+  }
+
+  /** Returns the controller group, followed by the partitions. */
+  List<PlannedGroup> listGroups() {
+    return List.copyOf(groupsById.values());
+  }
+
+  List<PlannedGroup> listPartitions() {
+    return groupsById.values().stream().filter(group -> !group.isController()).toList();
+  }
+
+  ClusterMap getBaseMap() {
+    return topology.getMap();
+  }
+
+  /** Counts the nodes that are meant to stay, including those that are dead for now. */
+  int countStayingNodes() {
+    return (int) nodesById.values().stream().filter(node -> !node.leaving).count();
+  }
+
+  int getConcurrencyLimit() {
+    return PlacementRules.getConcurrencyLimit(nodesById.size());
+  }
+
+  boolean hasMoveBudget() {
+    return moveCount < getConcurrencyLimit();
+  }
+
+  /** Returns whether the node that sends the group's snapshots can take on another. */
+  boolean canSendSnapshot(PlannedGroup group) {
+    return findSender(group).outgoingMoveCount < PlacementRules.MAX_MOVES_PER_NODE;
+  }
+
+  double computeMean(ToDoubleFunction<PlannedNode> getWeight) {
+    return servingNodes.stream().mapToDouble(getWeight).average().orElse(0);
+  }
+
+  /** Returns by how many replicas {@code added}'s zone would exceed its limit in {@code group}. */
+  int computeZoneExcess(PlannedGroup group, @Nullable PlannedNode removed, PlannedNode added) {
+    int count = 1;
+    for (PlannedNode member : group.members) {
+      count += member != removed && member.zone.equals(added.zone) ? 1 : 0;
+    }
+    int size = group.members.size() + (removed == null ? 1 : 0);
+    return Math.max(0, count - PlacementRules.getZoneLimit(size, zoneCount));
+  }
+
+  /** Starts a move, or changes its target. Either node may be null, to grow or shrink the group. */
+  void replaceMember(
+      PlannedGroup group, @Nullable PlannedNode removed, @Nullable PlannedNode added) {
+    List<PlannedNode> members = new ArrayList<>(group.members);
+    int index = removed == null ? members.size() : members.indexOf(removed);
+    members.remove(removed);
+    if (added != null) {
+      members.add(index, added);
+      countSnapshot(group, added);
+    }
+    moveCount += group.isMoving() ? 0 : 1;
+    setMembers(group, members, true);
+  }
+
+  void setPreferredLeader(PlannedGroup group, PlannedNode leader) {
+    List<PlannedNode> members = new ArrayList<>(group.members);
+    members.remove(leader);
+    members.addFirst(leader);
+    setMembers(group, members, group.isMoving());
+  }
+
+  /** Gives the upper half of the slots to a new partition. Neither changes again in this round. */
+  void splitPartition(PlannedGroup parent) {
+    int splitSlot = parent.info.getFirstSlot() + parent.getSlotCount() / 2;
+    childrenByParentId.put(
+        parent.info.getId(),
+        parent.info.toBuilder()
+            .setId(++lastPartitionId)
+            .setFirstSlot(splitSlot)
+            .setParentId(parent.info.getId())
+            .build());
+    parent.info = parent.info.toBuilder().setEndSlot(splitSlot).build();
+    parent.splitting = true;
+  }
+
+  ClusterMap buildMap() {
+    ClusterMap.Builder map = topology.getMap().toBuilder().clearPartitions();
+    for (PlannedGroup group : groupsById.values()) {
+      Topology.addGroup(map, group.info);
+      PartitionInfo child = childrenByParentId.get(group.info.getId());
+      if (child != null) {
+        map.addPartitions(child);
+      }
+    }
+    return map.build();
+  }
+
+  private void addGroups(Observations observations) {
+    double measuredLoad = 0;
+    int measuredSlots = 0;
+    for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
+      GroupReport report = observations.reportsByGroupId().get(partition.getId());
+      if (report != null) {
+        measuredLoad += (double) report.getLoad();
+        measuredSlots += Topology.getSlots(partition).size();
+      }
+    }
+    double meanSlotLoad = measuredLoad / Math.max(1, measuredSlots);
+    double assumedSlotLoad =
+        ASSUMED_LOAD_RATIO * meanSlotLoad
+            + ASSUMED_LOAD_PER_PARTITION * topology.getMap().getPartitionsCount() / Slots.COUNT;
+    double totalLoad = (meanSlotLoad + assumedSlotLoad) * Slots.COUNT;
+    for (PartitionInfo info : topology.listGroups()) {
+      GroupReport report = observations.reportsByGroupId().get(info.getId());
+      int slotCount = Topology.getSlots(info).size();
+      double load = report == null ? meanSlotLoad * slotCount : (double) report.getLoad();
+      addGroup(info, (load + assumedSlotLoad * slotCount) / totalLoad, report);
+    }
+  }
+
+  private void addGroup(PartitionInfo info, double weight, @Nullable GroupReport report) {
+    List<PlannedNode> members =
+        Topology.getDesiredNodeIds(info).stream().map(this::getNode).toList();
+    var group = new PlannedGroup(info, members, weight, report);
+    groupsById.put(info.getId(), group);
+    // A parent precedes its child in slot order.
+    PlannedGroup parent = info.getParentId() == 0 ? null : groupsById.get(info.getParentId());
+    if (parent != null) {
+      parent.splitting = true;
+      group.splitting = true;
+    }
+    if (!group.isController()) {
+      members.forEach(member -> member.addPartition(group));
+    }
+    // A move that cannot progress must not use up the budget.
+    if (group.isMoving() && group.hasLeader() && members.stream().allMatch(m -> m.alive)) {
+      moveCount++;
+      members.stream().filter(group::isNewMember).forEach(member -> countSnapshot(group, member));
+    }
+  }
+
+  private void countSnapshot(PlannedGroup group, PlannedNode receiver) {
+    receiver.incomingMoveCount++;
+    findSender(group).outgoingMoveCount++;
+  }
+
+  /** Assumes that the first live replica leads. */
+  private PlannedNode findSender(PlannedGroup group) {
+    for (int nodeId : group.info.getReplicaNodeIdsList()) {
+      if (getNode(nodeId).alive) {
+        return getNode(nodeId);
+      }
+    }
+    return group.getLeader();
+  }
+
+  private void setMembers(PlannedGroup group, List<PlannedNode> members, boolean asTarget) {
+    if (!group.isController()) {
+      group.members.forEach(member -> member.removePartition(group));
+    }
+    group.members = members;
+    if (!group.isController()) {
+      members.forEach(member -> member.addPartition(group));
+    }
+    List<Integer> nodeIds = members.stream().map(member -> member.id).toList();
+    PartitionInfo.Builder info = group.info.toBuilder();
+    group.info =
+        asTarget
+            ? info.clearTargetNodeIds().addAllTargetNodeIds(nodeIds).build()
+            : info.clearReplicaNodeIds().addAllReplicaNodeIds(nodeIds).build();
+  }
+
+  private PlannedNode getNode(int nodeId) {
+    return Objects.requireNonNull(nodesById.get(nodeId), "A group names a node that is not listed");
+  }
+}

@@ -1,0 +1,135 @@
+package dev.mailrun.cluster.placement;
+
+import static dev.mailrun.cluster.placement.PlacementRules.BALANCE_TOLERANCE;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses preferred leaders. A heavy node often shares no partition with a light one, so the search
+ * is breadth-first for a chain of transfers that lowers the sum of squared weights. A chain may end
+ * where it began, which swaps a large partition for a small one.
+ */
+final class LeaderBalancer {
+  private static final int MAX_VISITED_NODES = 48;
+
+  /**
+   * The last transfer of a chain.
+   *
+   * @param cost the change in squared weights of the nodes before {@code receiver}
+   */
+  private record Transfer(
+      @Nullable Transfer previous, PlannedGroup partition, PlannedNode receiver, double cost) {}
+
+  private final Layout layout;
+  private final double lowWeight;
+  private final double highWeight;
+
+  private LeaderBalancer(Layout layout) {
+    this.layout = layout;
+    double meanWeight = layout.computeMean(node -> node.leaderWeight);
+    this.lowWeight = meanWeight * (1 - BALANCE_TOLERANCE);
+    this.highWeight = meanWeight * (1 + BALANCE_TOLERANCE);
+  }
+
+  /** Takes the preference away from dead and leaving nodes. */
+  static void replaceUnavailableLeaders(Layout layout) {
+    for (PlannedGroup group : layout.listGroups()) {
+      if (!group.getLeader().isServing() && !group.splitting) {
+        group.members.stream()
+            .filter(member -> member.isServing() && group.isInSync(member))
+            .min(Comparator.comparingDouble(member -> member.leaderWeight))
+            .ifPresent(member -> layout.setPreferredLeader(group, member));
+      }
+    }
+  }
+
+  static void balanceLeaders(Layout layout) {
+    new LeaderBalancer(layout).plan();
+  }
+
+  private void plan() {
+    List<PlannedNode> nodes =
+        layout.listServingNodes().stream()
+            .sorted(Comparator.comparingDouble(node -> -node.leaderWeight))
+            .toList();
+    int budget = layout.getConcurrencyLimit();
+    for (PlannedNode node : nodes) {
+      boolean imbalanced =
+          node.leaderWeight > highWeight || nodes.getLast().leaderWeight < lowWeight;
+      Transfer chain = imbalanced && budget > 0 ? findChain(node) : null;
+      for (Transfer transfer = chain; transfer != null; transfer = transfer.previous()) {
+        layout.setPreferredLeader(transfer.partition(), transfer.receiver());
+        budget--;
+      }
+    }
+  }
+
+  private @Nullable Transfer findChain(PlannedNode source) {
+    Queue<Transfer> queue = new ArrayDeque<>();
+    Set<Integer> visitedNodeIds = new HashSet<>();
+    addTransfers(source, null, queue, visitedNodeIds);
+    while (!queue.isEmpty()) {
+      Transfer transfer = queue.remove();
+      if (isWorthwhile(source, transfer)) {
+        return transfer;
+      }
+      if (transfer.receiver() != source
+          && visitedNodeIds.size() < MAX_VISITED_NODES
+          && visitedNodeIds.add(transfer.receiver().id)) {
+        addTransfers(transfer.receiver(), transfer, queue, visitedNodeIds);
+      }
+    }
+    return null;
+  }
+
+  private static void addTransfers(
+      PlannedNode sender,
+      @Nullable Transfer incoming,
+      Queue<Transfer> queue,
+      Set<Integer> visitedNodeIds) {
+    double incomingWeight = incoming == null ? 0 : incoming.partition().weight;
+    double incomingCost = incoming == null ? 0 : incoming.cost();
+    for (PlannedGroup partition : sender.partitions) {
+      if (partition.getLeader() != sender || partition.isMoving() || partition.splitting) {
+        continue;
+      }
+      double cost =
+          incomingCost + computeCost(sender.leaderWeight, incomingWeight - partition.weight);
+      for (PlannedNode member : partition.members) {
+        if (member != sender
+            && member.isServing()
+            && partition.isInSync(member)
+            && !visitedNodeIds.contains(member.id)) {
+          queue.add(new Transfer(incoming, partition, member, cost));
+        }
+      }
+    }
+  }
+
+  private boolean isWorthwhile(PlannedNode source, Transfer last) {
+    double weight = last.partition().weight;
+    Transfer first = last;
+    double minWeight = weight;
+    boolean imbalanced = source.leaderWeight > highWeight;
+    for (Transfer transfer = last; transfer != null; transfer = transfer.previous()) {
+      imbalanced |= transfer.receiver().leaderWeight < lowWeight;
+      first = transfer;
+      minWeight = Math.min(minWeight, transfer.partition().weight);
+    }
+    double lastWeight =
+        last.receiver().leaderWeight - (last.receiver() == source ? first.partition().weight : 0);
+    double gain = -last.cost() - computeCost(lastWeight, weight);
+    // The gain of the lightest transfer alone, across a gap of MIN_GAP_RATIO times its weight.
+    return imbalanced && gain > 2 * (PlacementRules.MIN_GAP_RATIO - 1) * minWeight * minWeight;
+  }
+
+  private static double computeCost(double weight, double weightChange) {
+    return weightChange * (2 * weight + weightChange);
+  }
+}

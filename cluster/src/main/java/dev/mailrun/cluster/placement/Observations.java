@@ -1,0 +1,19 @@
+package dev.mailrun.cluster.placement;
+
+import dev.mailrun.cluster.wire.GroupReport;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the controller knows beyond the map. The planners only look keys up in these collections.
+ *
+ * @param reportsByGroupId the groups that have a leader
+ * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
+ * @param lostNodeIds the nodes that have been dead for long enough to be replaced
+ * @param round a counter that rotates bounded searches through a large cluster
+ */
+public record Observations(
+    Map<Integer, GroupReport> reportsByGroupId,
+    Map<Integer, Long> freeBytesByNodeId,
+    Set<Integer> lostNodeIds,
+    long round) {}

@@ -1,0 +1,80 @@
+package dev.mailrun.cluster.placement;
+
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.protocol.NodeState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A node in a {@link Layout}. Its totals count every move as already finished. */
+final class PlannedNode {
+  final int id;
+  final String zone;
+  final boolean alive;
+  final boolean leaving;
+  final boolean lost;
+  final List<PlannedGroup> partitions = new ArrayList<>();
+  double replicaWeight;
+  double leaderWeight;
+  int incomingMoveCount;
+  int outgoingMoveCount;
+
+  private final long freeBytes;
+  private final Map<Integer, Integer> sharedPartitionCounts = new HashMap<>();
+  private long dataBytes;
+
+  PlannedNode(NodeInfo info, Observations observations) {
+    this.id = info.getId();
+    this.zone = info.getZone();
+    this.alive = info.getState() != NodeState.NODE_STATE_DEAD;
+    this.leaving = info.getIntent() != NodeIntent.NODE_INTENT_SERVE;
+    this.lost = observations.lostNodeIds().contains(id);
+    this.freeBytes = observations.freeBytesByNodeId().getOrDefault(id, -1L);
+  }
+
+  boolean isServing() {
+    return alive && !leaving;
+  }
+
+  /** Requires room for the replica twice, for compaction, in the first 80% of the disk. */
+  boolean hasRoomFor(PlannedGroup group) {
+    return freeBytes - 2 * group.getSizeBytes() >= dataBytes / 4 && !group.members.contains(this);
+  }
+
+  boolean isBusyReceiving() {
+    return incomingMoveCount >= PlacementRules.MAX_MOVES_PER_NODE;
+  }
+
+  int getPeerCount() {
+    return sharedPartitionCounts.size();
+  }
+
+  boolean hasPeer(PlannedNode other) {
+    return sharedPartitionCounts.containsKey(other.id);
+  }
+
+  void addPartition(PlannedGroup partition) {
+    partitions.add(partition);
+    updateTotals(partition, 1);
+  }
+
+  void removePartition(PlannedGroup partition) {
+    partitions.remove(partition);
+    updateTotals(partition, -1);
+  }
+
+  private void updateTotals(PlannedGroup partition, int sign) {
+    replicaWeight += sign * partition.weight;
+    dataBytes += sign * partition.getSizeBytes();
+    if (partition.getLeader() == this) {
+      leaderWeight += sign * partition.weight;
+    }
+    for (PlannedNode member : partition.members) {
+      if (member != this) {
+        sharedPartitionCounts.merge(member.id, sign, (a, b) -> a + b == 0 ? null : a + b);
+      }
+    }
+  }
+}

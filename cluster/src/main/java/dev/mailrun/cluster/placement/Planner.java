@@ -1,0 +1,21 @@
+package dev.mailrun.cluster.placement;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.protocol.ClusterMap;
+
+/** Plans one round of repairs, splits, moves and leader changes, in that order of priority. */
+public final class Planner {
+  private Planner() {}
+
+  /** Returns the next map with an unchanged version, which equals the input if nothing is due. */
+  public static ClusterMap plan(Topology topology, Observations observations) {
+    var layout = new Layout(topology, observations);
+    LeaderBalancer.replaceUnavailableLeaders(layout);
+    new RepairPlanner(layout).plan();
+    // Each step changes the weights that the next would balance.
+    if (!SplitPlanner.plan(layout) && !new ReplicaBalancer(layout).plan(observations.round())) {
+      LeaderBalancer.balanceLeaders(layout);
+    }
+    return layout.buildMap();
+  }
+}

@@ -1,0 +1,205 @@
+package dev.mailrun.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.GroupReport;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.protocol.NodeState;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** A cluster that carries out each plan before the next round, and checks the plan's limits. */
+final class ClusterModel {
+  private static final int MAX_ROUNDS = 3000;
+
+  final double[] slotLoads = new double[Slots.COUNT + 1];
+  final Set<Integer> lostNodeIds = new HashSet<>();
+  final Set<Integer> fullNodeIds = new HashSet<>();
+  ClusterMap map;
+  int moveCount;
+  int roundCount;
+
+  private final int zoneCount;
+
+  ClusterModel(int nodeCount, int zoneCount, int replicationFactor) {
+    this.zoneCount = zoneCount;
+    List<NodeInfo> nodes = IntStream.range(0, nodeCount).mapToObj(this::createNode).toList();
+    map = InitialPlacement.createMap("test", nodes, replicationFactor, 4 * nodeCount);
+    Arrays.fill(slotLoads, 0, Slots.COUNT, 100);
+  }
+
+  void addNodes(int count) {
+    for (int index = 0; index < count; index++) {
+      int id = map.getLastNodeId() + 1;
+      NodeInfo.Builder node = createNode(id - 1).toBuilder().setId(id);
+      map = map.toBuilder().setLastNodeId(id).addNodes(node).build();
+    }
+  }
+
+  void setDead(int nodeId, boolean dead) {
+    NodeState state = dead ? NodeState.NODE_STATE_DEAD : NodeState.NODE_STATE_ACTIVE;
+    editNode(nodeId, node -> node.setState(state));
+  }
+
+  void drain(int nodeId) {
+    editNode(nodeId, node -> node.setIntent(NodeIntent.NODE_INTENT_DRAIN));
+  }
+
+  /** Runs rounds until a whole rotation of the bounded searches changes nothing. */
+  void settle() {
+    for (int idleRounds = 0; idleRounds <= map.getNodesCount() / 32; ) {
+      assertThat(roundCount).as("rounds until settled").isLessThan(MAX_ROUNDS);
+      ClusterMap planned = planRound();
+      idleRounds = planned.equals(map) ? idleRounds + 1 : 0;
+      map = completeChanges(planned);
+    }
+  }
+
+  ClusterMap planRound() {
+    ClusterMap planned = planRoundUnchecked();
+    checkPlan(planned);
+    return planned;
+  }
+
+  ClusterMap planRoundUnchecked() {
+    var topology = new Topology(map);
+    Map<Integer, GroupReport> reports = new HashMap<>();
+    for (PartitionInfo group : topology.listGroups()) {
+      if (topology.hasLiveMajority(group)) {
+        reports.put(
+            group.getId(),
+            GroupReport.newBuilder()
+                .addAllInSyncNodeIds(
+                    group.getReplicaNodeIdsList().stream().filter(topology::isAlive).toList())
+                .setLoad(Math.round(computeLoad(group)))
+                .setSizeBytes(1 << 20)
+                .build());
+      }
+    }
+    Map<Integer, Long> freeBytes = new HashMap<>();
+    map.getNodesList()
+        .forEach(n -> freeBytes.put(n.getId(), fullNodeIds.contains(n.getId()) ? 0 : 1L << 40));
+    return Planner.plan(topology, new Observations(reports, freeBytes, lostNodeIds, roundCount++));
+  }
+
+  List<Integer> listServingNodeIds() {
+    return map.getNodesList().stream()
+        .filter(node -> node.getState() != NodeState.NODE_STATE_DEAD)
+        .filter(node -> node.getIntent() == NodeIntent.NODE_INTENT_SERVE)
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
+  /** Returns the largest relative distance of a serving node's replica load from the mean. */
+  double computeReplicaImbalance() {
+    return computeImbalance(PartitionInfo::getReplicaNodeIdsList);
+  }
+
+  double computeLeaderImbalance() {
+    return computeImbalance(partition -> List.of(partition.getReplicaNodeIds(0)));
+  }
+
+  int computeMaxPeerCount() {
+    Map<Integer, Set<Integer>> peers = new HashMap<>();
+    for (PartitionInfo partition : map.getPartitionsList()) {
+      List<Integer> nodeIds = partition.getReplicaNodeIdsList();
+      nodeIds.forEach(id -> peers.computeIfAbsent(id, _ -> new HashSet<>()).addAll(nodeIds));
+    }
+    return peers.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
+  }
+
+  /** Returns the most replicas that any group has in one zone. */
+  int computeMaxReplicasPerZone() {
+    var topology = new Topology(map);
+    int maxCount = 0;
+    for (PartitionInfo partition : map.getPartitionsList()) {
+      Map<String, Integer> counts = new HashMap<>();
+      for (int nodeId : partition.getReplicaNodeIdsList()) {
+        int count = counts.merge(topology.findNode(nodeId).getZone(), 1, Integer::sum);
+        maxCount = Math.max(maxCount, count);
+      }
+    }
+    return maxCount;
+  }
+
+  Set<Integer> listHolderIds() {
+    Set<Integer> nodeIds = new HashSet<>();
+    new Topology(map).listGroups().forEach(group -> nodeIds.addAll(group.getReplicaNodeIdsList()));
+    return nodeIds;
+  }
+
+  private double computeImbalance(Function<PartitionInfo, List<Integer>> listNodeIds) {
+    double[] loads = new double[map.getLastNodeId() + 1];
+    map.getPartitionsList()
+        .forEach(p -> listNodeIds.apply(p).forEach(nodeId -> loads[nodeId] += computeLoad(p)));
+    var statistics = listServingNodeIds().stream().mapToDouble(id -> loads[id]).summaryStatistics();
+    double mean = statistics.getAverage();
+    return Math.max(statistics.getMax() - mean, mean - statistics.getMin()) / mean;
+  }
+
+  private double computeLoad(PartitionInfo group) {
+    return Arrays.stream(slotLoads, group.getFirstSlot(), group.getEndSlot()).sum();
+  }
+
+  private void checkPlan(ClusterMap planned) {
+    int nextSlot = 0;
+    for (PartitionInfo partition : planned.getPartitionsList()) {
+      if (partition.getFirstSlot() != nextSlot || partition.getEndSlot() <= nextSlot) {
+        throw new AssertionError("Slot " + nextSlot + " is not followed by " + partition);
+      }
+      nextSlot = partition.getEndSlot();
+    }
+    assertThat(nextSlot).isEqualTo(Slots.COUNT);
+    List<PartitionInfo> moving =
+        new Topology(planned).listGroups().stream().filter(Topology::isMoving).toList();
+    assertThat(moving.size()).isLessThanOrEqualTo(Math.max(6, planned.getNodesCount() / 8));
+    Map<Integer, Integer> incomingCounts = new HashMap<>();
+    for (PartitionInfo group : moving) {
+      assertThat(group.getTargetNodeIdsList()).doesNotHaveDuplicates();
+      List<Integer> added = new ArrayList<>(group.getTargetNodeIdsList());
+      added.removeAll(group.getReplicaNodeIdsList());
+      added.forEach(id -> assertThat(incomingCounts.merge(id, 1, Integer::sum)).isLessThan(3));
+    }
+  }
+
+  private ClusterMap completeChanges(ClusterMap planned) {
+    ClusterMap.Builder next = planned.toBuilder().clearPartitions();
+    for (PartitionInfo group : new Topology(planned).listGroups()) {
+      moveCount += Topology.isMoving(group) ? 1 : 0;
+      Topology.addGroup(
+          next,
+          group.toBuilder()
+              .clearParentId()
+              .clearTargetNodeIds()
+              .clearReplicaNodeIds()
+              .addAllReplicaNodeIds(Topology.getDesiredNodeIds(group))
+              .build());
+    }
+    return next.build();
+  }
+
+  private void editNode(int nodeId, UnaryOperator<NodeInfo.Builder> edit) {
+    NodeInfo.Builder node = edit.apply(map.getNodes(nodeId - 1).toBuilder());
+    map = map.toBuilder().setNodes(nodeId - 1, node).build();
+  }
+
+  private NodeInfo createNode(int index) {
+    return NodeInfo.newBuilder()
+        .setName("node-%04d".formatted(index))
+        .setZone("zone-" + index % zoneCount)
+        .build();
+  }
+}
