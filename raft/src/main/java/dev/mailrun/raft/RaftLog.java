@@ -30,6 +30,5 @@ public interface RaftLog {
   /** Removes the entries from {@code fromIndex} on. An append at that index always follows. */
   void truncate(long fromIndex);
 
-  /** Removes all entries, and continues after an installed snapshot. */
-  void reset(long baseIndex, long baseTerm);
+  
 }

@@ -239,7 +239,8 @@ public final class RaftNode {
   }
 
   /**
-   * Handles the header of a snapshot whose last entry has {@code index} and {@code indexTerm}.
+   * Handles the header of a snapshot whose last entry has {@code index} and {@code indexTerm}. To
+   * install the snapshot, the host discards this node and creates another from the new state.
    *
    * @return false if the sender is deposed, or if the log already contains that entry
    */
@@ -256,22 +257,6 @@ public final class RaftNode {
     }
     follower.acknowledge(leaderId, index);
     return false;
-  }
-
-  /**
-   * Continues after a snapshot that is durably installed. Calls {@link RaftLog#reset} unless the
-   * log contains the snapshot's last entry. The replica must not be electable during an
-   * installation.
-   */
-  public void onSnapshotInstalled(long index, long indexTerm, Membership membership) {
-    if (leader != null) {
-      throw new IllegalStateException("the leader installed a snapshot at index " + index);
-    }
-    observeTerm(indexTerm);
-    state.installSnapshot(index, indexTerm, membership);
-    if (getLeaderId() != 0) {
-      follower.acknowledge(getLeaderId(), index);
-    }
   }
 
   /** Reports that a requested snapshot was installed, was declined or could not be sent. */

@@ -145,24 +145,6 @@ final class ReplicaState {
 
   void truncate(long fromIndex) {
     log.truncate(fromIndex);
-    forgetFrom(fromIndex);
-  }
-
-  /** Continues after a snapshot, and keeps the later entries if the log contains its last one. */
-  void installSnapshot(long index, long term, Membership snapshotMembership) {
-    if (index < log.getBaseIndex()) {
-      return;
-    }
-    if (index > log.getLastIndex() || hasConflict(index, term)) {
-      log.reset(index, term);
-      memberships.put(index, snapshotMembership);
-      forgetFrom(index + 1);
-      durableIndex = index;
-    }
-    advanceCommitIndex(index);
-  }
-
-  private void forgetFrom(long fromIndex) {
     writeSequence++;
     memberships.tailMap(fromIndex, true).clear();
     membership = memberships.lastEntry().getValue();

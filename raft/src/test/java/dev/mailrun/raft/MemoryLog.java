@@ -75,11 +75,4 @@ final class MemoryLog implements RaftLog {
   public void truncate(long fromIndex) {
     getEntriesAfter(fromIndex - 1).clear();
   }
-
-  @Override
-  public void reset(long newBaseIndex, long newBaseTerm) {
-    entries.clear();
-    baseIndex = newBaseIndex;
-    baseTerm = newBaseTerm;
-  }
 }

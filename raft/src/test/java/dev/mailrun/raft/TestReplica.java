@@ -111,10 +111,8 @@ final class TestReplica implements RaftHost {
     if (!node.offerSnapshot(leaderId, snapshot.leaderTerm(), snapshot.index(), snapshot.term())) {
       return;
     }
-    sync();
-    node.onSnapshotInstalled(snapshot.index(), snapshot.term(), snapshot.membership());
-    baseMembership = snapshot.membership();
-    sync();
+    MemoryLog emptyLog = new MemoryLog(snapshot.index(), snapshot.term());
+    restart(new DiskImage(hardState, emptyLog, snapshot.membership()));
   }
 
   @Override

@@ -300,8 +300,5 @@ final class Group implements RaftHost, RaftLog {
     requireNonNull(applier).onTruncated(fromIndex);
   }
 
-  @Override
-  public void reset(long baseIndex, long baseTerm) {
-    durable.resetLog(baseIndex, baseTerm);
-  }
+  
 }
