@@ -29,6 +29,4 @@ public interface RaftLog {
 
   /** Removes the entries from {@code fromIndex} on. An append at that index always follows. */
   void truncate(long fromIndex);
-
-  
 }

@@ -299,6 +299,4 @@ final class Group implements RaftHost, RaftLog {
     log.truncate(fromIndex);
     requireNonNull(applier).onTruncated(fromIndex);
   }
-
-  
 }

@@ -1,0 +1,62 @@
+package dev.mailrun.simulator.runtime;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * A machine's wall clock and monotonic clock. A healthy wall clock is within 0.2 ms of true time,
+ * and the monotonic clock has an arbitrary origin and drifts by up to 200 ppm.
+ */
+public final class MachineClock {
+  private static final long MAX_HEALTHY_ERROR_NANOS = 200_000;
+  private static final double MAX_MONOTONIC_DRIFT = 200e-6;
+
+  private final Scheduler scheduler;
+  private final long healthyErrorNanos;
+  private final double monotonicDrift;
+  private final long startNanos;
+  private long monotonicOriginNanos;
+  private long wallErrorNanos;
+  private double wallDrift;
+  private long wallDriftStartNanos;
+
+  MachineClock(Scheduler scheduler, RandomGenerator random) {
+    this.scheduler = scheduler;
+    healthyErrorNanos = random.nextLong(-MAX_HEALTHY_ERROR_NANOS, MAX_HEALTHY_ERROR_NANOS);
+    monotonicDrift = random.nextDouble(-MAX_MONOTONIC_DRIFT, MAX_MONOTONIC_DRIFT);
+    monotonicOriginNanos = random.nextLong(-(1L << 60), 1L << 60);
+    startNanos = scheduler.getNowNanos();
+  }
+
+  public long getWallMillis() {
+    long nowNanos = scheduler.getNowNanos();
+    long driftNanos = (long) ((double) (nowNanos - wallDriftStartNanos) * wallDrift);
+    return (nowNanos + healthyErrorNanos + wallErrorNanos + driftNanos) / 1_000_000;
+  }
+
+  long getMonotonicNanos() {
+    long elapsedNanos = scheduler.getNowNanos() - startNanos;
+    return monotonicOriginNanos + elapsedNanos + (long) ((double) elapsedNanos * monotonicDrift);
+  }
+
+  /** Returns a true duration in which the monotonic clock advances by at least {@code nanos}. */
+  long toTrueNanos(long nanos) {
+    return (long) ((double) nanos / (1 + monotonicDrift)) + 2;
+  }
+
+  /** Removes a suspension, which has just ended, from the monotonic clock. */
+  void skipSuspension(long durationNanos) {
+    monotonicOriginNanos -= durationNanos + (long) ((double) durationNanos * monotonicDrift) - 2;
+  }
+
+  /** Steps the wall clock to {@code error} from true time, plus {@code drift} seconds a second. */
+  public void setWallError(Duration error, double drift) {
+    wallErrorNanos = error.toNanos();
+    wallDrift = drift;
+    wallDriftStartNanos = scheduler.getNowNanos();
+  }
+
+  public boolean isWallCorrect() {
+    return wallErrorNanos == 0 && wallDrift == 0;
+  }
+}
