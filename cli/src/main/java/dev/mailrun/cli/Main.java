@@ -1,0 +1,155 @@
+package dev.mailrun.cli;
+
+import dev.mailrun.cli.client.ClusterCommand;
+import dev.mailrun.cli.client.DeadLettersCommand;
+import dev.mailrun.cli.client.DescribeCommand;
+import dev.mailrun.cli.client.EventsCommand;
+import dev.mailrun.cli.client.HistoryCommand;
+import dev.mailrun.cli.client.ListCommand;
+import dev.mailrun.cli.client.ResumeCommand;
+import dev.mailrun.cli.client.RunActionCommand;
+import dev.mailrun.cli.client.SendCommand;
+import dev.mailrun.cli.client.StartCommand;
+import dev.mailrun.cli.dev.DevCommand;
+import dev.mailrun.cli.process.CredentialsCommand;
+import dev.mailrun.cli.process.ServerCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point. It inspects only the subcommand that was named, to start quickly. */
+@Command(
+    name = "mailrun",
+    description = "A durable workflow engine in which every run owns a durable mailbox.",
+    mixinStandardHelpOptions = true)
+public final class Main {
+  private static final List<String> COMMAND_NAMES =
+      List.of(
+          "server",
+          "dev",
+          "start",
+          "send",
+          "describe",
+          "events",
+          "history",
+          "cancel",
+          "terminate",
+          "resume",
+          "list",
+          "dead-letters",
+          "cluster",
+          "credentials");
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Returns the parser for {@code arguments}. */
+  public static CommandLine createCommandLine(String... arguments) {
+    var commandLine = new CommandLine(new Main());
+    boolean named = arguments.length > 0 && COMMAND_NAMES.contains(arguments[0]);
+    for (String name : named ? List.of(arguments[0]) : COMMAND_NAMES) {
+      commandLine.addSubcommand(name, createCommand(name));
+    }
+    addHelpOptions(commandLine);
+    String version = Main.class.getPackage().getImplementationVersion();
+    commandLine.getCommandSpec().version("mailrun " + Objects.toString(version, "(unpackaged)"));
+    return configureParser(commandLine)
+        .setParameterExceptionHandler((error, _) -> reportUsageError(error))
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /** Applies the value syntax that all commands share. */
+  public static CommandLine configureParser(CommandLine commandLine) {
+    return commandLine
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .registerConverter(Duration.class, Units::parseDuration);
+  }
+
+  private static Object createCommand(String name) {
+    return switch (name) {
+      case "server" -> new ServerCommand();
+      case "dev" -> new DevCommand();
+      case "start" -> new StartCommand();
+      case "send" -> new SendCommand();
+      case "describe" -> new DescribeCommand();
+      case "events" -> new EventsCommand();
+      case "history" -> new HistoryCommand();
+      case "cancel" -> new RunActionCommand.Cancel();
+      case "terminate" -> new RunActionCommand.Terminate();
+      case "resume" -> new ResumeCommand();
+      case "list" -> new ListCommand();
+      case "dead-letters" -> new DeadLettersCommand();
+      case "cluster" -> new ClusterCommand();
+      case "credentials" -> new CredentialsCommand();
+      default -> throw new IllegalArgumentException("Unknown command " + name);
+    };
+  }
+
+  private static void addHelpOptions(CommandLine commandLine) {
+    if (commandLine.getCommandSpec().findOption("--help") == null) {
+      commandLine
+          .getCommandSpec()
+          .addOption(
+              OptionSpec.builder("-h", "--help")
+                  .usageHelp(true)
+                  .description("Show this help message and exit.")
+                  .build());
+    }
+    commandLine.getSubcommands().values().forEach(Main::addHelpOptions);
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine commandLine = error.getCommandLine();
+    if (!commandLine.getSubcommands().isEmpty()
+        && String.valueOf(error.getMessage()).startsWith("Missing required subcommand")) {
+      commandLine.usage(commandLine.getErr());
+      return ExitCode.USAGE;
+    }
+    printError(commandLine, error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, commandLine.getErr());
+    commandLine
+        .getErr()
+        .println("See '" + commandLine.getCommandSpec().qualifiedName() + " --help'.");
+    return ExitCode.USAGE;
+  }
+
+  /** Prints expected failures as one line. Any other exception is a bug and keeps its trace. */
+  private static int reportFailure(Exception error, CommandLine commandLine, ParseResult parsed)
+      throws Exception {
+    switch (error) {
+      case CommandException failure -> {
+        printError(commandLine, failure.getMessage());
+        return failure.getExitCode();
+      }
+      case IllegalArgumentException invalid -> {
+        printError(commandLine, invalid.getMessage());
+        return ExitCode.USAGE;
+      }
+      // The message of most file system exceptions is only the path.
+      case FileSystemException failure ->
+          printError(
+              commandLine, failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")");
+      case IOException _, UncheckedIOException _ -> printError(commandLine, error.getMessage());
+      default -> throw error;
+    }
+    return ExitCode.FAILED;
+  }
+
+  private static void printError(CommandLine commandLine, @Nullable String message) {
+    commandLine.getErr().println("mailrun: " + Terminal.escape(String.valueOf(message)));
+  }
+}

@@ -1,0 +1,189 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.protocol.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the HTTP API of the first node that accepts a connection. A request that may have reached a
+ * node is never repeated, so that a lost answer is reported as unknown and not as a later refusal.
+ */
+public final class ApiClient {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(40);
+
+  /** Above the node's limit for a payload, which a response nests a few levels deeper. */
+  private static final int MAX_JSON_DEPTH = 1_100;
+
+  /** Keeps every digit of users' numbers. */
+  private static final ObjectMapper JSON =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
+                          .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
+                          .maxNestingDepth(MAX_JSON_DEPTH)
+                          .build())
+                  .streamWriteConstraints(
+                      StreamWriteConstraints.builder().maxNestingDepth(MAX_JSON_DEPTH).build())
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private final HttpClient http;
+  private final List<String> urls;
+  private final String token;
+
+  /** {@code token} may be empty. Without {@code caFile}, HTTPS trusts the system's CAs. */
+  public ApiClient(List<String> urls, String token, @Nullable Path caFile) throws IOException {
+    this(createHttpClient(caFile), urls.stream().map(ApiClient::checkUrl).toList(), token);
+  }
+
+  private ApiClient(HttpClient http, List<String> urls, String token) {
+    this.http = http;
+    this.urls = urls;
+    this.token = token;
+  }
+
+  /** Returns a client for the URL at {@code index} alone. */
+  public ApiClient selectNode(int index) {
+    return new ApiClient(http, List.of(urls.get(index)), token);
+  }
+
+  /** Returns the JSON body of a successful answer, or throws an {@link ApiException}. */
+  public JsonNode call(ApiRequest request) throws IOException, InterruptedException {
+    return parseJson(callForBytes(request));
+  }
+
+  public byte[] callForBytes(ApiRequest request) throws InterruptedException {
+    var failures = new ArrayList<String>();
+    for (String url : urls) {
+      try {
+        return checkResponse(
+            http.send(createRequest(url, request), HttpResponse.BodyHandlers.ofByteArray()));
+      } catch (ConnectException | HttpConnectTimeoutException e) {
+        failures.add(url);
+      } catch (SSLHandshakeException e) {
+        failures.add(url + " (TLS: " + e.getMessage() + "; check --ca-file and the host name)");
+      } catch (IOException e) {
+        String hint = url.startsWith("http:") ? " If the node uses TLS, use https." : "";
+        throw new ApiException(
+            request.method().equals("GET")
+                ? ApiException.UNREACHABLE
+                : ApiException.OUTCOME_UNKNOWN,
+            "No answer from " + url + ": " + e.getMessage() + "." + hint);
+      }
+    }
+    throw new ApiException(
+        ApiException.UNREACHABLE, "Cannot connect to " + String.join(", ", failures));
+  }
+
+  public static ObjectNode createObject() {
+    return JSON.createObjectNode();
+  }
+
+  public static JsonNode parseJson(byte[] document) throws IOException {
+    return JSON.readTree(document);
+  }
+
+  public static String formatJson(JsonNode json) {
+    try {
+      return JSON.writeValueAsString(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private HttpRequest createRequest(String url, ApiRequest request) {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create(url + request.target()))
+            .method(request.method(), request.body())
+            .header("Content-Type", request.contentType())
+            .timeout(RESPONSE_TIMEOUT.plus(request.serverWait()));
+    if (!token.isEmpty()) {
+      builder.header("Authorization", "Bearer " + token);
+    }
+    return builder.build();
+  }
+
+  private static byte[] checkResponse(HttpResponse<byte[]> response) throws IOException {
+    if (response.statusCode() / 100 == 2) {
+      return response.body();
+    }
+    if (response.headers().allValues("Content-Type").contains("application/problem+json")) {
+      throw new ApiException(parseJson(response.body()));
+    }
+    throw new ApiException(
+        response.statusCode() >= 500 ? ApiException.OUTCOME_UNKNOWN : "unexpected_response",
+        "The answer has status " + response.statusCode() + " and is not from a Mailrun node");
+  }
+
+  private static String checkUrl(String url) {
+    if (!url.matches("https?://[^/?#\\s]+(/[^?#\\s]*)?")) {
+      throw new IllegalArgumentException("'" + url + "' is not a URL like http://127.0.0.1:7420");
+    }
+    return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
+  }
+
+  private static HttpClient createHttpClient(@Nullable Path caFile) throws IOException {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (caFile != null) {
+      builder.sslContext(createTlsContext(caFile));
+    }
+    return builder.build();
+  }
+
+  /** Returns a context that trusts only the certificates in {@code caFile}. */
+  public static SSLContext createTlsContext(Path caFile) throws IOException {
+    try (InputStream input = Files.newInputStream(caFile)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate authority :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        store.setCertificateEntry("ca-" + store.size(), authority);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException(caFile + " is not a PEM certificate: " + e.getMessage(), e);
+    }
+  }
+}

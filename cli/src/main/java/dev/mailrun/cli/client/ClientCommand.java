@@ -1,0 +1,62 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.cli.AccessOptions;
+import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.Terminal;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that obtains one JSON document from the API and prints it as JSON or as text. */
+abstract class ClientCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue = "${env:MAILRUN_URL:-http://127.0.0.1:7420}",
+      description = "Nodes to try in order (or MAILRUN_URL). Default: http://127.0.0.1:7420.")
+  private List<String> urls = List.of();
+
+  @Mixin private AccessOptions access = new AccessOptions();
+
+  @Option(names = "--json", description = "Print the answer or the problem as one JSON document.")
+  private boolean json;
+
+  abstract JsonNode execute(ApiClient client) throws IOException, InterruptedException;
+
+  abstract void printText(JsonNode answer, PrintWriter output);
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    PrintWriter output = spec.commandLine().getOut();
+    try {
+      JsonNode answer = execute(new ApiClient(urls, access.readToken(), access.getCaFile()));
+      if (json) {
+        output.println(Terminal.escape(ApiClient.formatJson(answer)));
+      } else {
+        printText(answer, output);
+      }
+      return ExitCode.OK;
+    } catch (ApiException e) {
+      if (json) {
+        output.println(Terminal.escape(ApiClient.formatJson(e.getProblem())));
+      }
+      throw e;
+    } finally {
+      output.flush();
+    }
+  }
+
+  /** Prints a line on the standard error stream, which is not part of the answer. */
+  final void printNotice(String message) {
+    spec.commandLine().getErr().println(Terminal.escape(message));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.cli.CommandException;
+import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.Terminal;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun cluster}. */
+@Command(
+    description = "Form a cluster, show its health and change its membership.",
+    subcommands = {
+      ClusterCommand.Init.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.Drain.class,
+      ClusterCommand.Activate.class,
+      ClusterCommand.Remove.class,
+      ClusterCommand.Recover.class
+    })
+public final class ClusterCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final ApiRequest STATUS = ApiRequest.of("GET", "v1", "cluster");
+
+  /** A command whose answer is the status of the cluster. */
+  abstract static class StatusCommand extends ClientCommand {
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        description = "Wait up to this long until all partitions are healthy and none is moving.")
+    @Nullable Duration wait;
+
+    @Option(names = "--partitions", description = "Show healthy partitions too.")
+    private boolean allPartitions;
+
+    abstract JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException;
+
+    @Override
+    final JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+      JsonNode status = sendRequest(client);
+      if (wait == null) {
+        return status;
+      }
+      if (!Polling.waitUntil(
+          wait, POLL_INTERVAL, () -> client.call(STATUS).path("settled").asBoolean())) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "The cluster has not settled within --wait; see 'mailrun cluster status'");
+      }
+      return client.call(STATUS);
+    }
+
+    @Override
+    final void printText(JsonNode status, PrintWriter output) {
+      ClusterText.printStatus(status, allPartitions, output);
+    }
+  }
+
+  @Command(name = "init", description = "Form a cluster from the empty nodes that are waiting.")
+  static final class Init extends StatusCommand {
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        description = "Refuse while fewer nodes are waiting; with --wait, retry.")
+    private int nodeCount;
+
+    @Option(names = "--replication-factor", paramLabel = "N", description = "3 (default) or 5.")
+    private int replicationFactor;
+
+    @Option(names = "--partition-count", paramLabel = "N", description = "Default: 4 per node.")
+    private int partitionCount;
+
+    @Override
+    JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      ApiRequest request =
+          ApiRequest.of("POST", "v1", "cluster", "init")
+              .withJson(
+                  ApiClient.createObject()
+                      .put("nodeCount", nodeCount)
+                      .put("replicationFactor", replicationFactor)
+                      .put("partitionCount", partitionCount));
+      return Polling.retryCall(
+          wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(request));
+    }
+  }
+
+  @Command(name = "status", description = "Show the nodes and the health of the partitions.")
+  static final class Status extends StatusCommand {
+    @Override
+    JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      return Polling.retryCall(
+          wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(STATUS));
+    }
+  }
+
+  /** A command for one node. */
+  abstract static class NodeCommand extends StatusCommand {
+    private final String action;
+
+    @Parameters(paramLabel = "NODE", description = "The name or the ID of the node.")
+    private String node = "";
+
+    NodeCommand(String action) {
+      this.action = action;
+    }
+
+    @Override
+    final JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      return client.call(ApiRequest.of("POST", "v1", "cluster", "nodes", node, action));
+    }
+  }
+
+  @Command(name = "drain", description = "Move all replicas off a node, which stays a member.")
+  static final class Drain extends NodeCommand {
+    Drain() {
+      super("drain");
+    }
+  }
+
+  @Command(name = "activate", description = "Let a drained node hold replicas again.")
+  static final class Activate extends NodeCommand {
+    Activate() {
+      super("activate");
+    }
+  }
+
+  @Command(name = "remove", description = "Drain a node and remove it from the cluster.")
+  static final class Remove extends NodeCommand {
+    Remove() {
+      super("remove");
+    }
+  }
+
+  @Command(
+      name = "recover",
+      description = "Rebuild a partition that has lost its majority for good from a survivor.")
+  static final class Recover extends ClientCommand {
+    @Parameters(paramLabel = "PARTITION_ID", description = "0 is the controller group.")
+    private int partitionId;
+
+    @Option(
+        names = "--accept-data-loss",
+        description = "Act. Without this option the command only reports what may be lost.")
+    private boolean acceptDataLoss;
+
+    @Override
+    JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+      return client.call(
+          ApiRequest.of("POST", "v1", "cluster", "partitions", partitionId, "recover")
+              .withParameter("acceptDataLoss", acceptDataLoss));
+    }
+
+    @Override
+    void printText(JsonNode report, PrintWriter output) {
+      output.println(Terminal.escape(report.path("warning").asText()));
+      output.println(
+          report.path("executed").asBoolean()
+              ? "Recovered partition " + partitionId + " from node " + report.path("survivorNodeId")
+              : "Nothing was changed. To recover, repeat the command with --accept-data-loss.");
+    }
+  }
+}

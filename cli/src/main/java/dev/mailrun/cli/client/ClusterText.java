@@ -1,0 +1,69 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** The text form of the cluster's status. */
+final class ClusterText {
+  private ClusterText() {}
+
+  static void printStatus(JsonNode status, boolean allPartitions, PrintWriter output) {
+    List<JsonNode> partitions = status.path("partitions").valueStream().toList();
+    List<JsonNode> unhealthy =
+        partitions.stream().filter(row -> !row.path("health").asText().equals("healthy")).toList();
+    new Columns()
+        .addField("Cluster", "clusterId")
+        .add("State", ClusterText::formatState)
+        .addField("Replication factor", "replicationFactor")
+        .add("Controller nodes", row -> Columns.formatValue(row.at("/controller/replicaNodeIds")))
+        .add(
+            "Partitions",
+            _ -> (partitions.size() - unhealthy.size()) + " of " + partitions.size() + " healthy")
+        .printRecord(output, status);
+    output.println();
+    printNodes(status.path("nodes"), output);
+    if (allPartitions || !unhealthy.isEmpty()) {
+      output.println();
+      printPartitions(allPartitions ? partitions : unhealthy, output);
+    }
+  }
+
+  private static String formatState(JsonNode status) {
+    if (!status.path("controllerAvailable").asBoolean()) {
+      return "no controller answered; this is the view of one node";
+    }
+    return status.path("settled").asBoolean() ? "settled" : "changing or degraded";
+  }
+
+  private static void printNodes(JsonNode nodes, PrintWriter output) {
+    new Columns()
+        .addField("ID", "id")
+        .addField("NAME", "name")
+        .addField("ZONE", "zone")
+        .addField("STATE", "state")
+        .addField("HTTP ADDRESS", "httpAddress")
+        .addField("REPLICAS", "replicaCount")
+        .addField("LEADERS", "leaderCount")
+        .addField("COMMANDS/S", "replicaLoad")
+        .add("SIZE", ClusterText::formatSize)
+        .printRows(output, nodes);
+  }
+
+  private static void printPartitions(List<JsonNode> partitions, PrintWriter output) {
+    new Columns()
+        .addField("PARTITION", "id")
+        .add("SLOTS", row -> row.path("firstSlot") + "-" + (row.path("endSlot").asInt() - 1))
+        .addField("HEALTH", "health")
+        .addField("LEADER", "leaderNodeId")
+        .addField("REPLICAS", "replicaNodeIds")
+        .addField("IN SYNC", "inSyncNodeIds")
+        .addField("COMMANDS/S", "load")
+        .add("SIZE", ClusterText::formatSize)
+        .printRows(output, partitions);
+  }
+
+  private static String formatSize(JsonNode row) {
+    return (row.path("sizeBytes").asLong() >> 20) + " MiB";
+  }
+}

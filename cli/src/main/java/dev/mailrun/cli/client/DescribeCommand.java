@@ -1,0 +1,73 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun describe}. */
+@Command(description = "Show a run's status, open wait and result.")
+public final class DescribeCommand extends ClientCommand {
+  @Parameters(paramLabel = "RUN_ID")
+  private String runId = "";
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "Wait up to this long, at most 5m, for the run to close.")
+  private Duration wait = Duration.ZERO;
+
+  @Override
+  JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    return client.call(ApiRequest.of("GET", "v1", "runs", runId).withWait(wait));
+  }
+
+  @Override
+  void printText(JsonNode answer, PrintWriter output) {
+    new Columns()
+        .addField("Run", "runId")
+        .addField("Workflow", "workflow")
+        .add("Status", DescribeCommand::formatStatus)
+        .addTime("Started", "startedAt")
+        .addTime("Closed", "closedAt")
+        .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
+        .add("Events", DescribeCommand::formatEventCounts)
+        .add("Input", run -> formatJson(run, "input"))
+        .add("Custom status", run -> formatJson(run, "customStatus"))
+        .add("Result", run -> formatJson(run, "result"))
+        .add("Failure", DescribeCommand::formatFailure)
+        .addField("Parent", "parentRunId")
+        .addField("Follow-up", "followUpRunId")
+        .printRecord(output, answer);
+  }
+
+  static String formatWait(JsonNode wait) {
+    String names = wait.path("names").isEmpty() ? "sleep" : Columns.formatValue(wait.path("names"));
+    String deadline = Columns.formatTime(wait.path("deadline"));
+    return deadline.isEmpty() ? names : names + " until " + deadline;
+  }
+
+  static String formatFailure(JsonNode owner) {
+    JsonNode failure = owner.path("failure");
+    return failure.isObject()
+        ? failure.path("type").asText() + ": " + failure.path("message").asText()
+        : "";
+  }
+
+  private static String formatStatus(JsonNode run) {
+    return run.path("status").asText()
+        + (run.path("terminated").asBoolean() ? " (terminated)" : "");
+  }
+
+  private static String formatEventCounts(JsonNode run) {
+    return "%s accepted, %s unread, %s dead letters"
+        .formatted(run.path("eventCount"), run.path("unreadCount"), run.path("deadLetterCount"));
+  }
+
+  private static String formatJson(JsonNode run, String field) {
+    return run.hasNonNull(field) ? ApiClient.formatJson(run.get(field)) : "";
+  }
+}

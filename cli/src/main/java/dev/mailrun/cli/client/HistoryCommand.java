@@ -1,0 +1,68 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun history}. */
+@Command(description = "Show a run's waits and steps with their outcomes.")
+public final class HistoryCommand extends ClientCommand {
+  @Parameters(paramLabel = "RUN_ID")
+  private String runId = "";
+
+  @Option(names = "--payloads", description = "With --json, include payloads and step results.")
+  private boolean payloads;
+
+  @Mixin private PageReader pages = new PageReader();
+
+  @Override
+  JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    ApiRequest request =
+        ApiRequest.of("GET", "v1", "runs", runId, "history").withParameter("payloads", payloads);
+    return pages.readPages(client, request, "entries");
+  }
+
+  @Override
+  void printText(JsonNode answer, PrintWriter output) {
+    if (answer.path("historyPurged").asBoolean()) {
+      output.println("The history has passed its retention period");
+      return;
+    }
+    new Columns()
+        .addField("POSITION", "position")
+        .addField("TYPE", "type")
+        .add("SUBJECT", HistoryCommand::formatSubject)
+        .add("OUTCOME", HistoryCommand::formatOutcome)
+        .addTime("RECORDED", "recordedAt")
+        .printRows(output, answer.path("entries"));
+    PageReader.printContinuation(answer, output);
+  }
+
+  private static String formatSubject(JsonNode entry) {
+    return switch (entry.path("type").asText()) {
+      case "wait" -> DescribeCommand.formatWait(entry);
+      case "marker" -> entry.path("kind").asText() + " " + entry.path("name").asText();
+      case "start_child" -> entry.path("workflow").asText() + " " + entry.path("runId").asText();
+      case "send_event" -> entry.path("name").asText() + " to " + entry.path("runId").asText();
+      default -> entry.path("name").asText();
+    };
+  }
+
+  private static String formatOutcome(JsonNode entry) {
+    JsonNode events = entry.path("events");
+    if (events.size() == 1) {
+      return "event " + events.path(0).path("sequence");
+    }
+    if (events.size() > 1) {
+      return events.size() + " events from " + events.path(0).path("sequence");
+    }
+    if (entry.has("failure")) {
+      return "failed: " + DescribeCommand.formatFailure(entry);
+    }
+    return entry.has("value") ? entry.path("value").asText() : entry.path("outcome").asText("open");
+  }
+}

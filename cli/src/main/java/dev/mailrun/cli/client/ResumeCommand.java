@@ -1,0 +1,75 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun resume}. */
+@Command(description = "Retry one parked run, or all of them.")
+public final class ResumeCommand extends ClientCommand {
+  @Parameters(arity = "0..1", paramLabel = "RUN_ID")
+  private @Nullable String runId;
+
+  @Option(names = "--all", description = "Resume every parked run.")
+  private boolean all;
+
+  @Option(names = "--workflow", paramLabel = "NAME", description = "Restrict --all to a workflow.")
+  private @Nullable String workflow;
+
+  @Override
+  JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    if (all == (runId != null) || (workflow != null && !all)) {
+      throw new IllegalArgumentException(
+          "Give either RUN_ID, or --all with an optional --workflow");
+    }
+    if (runId != null) {
+      client.call(createRequest(runId));
+    }
+    return ApiClient.createObject()
+        .put("outcome", "resumed")
+        .put("runCount", all ? resumeAll(client) : 1);
+  }
+
+  @Override
+  void printText(JsonNode answer, PrintWriter output) {
+    output.println("Resumed runs: " + answer.path("runCount"));
+  }
+
+  private long resumeAll(ApiClient client) throws IOException, InterruptedException {
+    ApiRequest listing =
+        ApiRequest.of("GET", "v1", "runs")
+            .withParameter("status", "parked")
+            .withParameter("workflow", workflow);
+    long runCount = 0;
+    String pageToken = null;
+    do {
+      JsonNode page = client.call(listing.withParameter("pageToken", pageToken));
+      for (JsonNode run : page.path("runs")) {
+        runCount += resumeIfOpen(client, run.path("runId").asText()) ? 1 : 0;
+      }
+      pageToken = page.path("nextPageToken").textValue();
+    } while (pageToken != null);
+    return runCount;
+  }
+
+  private static boolean resumeIfOpen(ApiClient client, String id)
+      throws IOException, InterruptedException {
+    try {
+      client.call(createRequest(id));
+      return true;
+    } catch (ApiException e) {
+      if (e.getCode().equals("run_closed")) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static ApiRequest createRequest(String id) {
+    return ApiRequest.of("POST", "v1", "runs", id, "resume");
+  }
+}

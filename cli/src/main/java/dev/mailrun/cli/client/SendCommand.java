@@ -1,0 +1,87 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.cli.ExitCode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun send}. */
+@Command(description = "Send an event to a run.")
+public final class SendCommand extends ClientCommand {
+  private static final String JSON_TYPE = "application/json";
+
+  @Parameters(index = "0", paramLabel = "RUN_ID")
+  private String runId = "";
+
+  @Parameters(index = "1", paramLabel = "EVENT")
+  private String name = "";
+
+  @Parameters(index = "2", arity = "0..1", paramLabel = "PAYLOAD", description = "Default: null.")
+  private @Nullable String text;
+
+  @Option(names = "--file", paramLabel = "FILE", description = "Read the payload; - is stdin.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--content-type",
+      paramLabel = "TYPE",
+      description = "Default: " + JSON_TYPE + ".")
+  private String contentType = JSON_TYPE;
+
+  @Option(
+      names = "--reference-id",
+      paramLabel = "ID",
+      description = "A repeated send with this ID adds nothing. Default: a new random ID.")
+  private String referenceId = UUID.randomUUID().toString();
+
+  @Option(
+      names = "--start-workflow",
+      paramLabel = "WORKFLOW",
+      description = "Start the run with this workflow if it does not exist.")
+  private @Nullable String startWorkflow;
+
+  @Override
+  JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    byte[] payload = PayloadSource.readPayload(text, file);
+    if (contentType.equals(JSON_TYPE)) {
+      PayloadSource.checkJson(payload, "The payload", ". For other data, set --content-type.");
+    }
+    ApiRequest request =
+        ApiRequest.of("POST", "v1", "runs", runId, "events", name)
+            .withParameter("referenceId", referenceId)
+            .withParameter("startWorkflow", startWorkflow)
+            .withBody(contentType, payload);
+    try {
+      return ((ObjectNode) client.call(request)).put("referenceId", referenceId);
+    } catch (ApiException e) {
+      if (e.getExitCode() == ExitCode.OUTCOME_UNKNOWN) {
+        printNotice("To retry safely, pass --reference-id " + referenceId);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  void printText(JsonNode answer, PrintWriter output) {
+    output.println(formatOutcome(answer));
+  }
+
+  static String formatOutcome(JsonNode answer) {
+    long sequence = answer.path("sequence").asLong();
+    if (answer.path("outcome").asText().equals("accepted")) {
+      return "Accepted as event " + sequence;
+    }
+    return "Duplicate of event %d%s; the run is %s"
+        .formatted(
+            sequence,
+            answer.path("conflict").asBoolean() ? ", whose name or payload differs and stands" : "",
+            answer.path("runStatus").asText());
+  }
+}

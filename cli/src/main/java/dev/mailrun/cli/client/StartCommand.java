@@ -1,0 +1,49 @@
+package dev.mailrun.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.mailrun.cli.Terminal;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun start}. */
+@Command(description = "Start a run, unless one with this ID exists.")
+public final class StartCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "RUN_ID")
+  private String runId = "";
+
+  @Parameters(index = "1", paramLabel = "WORKFLOW")
+  private String workflow = "";
+
+  @Parameters(index = "2", arity = "0..1", paramLabel = "INPUT", description = "A JSON value.")
+  private @Nullable String input;
+
+  @Option(names = "--file", paramLabel = "FILE", description = "Read the input; - is stdin.")
+  private @Nullable Path file;
+
+  @Override
+  JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    byte[] payload = PayloadSource.readPayload(input, file);
+    PayloadSource.checkJson(payload, "The input", "");
+    String source = UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString();
+    JsonNode body =
+        ApiClient.createObject()
+            .put("workflow", workflow)
+            .putRawValue("input", new RawValue(source.replaceFirst("^\uFEFF", "")));
+    return client.call(ApiRequest.of("PUT", "v1", "runs", runId).withJson(body));
+  }
+
+  @Override
+  void printText(JsonNode answer, PrintWriter output) {
+    boolean started = answer.path("outcome").asText().equals("started");
+    output.println(Terminal.escape(started ? "Started " + runId : runId + " already exists"));
+  }
+}

@@ -1,0 +1,2 @@
+/** The operator's commands, which are clients of the HTTP API. */
+package dev.mailrun.cli.client;

@@ -1,0 +1,171 @@
+package dev.mailrun.cli.process;
+
+import dev.mailrun.cli.Units;
+import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.replication.ReplicationSettings;
+import dev.mailrun.server.NodeConfig;
+import dev.mailrun.server.NodeProcess;
+import dev.mailrun.server.http.HttpSettings;
+import dev.mailrun.storage.StoreSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Every setting of a node, and its translation into the node's configuration. */
+final class ServerOptions {
+  private static final PartitionPolicy POLICY = PartitionEngine.DEFAULT_POLICY;
+
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "Default: mailrun-data.")
+  private Path dataDirectory = Path.of("mailrun-data");
+
+  @Mixin private NetworkOptions network = new NetworkOptions();
+
+  @Option(
+      names = "--run-retention",
+      paramLabel = "DURATION",
+      description = "How long a closed run's status and reference IDs are kept.")
+  private Duration runRetention = Duration.ofMillis(POLICY.getRunRetentionMs());
+
+  @Option(
+      names = "--history-retention",
+      paramLabel = "DURATION",
+      description = "How long a closed run's history and read payloads are kept.")
+  private Duration historyRetention = Duration.ofMillis(POLICY.getHistoryRetentionMs());
+
+  @Option(
+      names = "--run-quota",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "The size at which a run refuses further events.")
+  private long runQuotaBytes = POLICY.getRunQuotaBytes();
+
+  @Option(
+      names = "--node-timeout",
+      paramLabel = "DURATION",
+      description = "How long a node may be silent before it counts as dead.")
+  private Duration nodeTimeout = ClusterTimeouts.DEFAULT.nodeTimeout();
+
+  @Option(
+      names = "--repair-delay",
+      paramLabel = "DURATION",
+      description = "How long a node stays dead before its replicas are rebuilt elsewhere.")
+  private Duration repairDelay = ClusterTimeouts.DEFAULT.repairDelay();
+
+  @Option(
+      names = "--run-cache",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "The heap for run records that are not in use.")
+  private long runCacheBytes = NodeConfig.Resources.DEFAULT.runCacheBytes();
+
+  @Option(
+      names = "--block-cache",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "RocksDB's cache, outside the heap.")
+  private long blockCacheBytes = StoreSettings.DEFAULT.blockCacheBytes();
+
+  @Option(
+      names = "--memtable",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "RocksDB's write buffer; up to four exist, outside the heap.")
+  private long memtableBytes = StoreSettings.DEFAULT.memtableBytes();
+
+  @Option(
+      names = "--min-free-disk",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "The free space below which starts and sends are refused.")
+  private long minFreeDiskBytes = NodeConfig.Resources.DEFAULT.minFreeDiskBytes();
+
+  @Option(
+      names = "--max-linger",
+      paramLabel = "DURATION",
+      description = "How long work is collected into one batch under full load.")
+  private Duration maxLinger = NodeConfig.Resources.DEFAULT.maxLinger();
+
+  @Option(
+      names = "--http-max-connections",
+      paramLabel = "N",
+      description = "Above it, the longest-idle connection is closed.")
+  private int httpMaxConnections = HttpSettings.DEFAULTS.maxConnections();
+
+  @Option(
+      names = "--http-max-buffered",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "The memory for all request and response bodies.")
+  private long httpMaxBufferedBytes = HttpSettings.DEFAULTS.maxBufferedBytes();
+
+  @Option(
+      names = "--http-idle-timeout",
+      paramLabel = "DURATION",
+      description = "How long a connection may stay open without a request.")
+  private Duration httpIdleTimeout = HttpSettings.DEFAULTS.idleTimeout();
+
+  @Option(
+      names = "--http-transfer-timeout",
+      paramLabel = "DURATION",
+      description = "How long a client may take to send a body or read a response.")
+  private Duration httpTransferTimeout = HttpSettings.DEFAULTS.transferTimeout();
+
+  @Option(
+      names = "--http-request-timeout",
+      paramLabel = "DURATION",
+      description = "How long a request is retried within the cluster before it gets a 503.")
+  private Duration httpRequestTimeout = HttpSettings.DEFAULTS.requestTimeout();
+
+  @Option(
+      names = "--http-allowed-hosts",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "HOST",
+      description = "Further host names for a loopback node without credentials.")
+  private List<String> httpAllowedHosts = List.of();
+
+  NodeConfig createNodeConfig() throws IOException {
+    if (historyRetention.isZero() || runRetention.isZero() || runQuotaBytes == 0) {
+      throw new IllegalArgumentException(
+          "--run-retention, --history-retention and --run-quota must be positive");
+    }
+    var timeouts =
+        new ClusterTimeouts(ClusterTimeouts.DEFAULT.reportInterval(), nodeTimeout, repairDelay);
+    return new NodeConfig(
+        network.createMemberSettings(timeouts),
+        network.getClientListenAddress(),
+        POLICY.toBuilder()
+            .setRunRetentionMs(runRetention.toMillis())
+            .setHistoryRetentionMs(Math.min(historyRetention.toMillis(), runRetention.toMillis()))
+            .setRunQuotaBytes(runQuotaBytes)
+            .build(),
+        ReplicationSettings.DEFAULT,
+        new NodeConfig.Resources(runCacheBytes, minFreeDiskBytes, maxLinger));
+  }
+
+  NodeProcess.Settings createProcessSettings() throws IOException {
+    var http =
+        new HttpSettings(
+            httpMaxConnections,
+            httpMaxBufferedBytes,
+            httpIdleTimeout,
+            httpTransferTimeout,
+            httpRequestTimeout,
+            httpAllowedHosts.stream()
+                .map(host -> host.toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet()));
+    return new NodeProcess.Settings(
+        dataDirectory,
+        new StoreSettings(blockCacheBytes, memtableBytes),
+        network.getHttpListenAddress(),
+        http,
+        network.loadSecurity());
+  }
+}

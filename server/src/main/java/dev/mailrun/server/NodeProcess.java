@@ -1,0 +1,143 @@
+package dev.mailrun.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.server.http.HttpApi;
+import dev.mailrun.server.http.HttpSettings;
+import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.FileSystemDisk;
+import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.transport.netty.NettyEventLoop;
+import dev.mailrun.transport.netty.NettyNetwork;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Node} and its HTTP API on real threads, sockets and disks. Any unexpected exception
+ * halts the process, because a node in an unknown state must not vote or answer.
+ */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final int FATAL_EXIT_STATUS = 70;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+
+  /** The settings that only a real process has. */
+  public record Settings(
+      Path dataDirectory,
+      StoreSettings store,
+      String httpListenAddress,
+      HttpSettings http,
+      NodeSecurity security) {}
+
+  private final StoreDirectory storeDirectory;
+  private final NettyEventLoop loop;
+  private final Node node;
+
+  private NodeProcess(NodeConfig config, Settings settings) throws IOException {
+    storeDirectory = new StoreDirectory(settings.dataDirectory());
+    NodeEnvironment.Storage storage = openStorage(settings);
+    loop = new NettyEventLoop("mailrun-loop", this::halt);
+    var started = new CompletableFuture<Node>();
+    loop.execute(
+        () -> {
+          try {
+            started.complete(startNode(config, settings, storage));
+          } catch (IOException | RuntimeException e) {
+            started.completeExceptionally(e);
+          }
+        });
+    try {
+      node = started.join();
+    } catch (CompletionException e) {
+      loop.close();
+      storeDirectory.recordFailure(e);
+      throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e.getCause());
+    }
+  }
+
+  /** Returns once the node has recovered and listens on all its ports. */
+  public static NodeProcess start(NodeConfig config, Settings settings) throws IOException {
+    return new NodeProcess(config, settings);
+  }
+
+  private NodeEnvironment.Storage openStorage(Settings settings) throws IOException {
+    DataDirectory directory = DataDirectory.open(new FileSystemDisk(settings.dataDirectory()));
+    return new NodeEnvironment.Storage(
+        directory,
+        storeDirectory.openStore(settings.store()),
+        createExecutor("mailrun-wal"),
+        createExecutor("mailrun-store"),
+        createExecutor("mailrun-flush"),
+        createExecutor("mailrun-files"),
+        createExecutor("mailrun-prefetch"),
+        createExecutor("mailrun-scan"));
+  }
+
+  private Node startNode(NodeConfig config, Settings settings, NodeEnvironment.Storage storage)
+      throws IOException {
+    NodeSecurity security = settings.security();
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    var networks =
+        new NodeEnvironment.Networks(
+            new NettyNetwork(loop, security.outboundTls(), security.peerServerTls()),
+            new NettyNetwork(loop, security.outboundTls(), security.serverTls()),
+            security.authorizer(),
+            security.nodeToken());
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var newNode =
+        new Node(
+            config,
+            new NodeEnvironment(
+                loop, System::currentTimeMillis, random, networks, storage, registry, this::halt));
+    newNode.start();
+    HttpApi.start(
+        new HttpApi.Environment(loop, newNode.getClient(), newNode.getClusterMember(), registry),
+        settings.httpListenAddress(),
+        settings.http(),
+        security);
+    return newNode;
+  }
+
+  /** The components that submit tasks bound how many they have outstanding. */
+  private Executor createExecutor(String threadName) {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform()
+            .name(threadName)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> halt(failure))
+            .factory());
+  }
+
+  private void halt(Throwable failure) {
+    try {
+      LOG.error("The node stops after a fatal error", failure);
+      storeDirectory.recordFailure(failure);
+    } catch (IOException e) {
+      LOG.error("Cannot mark the store as corrupt", e);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
+    }
+  }
+
+  /** Hands over the node's leaderships, flushes its state and closes its ports. */
+  @Override
+  public void close() {
+    var stopped = new CompletableFuture<Boolean>();
+    loop.execute(() -> node.getClusterMember().shutDown(() -> stopped.complete(true)));
+    if (!stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join()) {
+      LOG.warn("The graceful shutdown did not finish within {} s", SHUTDOWN_TIMEOUT_SECONDS);
+    }
+    loop.close();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.rpc.Right;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.NetUtil;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Decides who may call a route. With tokens, a request needs one that has the route's right.
+ * Without tokens, reaching the port is the only protection, and any web page could reach it through
+ * its visitor's browser; so requests from other origins are refused, and on loopback also requests
+ * for unknown host names, which is how DNS rebinding appears.
+ */
+final class AccessControl {
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final Authorizer authorizer;
+  private final Set<Right> anonymousRights;
+  private final boolean loopback;
+  private final Set<String> allowedHosts;
+
+  AccessControl(Authorizer authorizer, boolean loopback, Set<String> allowedHosts) {
+    this.authorizer = authorizer;
+    this.anonymousRights = authorizer.getRights("");
+    this.loopback = loopback;
+    this.allowedHosts = allowedHosts;
+  }
+
+  void checkAccess(Exchange exchange) {
+    Right right = exchange.getRoute().right();
+    if (right == null) {
+      return;
+    }
+    if (anonymousRights.contains(right)) {
+      checkOrigin(exchange);
+      return;
+    }
+    Set<Right> rights = getRights(exchange);
+    if (rights.isEmpty()) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_UNAUTHENTICATED,
+          "The request needs the header 'Authorization: Bearer TOKEN' with a valid token");
+    }
+    if (!rights.contains(right)) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_PERMISSION_DENIED,
+          "The token lacks the right '" + right.name().toLowerCase(Locale.ROOT) + "'");
+    }
+  }
+
+  private Set<Right> getRights(Exchange exchange) {
+    String urlToken = exchange.getQueryParameter("token");
+    if (urlToken != null) {
+      Set<Right> rights = authorizer.getRights(urlToken);
+      if (!Set.of(Right.SEND).containsAll(rights)) {
+        throw Problem.fromResult(
+            ResultCode.RESULT_CODE_PERMISSION_DENIED,
+            "A token in the URL must have no right but 'send', because proxies log URLs");
+      }
+      return rights;
+    }
+    String header = exchange.getRawHeader(HttpHeaderNames.AUTHORIZATION);
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return Set.of();
+    }
+    return authorizer.getRights(header.substring(BEARER_PREFIX.length()).strip());
+  }
+
+  private void checkOrigin(Exchange exchange) {
+    String host = exchange.getRawHeader(HttpHeaderNames.HOST);
+    if (loopback && host != null && !isAllowedHost(host)) {
+      throw new Problem(
+          HttpResponseStatus.FORBIDDEN,
+          "host_not_allowed",
+          "A node without credentials answers only to localhost, IP addresses and the names in"
+              + " --http-allowed-hosts; the Host header is "
+              + host);
+    }
+    String origin = exchange.getRawHeader(HttpHeaderNames.ORIGIN);
+    if (origin != null && !origin.endsWith("://" + host)) {
+      throw new Problem(
+          HttpResponseStatus.FORBIDDEN,
+          "origin_not_allowed",
+          "A node without credentials refuses browser requests from the origin " + origin);
+    }
+  }
+
+  private boolean isAllowedHost(String authority) {
+    if (authority.startsWith("[")) {
+      return true;
+    }
+    int portSeparator = authority.indexOf(':');
+    String name = portSeparator < 0 ? authority : authority.substring(0, portSeparator);
+    return NetUtil.isValidIpV4Address(name)
+        || name.equalsIgnoreCase("localhost")
+        || allowedHosts.contains(name.toLowerCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,81 @@
+package dev.mailrun.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.NodeStatus;
+import dev.mailrun.cluster.wire.PartitionStatus;
+import dev.mailrun.cluster.wire.RecoveryReport;
+import dev.mailrun.protocol.NodeInfo;
+import java.io.IOException;
+import java.util.List;
+
+/** The JSON form of the cluster's status. Each method writes fields into the current object. */
+final class ClusterJson {
+  private ClusterJson() {}
+
+  static void writeStatus(JsonGenerator json, ClusterStatus status) throws IOException {
+    json.writeStringField("clusterId", status.getClusterId());
+    json.writeNumberField("mapVersion", status.getMapVersion());
+    json.writeNumberField("replicationFactor", status.getReplicationFactor());
+    json.writeNumberField("stateMachineVersion", status.getStateMachineVersion());
+    json.writeBooleanField("controllerAvailable", status.getControllerAvailable());
+    json.writeBooleanField("settled", status.getSettled());
+    Json.writeList(json, "nodes", status.getNodesList(), ClusterJson::writeNode);
+    Json.writeList(json, "partitions", status.getPartitionsList(), ClusterJson::writePartition);
+    json.writeObjectFieldStart("controller");
+    writePartition(json, status.getController());
+    json.writeEndObject();
+  }
+
+  static void writeRecovery(JsonGenerator json, RecoveryReport report) throws IOException {
+    json.writeNumberField("partitionId", report.getPartitionId());
+    json.writeNumberField("firstSlot", report.getFirstSlot());
+    json.writeNumberField("endSlot", report.getEndSlot());
+    json.writeNumberField("survivorNodeId", report.getSurvivorNodeId());
+    json.writeNumberField("survivorLastIndex", report.getSurvivorLastIndex());
+    writeIds(json, "lostNodeIds", report.getLostNodeIdsList());
+    json.writeStringField("warning", report.getWarning());
+    json.writeBooleanField("executed", report.getExecuted());
+  }
+
+  private static void writeNode(JsonGenerator json, NodeStatus node) throws IOException {
+    NodeInfo info = node.getInfo();
+    json.writeNumberField("id", info.getId());
+    json.writeStringField("name", info.getName());
+    json.writeStringField("zone", info.getZone());
+    Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");
+    Json.writeEnum(json, "intent", info.getIntent(), "NODE_INTENT_");
+    json.writeStringField("httpAddress", info.getHttpAddress());
+    json.writeStringField("clientAddress", info.getClientAddress());
+    json.writeStringField("peerAddress", info.getPeerAddress());
+    json.writeNumberField("replicaCount", node.getReplicaCount());
+    json.writeNumberField("leaderCount", node.getLeaderCount());
+    json.writeNumberField("slotCount", node.getSlotCount());
+    json.writeNumberField("replicaLoad", node.getReplicaLoad());
+    json.writeNumberField("leaderLoad", node.getLeaderLoad());
+    json.writeNumberField("sizeBytes", node.getSizeBytes());
+    json.writeNumberField("connectionCount", node.getConnectionCount());
+  }
+
+  private static void writePartition(JsonGenerator json, PartitionStatus partition)
+      throws IOException {
+    json.writeNumberField("id", partition.getInfo().getId());
+    json.writeNumberField("firstSlot", partition.getInfo().getFirstSlot());
+    json.writeNumberField("endSlot", partition.getInfo().getEndSlot());
+    Json.writeEnum(json, "health", partition.getHealth(), "PARTITION_HEALTH_");
+    json.writeNumberField("leaderNodeId", partition.getLeaderNodeId());
+    writeIds(json, "replicaNodeIds", partition.getInfo().getReplicaNodeIdsList());
+    writeIds(json, "inSyncNodeIds", partition.getInSyncNodeIdsList());
+    json.writeNumberField("load", partition.getLoad());
+    json.writeNumberField("sizeBytes", partition.getSizeBytes());
+  }
+
+  private static void writeIds(JsonGenerator json, String field, List<Integer> ids)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (int id : ids) {
+      json.writeNumber(id);
+    }
+    json.writeEndArray();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.mailrun.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.wire.AdminError;
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.InitRequest;
+import dev.mailrun.cluster.wire.RecoverRequest;
+import dev.mailrun.cluster.wire.SetIntentRequest;
+import dev.mailrun.cluster.wire.StatusRequest;
+import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.server.rpc.Right;
+import java.util.List;
+
+/** The routes that show the cluster and change its membership. */
+final class ClusterRoutes {
+  private final ClusterAdmin admin;
+
+  ClusterRoutes(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.of(GET, "/v1/cluster", Right.READ, this::showStatus),
+        Route.of(POST, "/v1/cluster/init", Right.ADMIN, this::initializeCluster),
+        createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
+        createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
+        createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
+        Route.of(POST, "/v1/cluster/partitions/{id}/recover", Right.ADMIN, this::recoverPartition));
+  }
+
+  private void showStatus(Exchange exchange) {
+    execute(exchange, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()));
+  }
+
+  private void initializeCluster(Exchange exchange) {
+    JsonBody body = exchange.parseJsonBody("nodeCount", "replicationFactor", "partitionCount");
+    var init =
+        InitRequest.newBuilder()
+            .setExpectedNodeCount(body.getInt("nodeCount", 0))
+            .setReplicationFactor(body.getInt("replicationFactor", 0))
+            .setPartitionCount(body.getInt("partitionCount", 0));
+    execute(exchange, AdminRequest.newBuilder().setInit(init));
+  }
+
+  private Route createIntentRoute(String action, NodeIntent intent) {
+    return Route.of(
+        POST,
+        "/v1/cluster/nodes/{node}/" + action,
+        Right.ADMIN,
+        exchange -> {
+          String node = exchange.getPathParameter("{node}");
+          var setIntent = SetIntentRequest.newBuilder().setNode(node).setIntent(intent);
+          execute(exchange, AdminRequest.newBuilder().setSetIntent(setIntent));
+        });
+  }
+
+  private void recoverPartition(Exchange exchange) {
+    var recover =
+        RecoverRequest.newBuilder()
+            .setPartitionId(Math.clamp(exchange.getPathNumber("{id}"), 0, Integer.MAX_VALUE))
+            .setAcceptDataLoss(exchange.getQueryFlag("acceptDataLoss"));
+    execute(exchange, AdminRequest.newBuilder().setRecover(recover));
+  }
+
+  private void execute(Exchange exchange, AdminRequest.Builder request) {
+    admin.execute(
+        request.build(), exchange.guard(response -> exchange.respond(createResponse(response))));
+  }
+
+  private static Response createResponse(AdminResponse response) {
+    if (response.hasStatus()) {
+      return Response.json(OK, json -> ClusterJson.writeStatus(json, response.getStatus()));
+    }
+    if (response.hasRecovery()) {
+      return Response.json(OK, json -> ClusterJson.writeRecovery(json, response.getRecovery()));
+    }
+    throw createProblem(response.getError());
+  }
+
+  private static Problem createProblem(AdminError error) {
+    String detail = error.getMessage();
+    return switch (error.getCode()) {
+      case INVALID_ARGUMENT -> new Problem(BAD_REQUEST, "invalid_argument", detail);
+      case NOT_FOUND -> new Problem(NOT_FOUND, "not_found", detail);
+      case NOT_INITIALIZED -> new Problem(SERVICE_UNAVAILABLE, "not_initialized", detail);
+      case ALREADY_INITIALIZED -> new Problem(CONFLICT, "already_initialized", detail);
+      case NOT_ENOUGH_NODES -> new Problem(SERVICE_UNAVAILABLE, "not_enough_nodes", detail);
+      case FAILED_PRECONDITION -> new Problem(CONFLICT, "failed_precondition", detail);
+      default -> new Problem(SERVICE_UNAVAILABLE, "outcome_unknown", detail);
+    };
+  }
+}

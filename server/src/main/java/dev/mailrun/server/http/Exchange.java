@@ -1,0 +1,132 @@
+package dev.mailrun.server.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request and the means to answer it. It is confined to the node's loop. The getters throw a
+ * {@link Problem} for invalid input.
+ */
+public final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  private final Route route;
+  private final RequestTarget target;
+  private final HttpHeaders headers;
+  private final Consumer<Response> responder;
+  private byte[] body = {};
+  private boolean answered;
+
+  Exchange(Route route, RequestTarget target, HttpHeaders headers, Consumer<Response> responder) {
+    this.route = route;
+    this.target = target;
+    this.headers = headers;
+    this.responder = responder;
+  }
+
+  Route getRoute() {
+    return route;
+  }
+
+  /** Runs the route's handler. The exchange takes ownership of {@code requestBody}. */
+  void dispatch(byte[] requestBody) {
+    body = requestBody;
+    runGuarded(route.handler(), this);
+  }
+
+  /** Returns the ID or name in the segment that the route's pattern calls {@code placeholder}. */
+  public String getPathParameter(String placeholder) {
+    String value = target.segments().get(route.segments().indexOf(placeholder));
+    return Utf8.checkName(value, placeholder);
+  }
+
+  public long getPathNumber(String placeholder) {
+    return parseNumber(getPathParameter(placeholder), placeholder);
+  }
+
+  public @Nullable String getQueryParameter(String name) {
+    return target.parameters().get(name);
+  }
+
+  /** Returns a query parameter that must be a non-negative integer. */
+  public long getQueryNumber(String name, long defaultValue) {
+    String text = getQueryParameter(name);
+    return text == null ? defaultValue : parseNumber(text, name);
+  }
+
+  public boolean getQueryFlag(String name) {
+    String text = getQueryParameter(name);
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw Problem.invalidArgument(name + " must be true or false, but is \"" + text + "\"");
+    }
+    return "true".equals(text);
+  }
+
+  /** Returns a header that may appear once, with one char for each byte of its value. */
+  public @Nullable String getRawHeader(CharSequence name) {
+    Iterator<String> values = headers.valueStringIterator(name);
+    String value = values.hasNext() ? values.next() : null;
+    if (values.hasNext()) {
+      throw Problem.invalidArgument("The header " + name + " appears twice");
+    }
+    return value;
+  }
+
+  public byte[] getBody() {
+    return body;
+  }
+
+  public JsonBody parseJsonBody(String... allowedFields) {
+    return JsonBody.parse(body, List.of(allowedFields));
+  }
+
+  /** Sends the answer. Later calls have no effect. */
+  public void respond(Response response) {
+    if (!answered) {
+      answered = true;
+      responder.accept(response);
+    }
+  }
+
+  /**
+   * Wraps the callback of an asynchronous operation, so that an exception answers this request
+   * instead of reaching the node's loop.
+   */
+  public <T> Consumer<T> guard(Consumer<T> callback) {
+    return value -> runGuarded(callback, value);
+  }
+
+  private <T> void runGuarded(Consumer<T> action, T argument) {
+    try {
+      action.accept(argument);
+    } catch (Problem problem) {
+      respond(problem.toResponse());
+    } catch (RuntimeException e) {
+      // The pattern is logged instead of the URL, which can contain a token.
+      LOG.error("{} {} failed", route.method(), route.getPattern(), e);
+      String detail = "The node failed to answer, and the request may have taken effect";
+      respond(
+          new Problem(HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal_error", detail)
+              .toResponse());
+    }
+  }
+
+  private static long parseNumber(String text, String name) {
+    try {
+      long value = Long.parseLong(text);
+      if (value >= 0) {
+        return value;
+      }
+    } catch (NumberFormatException e) {
+      // Reported below, like a negative value.
+    }
+    throw Problem.invalidArgument(
+        name + " must be a non-negative integer, but is \"" + text + "\"");
+  }
+}

@@ -1,0 +1,106 @@
+package dev.mailrun.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEventEntry;
+import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.WaitEntry;
+import java.io.IOException;
+import java.util.List;
+
+/** The JSON form of history entries. An open entry has a null outcome and a null recordedAt. */
+final class HistoryJson {
+  private HistoryJson() {}
+
+  static void writeEntries(JsonGenerator json, List<HistoryEntry> entries, int firstPosition)
+      throws IOException {
+    json.writeArrayFieldStart("entries");
+    for (int index = 0; index < entries.size(); index++) {
+      json.writeStartObject();
+      json.writeNumberField("position", firstPosition + index);
+      writeEntry(json, entries.get(index));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeEntry(JsonGenerator json, HistoryEntry entry) throws IOException {
+    Json.writeEnum(json, "type", entry.getKindCase(), "");
+    RunJson.writeTime(json, "recordedAt", entry.getRecordedAt() != 0, entry.getRecordedAt());
+    switch (entry.getKindCase()) {
+      case WAIT -> writeWait(json, entry.getWait());
+      case STEP -> writeStep(json, entry.getStep());
+      case MARKER -> writeMarker(json, entry.getMarker());
+      case CLOSE_MAILBOX ->
+          Json.writeList(
+              json, "events", entry.getCloseMailbox().getEventsList(), RunJson::writeEvent);
+      case START_CHILD -> writeStartChild(json, entry.getStartChild());
+      case SEND_EVENT -> writeSendEvent(json, entry.getSendEvent());
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  private static void writeWait(JsonGenerator json, WaitEntry wait) throws IOException {
+    RunJson.writeWaitRequest(json, wait);
+    json.writeStringField(
+        "outcome",
+        switch (wait.getResolution()) {
+          case WAIT_RESOLUTION_EVENTS -> "event";
+          case WAIT_RESOLUTION_TIMEOUT -> "timeout";
+          case WAIT_RESOLUTION_CANCELLED -> "cancelled";
+          case WAIT_RESOLUTION_OPEN, UNRECOGNIZED -> null;
+        });
+    Json.writeList(json, "events", wait.getEventsList(), RunJson::writeEvent);
+  }
+
+  private static void writeStep(JsonGenerator json, StepEntry step) throws IOException {
+    json.writeStringField("name", step.getName());
+    json.writeStringField("outcome", step.hasFailure() ? "failed" : "completed");
+    if (step.hasFailure()) {
+      RunJson.writeFailure(json, step.getFailure());
+      json.writeBooleanField("willRetry", step.getWillRetry());
+    } else if (!step.getResult().getData().isEmpty()) {
+      Payloads.writePayload(json, "result", step.getResult());
+    }
+  }
+
+  private static void writeMarker(JsonGenerator json, MarkerEntry marker) throws IOException {
+    Json.writeEnum(json, "kind", marker.getKind(), "MARKER_KIND_");
+    json.writeStringField("name", marker.getName());
+    json.writeNumberField("value", marker.getValue());
+  }
+
+  private static void writeStartChild(JsonGenerator json, StartChildEntry child)
+      throws IOException {
+    json.writeStringField("runId", child.getRunId());
+    json.writeStringField("workflow", child.getWorkflow());
+    writeDeliveryOutcome(json, child.getResult());
+    if (child.hasInput()) {
+      Payloads.writePayload(json, "input", child.getInput());
+    }
+  }
+
+  private static void writeSendEvent(JsonGenerator json, SendEventEntry send) throws IOException {
+    json.writeStringField("runId", send.getRunId());
+    json.writeStringField("name", send.getName());
+    writeDeliveryOutcome(json, send.getResult());
+    if (send.getSequence() != 0) {
+      json.writeNumberField("sequence", send.getSequence());
+    }
+    if (send.hasPayload()) {
+      Payloads.writePayload(json, "payload", send.getPayload());
+    }
+  }
+
+  private static void writeDeliveryOutcome(JsonGenerator json, ResultCode result)
+      throws IOException {
+    if (result == ResultCode.RESULT_CODE_UNSPECIFIED) {
+      json.writeNullField("outcome");
+    } else {
+      Json.writeEnum(json, "outcome", result, "RESULT_CODE_");
+    }
+  }
+}

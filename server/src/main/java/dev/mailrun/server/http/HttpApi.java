@@ -1,0 +1,63 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.transport.client.ClusterClient;
+import dev.mailrun.transport.netty.Addresses;
+import dev.mailrun.transport.netty.NettyEventLoop;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Connects the HTTP API to a running node. */
+public final class HttpApi {
+  /** The parts of the node that the API uses. */
+  public record Environment(
+      NettyEventLoop loop,
+      ClusterClient client,
+      ClusterMember member,
+      PrometheusMeterRegistry registry) {}
+
+  private record ClusterRunService(ClusterClient client, Duration timeout) implements RunService {
+    @Override
+    public void submit(Command command, Consumer<CommandResult> callback) {
+      client.submit(command, timeout.toNanos(), callback);
+    }
+
+    @Override
+    public void query(Query query, Consumer<QueryResult> callback) {
+      client.query(query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);
+    }
+  }
+
+  private HttpApi() {}
+
+  /** Listens on {@code address} until the result is closed. It must be called on the loop. */
+  public static Closeable start(
+      Environment environment, String address, HttpSettings settings, NodeSecurity security)
+      throws IOException {
+    ClusterMember member = environment.member();
+    HealthMetrics.register(environment.registry(), member);
+    List<Route> routes =
+        RouteTable.createRoutes(
+            new ClusterRunService(environment.client(), settings.requestTimeout()),
+            member.getAdmin(),
+            member::isReady,
+            environment.registry(),
+            security.webhooks());
+    InetSocketAddress parsed = Addresses.parse(address);
+    var resolved =
+        new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
+    return new HttpListener(
+        environment.loop(), resolved, routes, settings, security, environment.registry());
+  }
+}

@@ -1,0 +1,298 @@
+package dev.mailrun.server.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+
+import dev.mailrun.protocol.ResultCode;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. It executes one request at a time, so pipelined requests take effect and
+ * are answered in order; reading pauses while one is queued.
+ *
+ * <p>A request ends when its body has been read and its response has been written, in either order.
+ * After an early refusal the rest of the body is discarded, because closing a socket with unread
+ * input resets it and the client could lose the response.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** How long a client has to read the answer to a request that cannot be read to its end. */
+  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(2);
+
+  private enum State {
+    IDLE,
+    READING_BODY,
+    EXECUTING,
+    RESPONDING,
+    CLOSED
+  }
+
+  private final HttpServer server;
+  private final Channel channel;
+  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(1);
+  private State state = State.IDLE;
+  private long deadlineNanos;
+  private @Nullable HttpRequest request;
+  private @Nullable Exchange exchange;
+  private @Nullable RequestBody body;
+  private boolean keepAlive;
+  private boolean inputComplete;
+  private boolean responseWritten;
+  private boolean draining;
+
+  HttpConnection(HttpServer server, Channel channel) {
+    this.server = server;
+    this.channel = channel;
+    setTimeout(server.getSettings().idleTimeout());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    pipelinedMessages.add((HttpObject) message);
+    drainMessages();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    // The body of an executing request stays reserved until the cluster has answered.
+    if (state != State.EXECUTING) {
+      releaseBody();
+    }
+    state = State.CLOSED;
+    pipelinedMessages.forEach(ReferenceCountUtil::release);
+    pipelinedMessages.clear();
+    server.removeConnection(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // Only the type is logged: messages of the TLS and HTTP decoders quote the client's input.
+    LOG.debug("Closing {} after {}", channel.remoteAddress(), cause.getClass().getName());
+    close();
+  }
+
+  boolean isExecuting() {
+    return state == State.EXECUTING;
+  }
+
+  void checkTimeout(long nowNanos) {
+    if (state == State.EXECUTING || nowNanos - deadlineNanos < 0) {
+      return;
+    }
+    if (state == State.READING_BODY) {
+      String detail = "The request body did not arrive within the transfer timeout";
+      abortRequest(new Problem(HttpResponseStatus.REQUEST_TIMEOUT, "request_timeout", detail));
+    } else {
+      close();
+    }
+  }
+
+  void close() {
+    var _ = channel.close();
+  }
+
+  private void drainMessages() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    try {
+      while (!pipelinedMessages.isEmpty() && !inputComplete && state != State.CLOSED) {
+        HttpObject message = pipelinedMessages.remove();
+        try {
+          handleMessage(message);
+        } finally {
+          ReferenceCountUtil.release(message);
+        }
+      }
+    } finally {
+      draining = false;
+    }
+    if (channel.config().isAutoRead() != pipelinedMessages.isEmpty()) {
+      channel.config().setAutoRead(pipelinedMessages.isEmpty());
+    }
+  }
+
+  private void handleMessage(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      abortRequest(describeDecoderFailure(message.decoderResult().cause()));
+      return;
+    }
+    try {
+      if (message instanceof HttpRequest head) {
+        beginRequest(head);
+      }
+      if (message instanceof HttpContent content) {
+        readContent(content);
+      }
+    } catch (Problem problem) {
+      refuseRequest(problem);
+    }
+  }
+
+  private void beginRequest(HttpRequest head) {
+    state = State.READING_BODY;
+    request = head;
+    keepAlive = HttpUtil.isKeepAlive(head);
+    setTimeout(server.getSettings().transferTimeout());
+    server.admitRequest(this);
+    exchange = server.getRouter().openExchange(head, this::sendResponse);
+    int maxBodyBytes = exchange.getRoute().maxBodyBytes();
+    body = new RequestBody(server.getBudget(), maxBodyBytes, HttpUtil.getContentLength(head, -1L));
+    if (HttpUtil.is100ContinueExpected(head)) {
+      var _ =
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void readContent(HttpContent content) {
+    inputComplete = content instanceof LastHttpContent;
+    if (state != State.READING_BODY || body == null || exchange == null) {
+      finishRequestIfComplete();
+      return;
+    }
+    body.append(content.content());
+    if (inputComplete) {
+      state = State.EXECUTING;
+      exchange.dispatch(body.toByteArray());
+    }
+  }
+
+  private void refuseRequest(Problem problem) {
+    // A client that waits for "100 Continue" may or may not send its body after a refusal.
+    if (request != null && HttpUtil.is100ContinueExpected(request)) {
+      abortRequest(problem);
+    } else {
+      sendResponse(problem.toResponse());
+    }
+  }
+
+  /** Answers a request whose end may never arrive, and closes the connection. */
+  private void abortRequest(Problem problem) {
+    keepAlive = false;
+    if (state != State.RESPONDING) {
+      sendResponse(problem.toResponse());
+    }
+    setTimeout(LINGER_TIMEOUT);
+  }
+
+  private void sendResponse(Response response) {
+    releaseBody();
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.RESPONDING;
+    setTimeout(server.getSettings().transferTimeout());
+    FullHttpResponse message = reserveResponse(response);
+    int byteCount = message.content().readableBytes();
+    server.countResponse(message.status());
+    message.headers().add(HttpHeaderNames.DATE, server.getDate());
+    if (!keepAlive) {
+      message.headers().add(CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
+      message.headers().add(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    var _ =
+        channel
+            .writeAndFlush(message)
+            .addListener(write -> onResponseWritten(byteCount, write.isSuccess()));
+  }
+
+  /** Only the answer to a read may be replaced by a refusal, since a read has no effect. */
+  private FullHttpResponse reserveResponse(Response response) {
+    FullHttpResponse message = response.getMessage();
+    int byteCount = message.content().readableBytes();
+    if (request != null && request.method().equals(HttpMethod.GET)) {
+      if (server.getBudget().tryReserve(byteCount, byteCount)) {
+        return message;
+      }
+      String detail = "The node has no buffer space for the response";
+      message =
+          Problem.fromResult(ResultCode.RESULT_CODE_OVERLOADED, detail).toResponse().getMessage();
+    }
+    server.getBudget().reserve(message.content().readableBytes());
+    return message;
+  }
+
+  private void onResponseWritten(int byteCount, boolean success) {
+    server.getBudget().release(byteCount);
+    if (!success) {
+      close();
+      return;
+    }
+    responseWritten = true;
+    finishRequestIfComplete();
+    drainMessages();
+  }
+
+  private void finishRequestIfComplete() {
+    if (!inputComplete || !responseWritten || state == State.CLOSED) {
+      return;
+    }
+    if (!keepAlive) {
+      close();
+      return;
+    }
+    state = State.IDLE;
+    request = null;
+    inputComplete = false;
+    responseWritten = false;
+    setTimeout(server.getSettings().idleTimeout());
+  }
+
+  private void releaseBody() {
+    if (body != null) {
+      body.release();
+    }
+    body = null;
+    exchange = null;
+  }
+
+  private void setTimeout(Duration timeout) {
+    deadlineNanos = server.getCoarseNanoTime() + timeout.toNanos();
+  }
+
+  private static Problem describeDecoderFailure(Throwable cause) {
+    return switch (cause) {
+      case TooLongHttpLineException _ ->
+          new Problem(
+              HttpResponseStatus.REQUEST_URI_TOO_LONG,
+              "uri_too_long",
+              "The request line exceeds " + HttpServer.MAX_REQUEST_LINE_BYTES + " bytes");
+      case TooLongHttpHeaderException _ ->
+          new Problem(
+              HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+              "headers_too_large",
+              "The request headers exceed " + HttpServer.MAX_HEADER_BYTES + " bytes");
+      default ->
+          new Problem(
+              HttpResponseStatus.BAD_REQUEST,
+              "malformed_request",
+              "The request is not valid HTTP/1.1: " + cause.getMessage());
+    };
+  }
+}

@@ -1,0 +1,88 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.transport.netty.NettyEventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The listening socket of an {@link HttpServer}. Closing it leaves accepted connections open. */
+final class HttpListener implements Closeable {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private final NettyEventLoop loop;
+  private final HttpServer server;
+  private final Channel channel;
+
+  /** Starts to listen. It must be called on {@code loop}. */
+  HttpListener(
+      NettyEventLoop loop,
+      InetSocketAddress address,
+      List<Route> routes,
+      HttpSettings settings,
+      NodeSecurity security,
+      MeterRegistry registry)
+      throws IOException {
+    boolean loopback = address.getAddress().isLoopbackAddress();
+    var accessControl = new AccessControl(security.authorizer(), loopback, settings.allowedHosts());
+    this.loop = loop;
+    this.server = new HttpServer(settings, new Router(routes, accessControl), registry);
+    this.channel = bind(address, security.serverTls());
+    tick();
+  }
+
+  InetSocketAddress getLocalAddress() {
+    return (InetSocketAddress) channel.localAddress();
+  }
+
+  @Override
+  public void close() {
+    var _ = channel.close();
+  }
+
+  private Channel bind(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
+    var initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel accepted) {
+            if (tls != null) {
+              accepted.pipeline().addLast(tls.newHandler(accepted.alloc()));
+            }
+            server.addConnection(accepted);
+          }
+        };
+    // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
+    ChannelFuture result =
+        new ServerBootstrap()
+            .group(loop.getGroup())
+            .channel(loop.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(initializer)
+            .register();
+    if (result.isSuccess()) {
+      result = result.channel().bind(address);
+    }
+    if (!result.isSuccess()) {
+      var _ = result.channel().close();
+      throw new IOException("Cannot listen on " + address + ": " + result.cause(), result.cause());
+    }
+    return result.channel();
+  }
+
+  private void tick() {
+    server.tick(loop.getNanoTime());
+    if (channel.isOpen()) {
+      loop.schedule(TICK_INTERVAL.toNanos(), this::tick);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.protocol.ResultCode;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.time.Instant;
+import java.util.Date;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * The state that all HTTP connections share: the routes, the connection limit, the buffer budget
+ * and a coarse clock for timeouts. It is confined to the loop on which its channels run.
+ */
+final class HttpServer {
+  static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
+  static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_PIPELINED_REQUESTS = 4_096;
+
+  private final HttpSettings settings;
+  private final Router router;
+  private final BufferBudget budget;
+  private final MeterRegistry registry;
+  private final IntObjectMap<Counter> responseCounters = new IntObjectHashMap<>();
+
+  /** Ordered by the start of the latest request, oldest first. */
+  private final SequencedSet<HttpConnection> connections = new LinkedHashSet<>();
+
+  private long coarseNanoTime;
+  private AsciiString date = AsciiString.EMPTY_STRING;
+
+  HttpServer(HttpSettings settings, Router router, MeterRegistry registry) {
+    this.settings = settings;
+    this.router = router;
+    this.budget = new BufferBudget(settings.maxBufferedBytes());
+    this.registry = registry;
+    Gauge.builder("mailrun.http.connections", connections::size).register(registry);
+    Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes).register(registry);
+  }
+
+  /** Serves HTTP on a channel that was just accepted. */
+  void addConnection(Channel channel) {
+    if (connections.size() >= settings.maxConnections()) {
+      evictConnection();
+    }
+    var connection = new HttpConnection(this, channel);
+    connections.add(connection);
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES);
+    channel.pipeline().addLast(new HttpServerCodec(limits, MAX_PIPELINED_REQUESTS), connection);
+  }
+
+  /** Closes the connection that has waited for its client the longest, if any is waiting. */
+  private void evictConnection() {
+    for (HttpConnection connection : connections) {
+      if (!connection.isExecuting()) {
+        connections.remove(connection);
+        connection.close();
+        return;
+      }
+    }
+  }
+
+  void removeConnection(HttpConnection connection) {
+    connections.remove(connection);
+  }
+
+  /** Refuses a request while every permitted connection is executing one. */
+  void admitRequest(HttpConnection connection) {
+    connections.addLast(connection);
+    if (connections.size() > settings.maxConnections()) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_OVERLOADED,
+          "The node has reached its limit of " + settings.maxConnections() + " HTTP connections");
+    }
+  }
+
+  /** Advances the coarse clock and applies the timeouts. It is called periodically. */
+  @SuppressWarnings("JavaUtilDate") // DateFormatter takes no other type.
+  void tick(long nowNanos) {
+    coarseNanoTime = nowNanos;
+    date = AsciiString.of(DateFormatter.format(Date.from(Instant.now())));
+    for (HttpConnection connection : List.copyOf(connections)) {
+      connection.checkTimeout(nowNanos);
+    }
+  }
+
+  void countResponse(HttpResponseStatus status) {
+    Counter counter = responseCounters.get(status.code());
+    if (counter == null) {
+      counter =
+          registry.counter("mailrun.http.responses", "status", status.codeAsText().toString());
+      responseCounters.put(status.code(), counter);
+    }
+    counter.increment();
+  }
+
+  HttpSettings getSettings() {
+    return settings;
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  BufferBudget getBudget() {
+    return budget;
+  }
+
+  long getCoarseNanoTime() {
+    return coarseNanoTime;
+  }
+
+  AsciiString getDate() {
+    return date;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.mailrun.server.http;
+
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * The limits and timeouts of the HTTP port.
+ *
+ * @param maxConnections the connection count above which the longest-idle connection is closed
+ * @param maxBufferedBytes the total size of request and response bodies that the node holds
+ * @param idleTimeout how long a connection may stay open without a complete request head
+ * @param transferTimeout how long a client may take to send a body or to read a response
+ * @param requestTimeout how long the node retries a request within the cluster before it answers
+ * @param allowedHosts the host names, in lower case, that a node without tokens answers to on
+ *     loopback in addition to {@code localhost} and IP addresses
+ */
+public record HttpSettings(
+    int maxConnections,
+    long maxBufferedBytes,
+    Duration idleTimeout,
+    Duration transferTimeout,
+    Duration requestTimeout,
+    Set<String> allowedHosts) {
+
+  public static final HttpSettings DEFAULTS =
+      new HttpSettings(
+          8_192,
+          64L << 20,
+          Duration.ofSeconds(75),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(5),
+          Set.of());
+}

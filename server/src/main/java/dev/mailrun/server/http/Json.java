@@ -1,0 +1,115 @@
+package dev.mailrun.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
+import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
+import com.fasterxml.jackson.core.filter.TokenFilter;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import dev.mailrun.protocol.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Streaming JSON input and output. Users' values are copied as text and never converted. */
+public final class Json {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
+                  .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
+                  .build())
+          .build();
+
+  /** Writes the fields of an object. */
+  public interface FieldWriter {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  /** Writes the fields of the object that represents one list element. */
+  public interface ElementWriter<T> {
+    void write(JsonGenerator json, T element) throws IOException;
+  }
+
+  private Json() {}
+
+  static byte[] writeObject(FieldWriter fields) {
+    var output = new ByteArrayBuilder();
+    try (JsonGenerator json = FACTORY.createGenerator(output)) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  /** Writes a field whose value is an array with one object for each of {@code elements}. */
+  public static <T> void writeList(
+      JsonGenerator json, String field, Iterable<T> elements, ElementWriter<T> writer)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (T element : elements) {
+      json.writeStartObject();
+      writer.write(json, element);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** Writes a protobuf enum constant in lower case and without {@code prefix}. */
+  static void writeEnum(JsonGenerator json, String field, Enum<?> value, String prefix)
+      throws IOException {
+    json.writeStringField(field, value.name().replace(prefix, "").toLowerCase(Locale.ROOT));
+  }
+
+  static JsonParser createParser(String text) throws IOException {
+    return FACTORY.createParser(text);
+  }
+
+  /** Returns whether {@code text} is exactly one JSON value. */
+  static boolean isValid(String text) {
+    try (JsonParser parser = createParser(text)) {
+      if (parser.nextToken() == null) {
+        return false;
+      }
+      parser.skipChildren();
+      return parser.nextToken() == null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Returns the text of the string or number at {@code pointer}, or null if there is none. */
+  static @Nullable String findScalar(byte[] document, JsonPointer pointer) {
+    try (JsonParser parser =
+        new FilteringParserDelegate(
+            FACTORY.createParser(document),
+            new JsonPointerBasedFilter(pointer),
+            TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
+            false)) {
+      JsonToken token = parser.nextToken();
+      boolean found = token != null && (token == JsonToken.VALUE_STRING || token.isNumeric());
+      return found ? parser.getText() : null;
+    } catch (IOException e) {
+      throw describeSyntaxError(e);
+    }
+  }
+
+  static Problem describeSyntaxError(IOException error) {
+    String cause =
+        error instanceof JsonProcessingException jsonError
+            ? jsonError.getOriginalMessage()
+            : error.getMessage();
+    return Problem.invalidArgument("The request body is not valid JSON: " + cause);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.mailrun.server.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request body that is a JSON object with known fields. It keeps the source text of each value,
+ * so that a workflow input is stored exactly as it was written. An empty body has no fields.
+ */
+public final class JsonBody {
+  private record Value(JsonToken type, String text, String source) {}
+
+  private final Map<String, Value> values = new HashMap<>();
+
+  private JsonBody() {}
+
+  static JsonBody parse(byte[] body, List<String> allowedFields) {
+    var result = new JsonBody();
+    String text = Utf8.decode(body, body.length, "The request body");
+    try (JsonParser parser = Json.createParser(text)) {
+      JsonToken first = parser.nextToken();
+      if (first == null) {
+        return result;
+      }
+      if (first == JsonToken.START_OBJECT) {
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+          result.readField(parser, text, allowedFields);
+        }
+      }
+      if (first != JsonToken.START_OBJECT || parser.nextToken() != null) {
+        throw Problem.invalidArgument("The request body must be one JSON object");
+      }
+      return result;
+    } catch (IOException e) {
+      throw Json.describeSyntaxError(e);
+    }
+  }
+
+  private void readField(JsonParser parser, String document, List<String> allowedFields)
+      throws IOException {
+    String name = parser.currentName();
+    if (!allowedFields.contains(name)) {
+      throw Problem.invalidArgument("Unknown field \"" + name + "\"; expected " + allowedFields);
+    }
+    JsonToken type = parser.nextToken();
+    int start = (int) parser.currentTokenLocation().getCharOffset();
+    String text = parser.skipChildren().getText();
+    int end = (int) parser.currentLocation().getCharOffset();
+    if (values.put(name, new Value(type, text, document.substring(start, end))) != null) {
+      throw Problem.invalidArgument("The field \"" + name + "\" appears twice");
+    }
+  }
+
+  /** Returns the JSON text of a field of any type. */
+  public @Nullable String getSource(String field) {
+    Value value = values.get(field);
+    return value == null ? null : value.source();
+  }
+
+  public @Nullable String getString(String field) {
+    Value value = values.get(field);
+    if (value == null || value.type() == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    if (value.type() != JsonToken.VALUE_STRING) {
+      throw Problem.invalidArgument("The field \"" + field + "\" must be a string");
+    }
+    return value.text();
+  }
+
+  public int getInt(String field, int defaultValue) {
+    Value value = values.get(field);
+    if (value == null || value.type() == JsonToken.VALUE_NULL) {
+      return defaultValue;
+    }
+    if (!value.source().matches("[0-9]{1,9}")) {
+      throw Problem.invalidArgument("The field \"" + field + "\" must be a non-negative integer");
+    }
+    return Integer.parseInt(value.source());
+  }
+
+  public String requireString(String field) {
+    String text = getString(field);
+    if (text == null) {
+      throw Problem.invalidArgument("The field \"" + field + "\" is required");
+    }
+    return text;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.mailrun.server.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
+import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
+
+import dev.mailrun.protocol.ResultCode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * An error answer, rendered as an RFC 9457 problem document. Only the codes {@code outcome_unknown}
+ * and {@code internal_error} leave open whether the request took effect; every other code is a
+ * refusal. It has no stack trace, because refusals must stay cheap under overload.
+ */
+public final class Problem extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final transient HttpResponseStatus status;
+  private final String code;
+  private final transient Map<String, String> members = new LinkedHashMap<>();
+  private final transient Map<AsciiString, String> headers = new LinkedHashMap<>();
+
+  public Problem(HttpResponseStatus status, String code, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.code = code;
+  }
+
+  public static Problem invalidArgument(String detail) {
+    return fromResult(ResultCode.RESULT_CODE_INVALID_ARGUMENT, detail);
+  }
+
+  /** Translates the code of a command or query that did not succeed. */
+  public static Problem fromResult(ResultCode result, String detail) {
+    return switch (result) {
+      case RESULT_CODE_INVALID_ARGUMENT -> new Problem(BAD_REQUEST, "invalid_argument", detail);
+      case RESULT_CODE_UNAUTHENTICATED -> new Problem(UNAUTHORIZED, "unauthenticated", detail);
+      case RESULT_CODE_PERMISSION_DENIED -> new Problem(FORBIDDEN, "permission_denied", detail);
+      case RESULT_CODE_RUN_NOT_FOUND -> new Problem(NOT_FOUND, "run_not_found", detail);
+      case RESULT_CODE_EVENT_NOT_FOUND -> new Problem(NOT_FOUND, "event_not_found", detail);
+      case RESULT_CODE_RUN_CLOSED -> new Problem(CONFLICT, "run_closed", detail);
+      case RESULT_CODE_EVENT_CLOSED -> new Problem(CONFLICT, "event_closed", detail);
+      case RESULT_CODE_PAYLOAD_TOO_LARGE ->
+          new Problem(REQUEST_ENTITY_TOO_LARGE, "payload_too_large", detail);
+      case RESULT_CODE_QUOTA_EXCEEDED ->
+          new Problem(REQUEST_ENTITY_TOO_LARGE, "quota_exceeded", detail);
+      case RESULT_CODE_OVERLOADED -> new Problem(TOO_MANY_REQUESTS, "overloaded", detail);
+      case RESULT_CODE_DISK_FULL -> new Problem(SERVICE_UNAVAILABLE, "disk_full", detail);
+      case RESULT_CODE_NOT_LEADER, RESULT_CODE_SLOT_MOVED, RESULT_CODE_UNAVAILABLE ->
+          new Problem(SERVICE_UNAVAILABLE, "unavailable", detail);
+      default ->
+          new Problem(
+              SERVICE_UNAVAILABLE,
+              "outcome_unknown",
+              "The request may or may not have taken effect. Retry it, a send with the same"
+                  + " reference ID.");
+    };
+  }
+
+  /** Adds an extension member to the document. */
+  Problem withMember(String name, String value) {
+    members.put(name, value);
+    return this;
+  }
+
+  Problem withHeader(AsciiString name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+
+  Response toResponse() {
+    String message = getMessage();
+    String detail = message == null || message.isEmpty() ? code.replace('_', ' ') : message;
+    byte[] document =
+        Json.writeObject(
+            json -> {
+              json.writeStringField("title", status.reasonPhrase());
+              json.writeNumberField("status", status.code());
+              json.writeStringField("code", code);
+              json.writeStringField("detail", detail);
+              for (Map.Entry<String, String> member : members.entrySet()) {
+                json.writeStringField(member.getKey(), member.getValue());
+              }
+            });
+    var response = new Response(status, "application/problem+json", document);
+    headers.forEach(response::setHeader);
+    if (status.equals(TOO_MANY_REQUESTS) || status.equals(SERVICE_UNAVAILABLE)) {
+      response.setHeader(HttpHeaderNames.RETRY_AFTER, "1");
+    } else if (status.equals(UNAUTHORIZED)) {
+      response.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+}

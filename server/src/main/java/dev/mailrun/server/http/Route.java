@@ -1,0 +1,50 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.server.rpc.Right;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of the route table.
+ *
+ * @param segments the path pattern, in which a segment in braces matches any text
+ * @param right the right that the caller's token must have, or null for a public route
+ * @param handler answers the exchange now or later, or throws a {@link Problem}
+ */
+public record Route(
+    HttpMethod method,
+    List<String> segments,
+    @Nullable Right right,
+    int maxBodyBytes,
+    Consumer<Exchange> handler) {
+  private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
+
+  public static Route of(
+      HttpMethod method, String pattern, @Nullable Right right, Consumer<Exchange> handler) {
+    List<String> segments = List.of(pattern.substring(1).split("/", -1));
+    return new Route(method, segments, right, DEFAULT_MAX_BODY_BYTES, handler);
+  }
+
+  public Route withMaxBodyBytes(int byteCount) {
+    return new Route(method, segments, right, byteCount, handler);
+  }
+
+  public String getPattern() {
+    return "/" + String.join("/", segments);
+  }
+
+  boolean matchesPath(List<String> path) {
+    if (path.size() != segments.size()) {
+      return false;
+    }
+    for (int index = 0; index < path.size(); index++) {
+      String segment = segments.get(index);
+      if (!segment.startsWith("{") && !segment.equals(path.get(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.server.security.Webhook;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Every route of a node. A new route is added here and to {@code openapi.yaml}. */
+final class RouteTable {
+  private RouteTable() {}
+
+  static List<Route> createRoutes(
+      RunService runs,
+      ClusterAdmin admin,
+      BooleanSupplier readiness,
+      PrometheusMeterRegistry registry,
+      Map<String, Webhook> webhooks) {
+    var sendRoutes = new SendRoutes(runs);
+    return Stream.of(
+            sendRoutes.getRoutes(),
+            new WebhookRoutes(webhooks, sendRoutes).getRoutes(),
+            new RunCommandRoutes(runs).getRoutes(),
+            new RunQueryRoutes(runs).getRoutes(),
+            new RunListRoutes(runs).getRoutes(),
+            new DeadLetterRoutes(runs).getRoutes(),
+            new ClusterRoutes(admin).getRoutes(),
+            new MonitoringRoutes(readiness, registry).getRoutes(),
+            List.of(
+                StaticResources.createRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))
+        .flatMap(List::stream)
+        .toList();
+  }
+}

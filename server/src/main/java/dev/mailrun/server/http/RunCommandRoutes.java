@@ -1,0 +1,101 @@
+package dev.mailrun.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.CancelRun;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.ResumeRun;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.server.rpc.Right;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The routes that start, cancel, terminate and resume a run. */
+final class RunCommandRoutes {
+  /** Room for the workflow name and the field names around the input. */
+  private static final int START_ENVELOPE_BYTES = 8 << 10;
+
+  private final RunService runs;
+
+  RunCommandRoutes(RunService runs) {
+    this.runs = runs;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.of(PUT, "/v1/runs/{runId}", Right.SEND, this::startRun)
+            .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES + START_ENVELOPE_BYTES),
+        Route.of(POST, "/v1/runs/{runId}/cancel", Right.ADMIN, this::cancelRun),
+        Route.of(POST, "/v1/runs/{runId}/terminate", Right.ADMIN, this::terminateRun),
+        Route.of(POST, "/v1/runs/{runId}/resume", Right.ADMIN, this::resumeRun));
+  }
+
+  private void startRun(Exchange exchange) {
+    JsonBody body = exchange.parseJsonBody("workflow", "input");
+    StartRun.Builder start =
+        StartRun.newBuilder()
+            .setWorkflow(Utf8.checkName(body.requireString("workflow"), "workflow"))
+            .setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
+    String input = body.getSource("input");
+    if (input != null) {
+      start.setInput(Payload.newBuilder().setData(ByteString.copyFromUtf8(input)));
+    }
+    runs.submit(
+        createCommand(exchange).setStart(start).build(),
+        exchange.guard(result -> exchange.respond(describeStart(result))));
+  }
+
+  private static Response describeStart(CommandResult result) {
+    if (result.getCode() == ResultCode.RESULT_CODE_STARTED) {
+      return describeOutcome(HttpResponseStatus.CREATED, "started");
+    }
+    if (result.getCode() == ResultCode.RESULT_CODE_ALREADY_EXISTS) {
+      return describeOutcome(HttpResponseStatus.OK, "already_exists");
+    }
+    throw Problem.fromResult(result.getCode(), result.getMessage());
+  }
+
+  private void cancelRun(Exchange exchange) {
+    var cancel = CancelRun.newBuilder().setReason(readReason(exchange));
+    submitCommand(exchange, createCommand(exchange).setCancel(cancel), "cancel_requested");
+  }
+
+  private void terminateRun(Exchange exchange) {
+    var terminate = TerminateRun.newBuilder().setReason(readReason(exchange));
+    submitCommand(exchange, createCommand(exchange).setTerminate(terminate), "terminated");
+  }
+
+  private void resumeRun(Exchange exchange) {
+    var resume = ResumeRun.getDefaultInstance();
+    submitCommand(exchange, createCommand(exchange).setResume(resume), "resumed");
+  }
+
+  private void submitCommand(Exchange exchange, Command.Builder command, String outcome) {
+    runs.submit(
+        command.build(),
+        Results.onCommandSuccess(
+            exchange,
+            _ -> exchange.respond(describeOutcome(HttpResponseStatus.ACCEPTED, outcome))));
+  }
+
+  static Response describeOutcome(HttpResponseStatus status, String outcome) {
+    return Response.json(status, json -> json.writeStringField("outcome", outcome));
+  }
+
+  private static Command.Builder createCommand(Exchange exchange) {
+    return Command.newBuilder().setRunId(exchange.getPathParameter("{runId}"));
+  }
+
+  private static String readReason(Exchange exchange) {
+    return requireNonNullElse(exchange.parseJsonBody("reason").getString("reason"), "");
+  }
+}

@@ -1,0 +1,102 @@
+package dev.mailrun.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.WaitEntry;
+import java.io.IOException;
+
+/** The JSON form of runs and events. Each method writes fields into the current object. */
+final class RunJson {
+  static final String STATUS_PREFIX = "RUN_STATUS_";
+
+  private RunJson() {}
+
+  static void writeSummary(JsonGenerator json, RunDescription run) throws IOException {
+    json.writeStringField("runId", run.getRunId());
+    json.writeStringField("workflow", run.getWorkflow());
+    writeStatus(json, "status", run.getStatus());
+    json.writeNumberField("startedAt", run.getStartedAt());
+    writeTime(json, "closedAt", run.getClosedAt() != 0, run.getClosedAt());
+  }
+
+  static void writeDescription(JsonGenerator json, RunDescription run) throws IOException {
+    writeSummary(json, run);
+    Payloads.writePayload(json, "input", run.getInput());
+    Payloads.writePayload(json, "result", run.getResult());
+    Payloads.writePayload(json, "customStatus", run.getCustomStatus());
+    if (run.hasFailure()) {
+      writeFailure(json, run.getFailure());
+    }
+    if (run.hasOpenWait()) {
+      json.writeObjectFieldStart("openWait");
+      writeWaitRequest(json, run.getOpenWait());
+      json.writeEndObject();
+    } else {
+      json.writeNullField("openWait");
+    }
+    json.writeBooleanField("terminated", run.getTerminated());
+    json.writeNumberField("generation", run.getGeneration());
+    json.writeNumberField("historyLength", run.getHistoryLength());
+    json.writeBooleanField("historyPurged", run.getHistoryPurged());
+    json.writeNumberField("eventCount", run.getEventCount());
+    json.writeNumberField("unreadCount", run.getUnreadCount());
+    json.writeNumberField("deadLetterCount", run.getDeadLetterCount());
+    if (!run.getParentRunId().isEmpty()) {
+      json.writeStringField("parentRunId", run.getParentRunId());
+    }
+    if (!run.getFollowUpRunId().isEmpty()) {
+      json.writeStringField("followUpRunId", run.getFollowUpRunId());
+    }
+  }
+
+  static void writeWaitRequest(JsonGenerator json, WaitEntry wait) throws IOException {
+    json.writeArrayFieldStart("names");
+    for (String name : wait.getNamesList()) {
+      json.writeString(name);
+    }
+    json.writeEndArray();
+    writeTime(json, "deadline", wait.hasDeadline(), wait.getDeadline());
+    json.writeNumberField("openedAt", wait.getOpenedAt());
+    json.writeBooleanField("closeOnTimeout", wait.getCloseOnTimeout());
+  }
+
+  static void writeEvent(JsonGenerator json, MailboxEvent event) throws IOException {
+    json.writeNumberField("sequence", event.getSequence());
+    json.writeStringField("name", event.getName());
+    json.writeStringField("referenceId", event.getReferenceId());
+    json.writeNumberField("acceptedAt", event.getAcceptedAt());
+    if (event.getState() != EventState.EVENT_STATE_UNSPECIFIED) {
+      Json.writeEnum(json, "state", event.getState(), "EVENT_STATE_");
+    }
+    if (event.hasPayload()) {
+      Payloads.writePayload(json, "payload", event.getPayload());
+    }
+  }
+
+  static void writeFailure(JsonGenerator json, Failure failure) throws IOException {
+    json.writeObjectFieldStart("failure");
+    json.writeStringField("type", failure.getType());
+    json.writeStringField("message", failure.getMessage());
+    if (!failure.getStackTrace().isEmpty()) {
+      json.writeStringField("stackTrace", failure.getStackTrace());
+    }
+    json.writeEndObject();
+  }
+
+  static void writeStatus(JsonGenerator json, String field, RunStatus status) throws IOException {
+    Json.writeEnum(json, field, status, STATUS_PREFIX);
+  }
+
+  static void writeTime(JsonGenerator json, String field, boolean present, long epochMillis)
+      throws IOException {
+    if (present) {
+      json.writeNumberField(field, epochMillis);
+    } else {
+      json.writeNullField(field);
+    }
+  }
+}

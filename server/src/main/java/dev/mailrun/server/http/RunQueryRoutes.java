@@ -1,0 +1,124 @@
+package dev.mailrun.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.GetEvent;
+import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.server.rpc.Right;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
+
+/** The routes that read one run: its status, mailbox, payloads and history. */
+final class RunQueryRoutes {
+  private static final int MAX_WAIT_MILLIS = 300_000;
+
+  private final RunService runs;
+
+  RunQueryRoutes(RunService runs) {
+    this.runs = runs;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.of(GET, "/v1/runs/{runId}", Right.READ, this::describeRun),
+        Route.of(GET, "/v1/runs/{runId}/events", Right.READ, this::listEvents),
+        Route.of(GET, "/v1/runs/{runId}/events/{sequence}/payload", Right.READ, this::readPayload),
+        Route.of(GET, "/v1/runs/{runId}/history", Right.READ, this::readHistory));
+  }
+
+  private void describeRun(Exchange exchange) {
+    int waitMillis = (int) Math.min(exchange.getQueryNumber("waitMs", 0), MAX_WAIT_MILLIS);
+    answerQuery(
+        exchange,
+        createQuery(exchange).setDescribe(DescribeRun.newBuilder().setWaitMs(waitMillis)),
+        (json, result) -> RunJson.writeDescription(json, result.getRun()));
+  }
+
+  private void listEvents(Exchange exchange) {
+    long afterSequence = Paging.getPosition(exchange, Long.MAX_VALUE - 1);
+    var listEvents =
+        ListEvents.newBuilder()
+            .setAfterSequence(afterSequence)
+            .setLimit(Paging.getPageSize(exchange, Paging.MAX_PAGE_SIZE));
+    answerQuery(
+        exchange,
+        createQuery(exchange).setListEvents(listEvents),
+        (json, result) -> {
+          List<MailboxEvent> events = result.getEventsList();
+          Json.writeList(json, "events", events, RunJson::writeEvent);
+          long lastSequence = events.isEmpty() ? afterSequence : events.getLast().getSequence();
+          writeNextPageToken(json, result, lastSequence);
+        });
+  }
+
+  private void readHistory(Exchange exchange) {
+    int firstPosition = (int) Paging.getPosition(exchange, Integer.MAX_VALUE / 2);
+    var readHistory =
+        ReadHistory.newBuilder()
+            .setFromPosition(firstPosition)
+            .setLimit(Paging.getPageSize(exchange, Paging.MAX_PAGE_SIZE))
+            .setIncludePayloads(exchange.getQueryFlag("payloads"));
+    answerQuery(
+        exchange,
+        createQuery(exchange).setReadHistory(readHistory),
+        (json, result) -> {
+          HistoryJson.writeEntries(json, result.getHistoryList(), firstPosition);
+          json.writeNumberField("generation", result.getRun().getGeneration());
+          json.writeBooleanField("historyPurged", result.getRun().getHistoryPurged());
+          writeNextPageToken(json, result, (long) firstPosition + result.getHistoryCount());
+        });
+  }
+
+  private void readPayload(Exchange exchange) {
+    runs.query(
+        createEventQuery(exchange),
+        Results.onQuerySuccess(
+            exchange,
+            result ->
+                exchange.respond(Payloads.createResponse(requirePayload(result.getEvents(0))))));
+  }
+
+  /** Returns the query for the event that the path names with {runId} and {sequence}. */
+  static Query createEventQuery(Exchange exchange) {
+    var getEvent = GetEvent.newBuilder().setSequence(exchange.getPathNumber("{sequence}"));
+    return createQuery(exchange).setGetEvent(getEvent).build();
+  }
+
+  static Payload requirePayload(MailboxEvent event) {
+    if (!event.hasPayload()) {
+      throw new Problem(
+          HttpResponseStatus.GONE,
+          "payload_expired",
+          "The payload of event " + event.getSequence() + " is no longer retained");
+    }
+    return event.getPayload();
+  }
+
+  private void answerQuery(
+      Exchange exchange, Query.Builder query, Json.ElementWriter<QueryResult> writer) {
+    runs.query(
+        query.build(),
+        Results.onQuerySuccess(
+            exchange,
+            result -> exchange.respond(Response.json(OK, json -> writer.write(json, result)))));
+  }
+
+  private static void writeNextPageToken(JsonGenerator json, QueryResult result, long position)
+      throws IOException {
+    json.writeStringField(
+        "nextPageToken", result.getHasMore() ? Paging.encodePosition(position) : null);
+  }
+
+  private static Query.Builder createQuery(Exchange exchange) {
+    return Query.newBuilder().setRunId(exchange.getPathParameter("{runId}"));
+  }
+}

@@ -1,0 +1,17 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import java.util.function.Consumer;
+
+/**
+ * Executes commands and queries at the leader of their run, wherever it is. Each callback runs once
+ * on the node's loop. A command that is in doubt is answered with UNKNOWN, never with a refusal.
+ */
+public interface RunService {
+  void submit(Command command, Consumer<CommandResult> callback);
+
+  void query(Query query, Consumer<QueryResult> callback);
+}

@@ -1,0 +1,56 @@
+package dev.mailrun.server.http;
+
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.server.security.Webhook;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/** The route for senders that authenticate with a signature of the body instead of a token. */
+final class WebhookRoutes {
+  private final Map<String, Webhook> webhooks;
+  private final SendRoutes sendRoutes;
+
+  WebhookRoutes(Map<String, Webhook> webhooks, SendRoutes sendRoutes) {
+    this.webhooks = webhooks;
+    this.sendRoutes = sendRoutes;
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        Route.of(HttpMethod.POST, "/v1/webhooks/{webhook}", null, this::receiveWebhook)
+            .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
+  }
+
+  private void receiveWebhook(Exchange exchange) {
+    Webhook webhook = webhooks.get(exchange.getPathParameter("{webhook}"));
+    if (webhook == null) {
+      throw new Problem(
+          HttpResponseStatus.NOT_FOUND, "webhook_not_found", "No webhook has this name");
+    }
+    String signature = exchange.getRawHeader(webhook.signatureHeader());
+    if (signature == null
+        || !webhook.verifier().isValid(signature, exchange.getBody(), Instant.now())) {
+      throw new Problem(
+          HttpResponseStatus.FORBIDDEN,
+          "invalid_signature",
+          "The header " + webhook.signatureHeader() + " has no valid signature of the body");
+    }
+    sendRoutes.sendEvent(
+        exchange,
+        Utf8.checkName(readValue(exchange, webhook.runId()), "The run ID"),
+        Utf8.checkName(readValue(exchange, webhook.eventName()), "The event name"),
+        readValue(exchange, webhook.referenceId()),
+        webhook.startWorkflow());
+  }
+
+  private static String readValue(Exchange exchange, Webhook.Source source) {
+    return switch (source) {
+      case Webhook.Constant constant -> constant.value();
+      case Webhook.Header header -> SendRoutes.requireHeader(exchange, header.name());
+      case Webhook.BodyField field -> SendRoutes.requireScalar(exchange, field.pointer());
+    };
+  }
+}

@@ -1,0 +1,83 @@
+package dev.mailrun.server.security;
+
+import dev.mailrun.server.rpc.Authorizer;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node protects its ports. The TLS contexts are all present or all null.
+ *
+ * @param serverTls for the HTTP and client ports
+ * @param peerServerTls for the peer port; it requires a certificate from the cluster's CA
+ * @param outboundTls for connections to other nodes
+ * @param nodeToken the token with which this node forwards requests to other nodes
+ * @param webhooks the signed webhooks by name
+ */
+public record NodeSecurity(
+    @Nullable SslContext serverTls,
+    @Nullable SslContext peerServerTls,
+    @Nullable SslContext outboundTls,
+    Authorizer authorizer,
+    String nodeToken,
+    Map<String, Webhook> webhooks) {
+  private static final String[] TLS_VERSIONS = {"TLSv1.3", "TLSv1.2"};
+
+  /** Plain connections on which everyone has every right. */
+  public static final NodeSecurity NONE =
+      new NodeSecurity(null, null, null, Authorizer.OPEN, "", Map.of());
+
+  /** Reads the node directory that {@link CredentialsDirectory} created. */
+  public static NodeSecurity load(Path directory) throws IOException {
+    File authority = requireFile(directory, CredentialsDirectory.CA_CERTIFICATE).toFile();
+    File certificate = requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE).toFile();
+    File key = requireFile(directory, CredentialsDirectory.NODE_KEY).toFile();
+    String nodeToken =
+        Files.readString(requireFile(directory, CredentialsDirectory.NODE_TOKEN)).strip();
+    return new NodeSecurity(
+        SslContextBuilder.forServer(certificate, key).protocols(TLS_VERSIONS).build(),
+        SslContextBuilder.forServer(certificate, key)
+            .protocols(TLS_VERSIONS)
+            .trustManager(authority)
+            .clientAuth(ClientAuth.REQUIRE)
+            .build(),
+        SslContextBuilder.forClient()
+            .protocols(TLS_VERSIONS)
+            .keyManager(certificate, key)
+            .trustManager(authority)
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build(),
+        TokenTable.load(requireFile(directory, CredentialsDirectory.TOKEN_TABLE), nodeToken),
+        nodeToken,
+        Map.of());
+  }
+
+  public NodeSecurity withWebhooks(Map<String, Webhook> newWebhooks) {
+    return new NodeSecurity(
+        serverTls, peerServerTls, outboundTls, authorizer, nodeToken, newWebhooks);
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return serverTls == null ? "NodeSecurity[plain]" : "NodeSecurity[TLS]";
+  }
+
+  private static Path requireFile(Path directory, String name) throws IOException {
+    Path file = directory.resolve(name);
+    if (!Files.isRegularFile(file)) {
+      throw new NoSuchFileException(
+          file.toString(),
+          null,
+          "expected in the 'node' directory that 'mailrun credentials' creates");
+    }
+    return file;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.mailrun.server.security;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Reads a UTF-8 file of {@code name = value} lines and {@code #} comment lines. Unlike {@link
+ * java.util.Properties}, it has no escapes, which would corrupt secrets and paths, and it reports
+ * repeated names and line numbers. Errors never quote a value, which can be a secret.
+ */
+public final class SettingsFile {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** One setting and its origin. */
+  public record Entry(Path file, int lineNumber, String name, String value) {
+    public IllegalArgumentException createError(String message) {
+      return new IllegalArgumentException(file + ", line " + lineNumber + ": " + message);
+    }
+  }
+
+  private SettingsFile() {}
+
+  public static List<Entry> read(Path file) throws IOException {
+    List<String> lines;
+    try {
+      lines = Files.readAllLines(file);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + " is not UTF-8 text", e);
+    }
+    var entries = new ArrayList<Entry>();
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replace(BYTE_ORDER_MARK, "").strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      int separator = line.indexOf('=');
+      String name = line.substring(0, Math.max(separator, 0)).strip();
+      var entry = new Entry(file, index + 1, name, unquote(line.substring(separator + 1).strip()));
+      if (name.isEmpty()) {
+        throw entry.createError("expected 'name = value'");
+      }
+      if (!names.add(name)) {
+        throw entry.createError("'" + name + "' is set twice");
+      }
+      if (!line.endsWith("\"") && (line.contains(" #") || line.contains("\t#"))) {
+        throw entry.createError("put a comment on its own line, or the value in double quotes");
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private static String unquote(String value) {
+    boolean quoted = value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"");
+    return quoted ? value.substring(1, value.length() - 1) : value;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.mailrun.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.rpc.Right;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The rights of access tokens, by the SHA-256 hash of the token. A token has 256 random bits, so an
+ * unsalted fast hash cannot be reversed, and the duration of a lookup reveals nothing useful.
+ *
+ * <p>The file has one line for each token: {@code NAME = sha256:HASH RIGHT,RIGHT}.
+ */
+public final class TokenTable implements Authorizer {
+  private static final int TOKEN_BYTES = 32;
+  private static final Pattern ENTRY = Pattern.compile("sha256:([0-9a-f]{64})\\s+(.+)");
+
+  private final Map<String, Set<Right>> rightsByHash = new HashMap<>();
+
+  private TokenTable() {}
+
+  static TokenTable load(Path file, String nodeToken) throws IOException {
+    if (nodeToken.length() < TOKEN_BYTES) {
+      throw new IllegalArgumentException(
+          CredentialsDirectory.NODE_TOKEN + " must have at least " + TOKEN_BYTES + " characters");
+    }
+    var table = new TokenTable();
+    for (SettingsFile.Entry entry : SettingsFile.read(file)) {
+      var matcher = ENTRY.matcher(entry.value());
+      if (!matcher.matches()) {
+        throw entry.createError("expected NAME = sha256:HASH RIGHT,RIGHT");
+      }
+      try {
+        table.rightsByHash.put(matcher.group(1), expandRights(parseRights(matcher.group(2))));
+      } catch (IllegalArgumentException e) {
+        throw entry.createError(String.valueOf(e.getMessage()));
+      }
+    }
+    table.rightsByHash.put(hashToken(nodeToken), Set.of(Right.values()));
+    return table;
+  }
+
+  @Override
+  public Set<Right> getRights(String token) {
+    return rightsByHash.getOrDefault(hashToken(token), Set.of());
+  }
+
+  /** Parses a comma-separated list of the rights that an operator can grant. */
+  public static Set<Right> parseRights(String list) {
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    for (String name : list.split(",", -1)) {
+      rights.add(
+          switch (name.strip()) {
+            case "send" -> Right.SEND;
+            case "worker" -> Right.WORKER;
+            case "read" -> Right.READ;
+            case "admin" -> Right.ADMIN;
+            default ->
+                throw new IllegalArgumentException(
+                    "Unknown right '" + name + "'; expected send, worker, read or admin");
+          });
+    }
+    return rights;
+  }
+
+  static String generateToken() {
+    byte[] bytes = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return "mr1_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  static String formatLine(String name, String token, Set<Right> rights) {
+    String names =
+        rights.stream()
+            .sorted()
+            .map(right -> right.name().toLowerCase(Locale.ROOT))
+            .collect(joining(","));
+    return name + " = sha256:" + hashToken(token) + " " + names + "\n";
+  }
+
+  private static Set<Right> expandRights(Set<Right> rights) {
+    return rights.contains(Right.ADMIN) ? EnumSet.complementOf(EnumSet.of(Right.NODE)) : rights;
+  }
+
+  private static String hashToken(String token) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      return HexFormat.of().formatHex(digest.digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java platform provides SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.mailrun.server.security;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sender that signs its requests and posts all of them to one URL. A signature covers only the
+ * body, so the run ID always comes from the body: a captured request cannot address another run.
+ *
+ * @param startWorkflow the workflow to start if the run does not exist, or null
+ */
+public record Webhook(
+    String signatureHeader,
+    SignatureVerifier verifier,
+    Source runId,
+    Source eventName,
+    Source referenceId,
+    @Nullable String startWorkflow) {
+  private static final int MIN_SECRET_LENGTH = 16;
+  private static final List<String> SETTINGS =
+      List.of(
+          "secret",
+          "signature-header",
+          "signature-format",
+          "run-id-pointer",
+          "event-name",
+          "event-name-pointer",
+          "reference-header",
+          "reference-pointer",
+          "start-workflow");
+
+  /** Where a value comes from. */
+  public sealed interface Source {}
+
+  /** The same value for every request. */
+  public record Constant(String value) implements Source {}
+
+  /** A request header. */
+  public record Header(String name) implements Source {}
+
+  /** A string or number in the JSON body. */
+  public record BodyField(JsonPointer pointer) implements Source {}
+
+  /** Reads a file of {@code WEBHOOK.SETTING = value} lines. */
+  public static Map<String, Webhook> loadAll(Path file) throws IOException {
+    Map<String, Section> sections = new HashMap<>();
+    for (SettingsFile.Entry entry : SettingsFile.read(file)) {
+      int separator = entry.name().lastIndexOf('.');
+      String setting = entry.name().substring(separator + 1);
+      if (separator < 1 || !SETTINGS.contains(setting) || entry.value().isEmpty()) {
+        throw entry.createError("expected 'WEBHOOK.SETTING = value' with a setting in " + SETTINGS);
+      }
+      sections
+          .computeIfAbsent(
+              entry.name().substring(0, separator),
+              name -> new Section(file, name, new HashMap<>()))
+          .entries()
+          .put(setting, entry);
+    }
+    Map<String, Webhook> webhooks = new HashMap<>();
+    sections.forEach((name, section) -> webhooks.put(name, section.createWebhook()));
+    return webhooks;
+  }
+
+  private record Section(Path file, String name, Map<String, SettingsFile.Entry> entries) {
+    Webhook createWebhook() {
+      SettingsFile.Entry secret = require("secret");
+      if (secret.value().length() < MIN_SECRET_LENGTH) {
+        throw secret.createError("a secret needs at least " + MIN_SECRET_LENGTH + " characters");
+      }
+      SettingsFile.Entry startWorkflow = entries.get("start-workflow");
+      return new Webhook(
+          require("signature-header").value(),
+          new SignatureVerifier(parseFormat(), secret.value()),
+          parsePointer("run-id-pointer"),
+          hasFirstOf("event-name", "event-name-pointer")
+              ? new Constant(require("event-name").value())
+              : parsePointer("event-name-pointer"),
+          hasFirstOf("reference-header", "reference-pointer")
+              ? new Header(require("reference-header").value())
+              : parsePointer("reference-pointer"),
+          startWorkflow == null ? null : startWorkflow.value());
+    }
+
+    private SignatureVerifier.Format parseFormat() {
+      SettingsFile.Entry entry = require("signature-format");
+      return switch (entry.value()) {
+        case "hex" -> SignatureVerifier.Format.HEX;
+        case "base64" -> SignatureVerifier.Format.BASE64;
+        case "timestamped" -> SignatureVerifier.Format.TIMESTAMPED;
+        default -> throw entry.createError("expected hex, base64 or timestamped");
+      };
+    }
+
+    private BodyField parsePointer(String setting) {
+      SettingsFile.Entry entry = require(setting);
+      if (!entry.value().startsWith("/")) {
+        throw entry.createError("a JSON pointer starts with /, as in /data/id");
+      }
+      return new BodyField(JsonPointer.compile(entry.value()));
+    }
+
+    private boolean hasFirstOf(String first, String second) {
+      if (entries.containsKey(first) == entries.containsKey(second)) {
+        throw new IllegalArgumentException(
+            "%s: set exactly one of %s.%s and %s.%s".formatted(file, name, first, name, second));
+      }
+      return entries.containsKey(first);
+    }
+
+    private SettingsFile.Entry require(String setting) {
+      SettingsFile.Entry entry = entries.get(setting);
+      if (entry == null) {
+        throw new IllegalArgumentException(file + ": " + name + "." + setting + " is required");
+      }
+      return entry;
+    }
+  }
+}
