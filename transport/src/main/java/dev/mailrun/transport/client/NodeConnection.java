@@ -169,7 +169,7 @@ public final class NodeConnection {
   }
 
   /** Writes the queued output, as far as the connection accepts it. Returns the request count. */
-  int flush() {
+  public int flush() {
     flushRequested = false;
     int requestCount = 0;
     while (closeReason == null && (nextFrame != null || canSendRequests())) {

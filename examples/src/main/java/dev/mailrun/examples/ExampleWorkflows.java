@@ -1,0 +1,23 @@
+package dev.mailrun.examples;
+
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.List;
+
+/** The workflows that {@code mailrun worker} hosts. */
+public final class ExampleWorkflows {
+  public static final WorkflowDefinition<ShipmentOrder> SHIPMENT =
+      WorkflowDefinition.of(ShipmentWorkflow.NAME, ShipmentOrder.class, new ShipmentWorkflow());
+
+  public static final WorkflowDefinition<WaitSequenceWorkflow.Input> WAIT_SEQUENCE =
+      WorkflowDefinition.of(
+          WaitSequenceWorkflow.NAME, WaitSequenceWorkflow.Input.class, new WaitSequenceWorkflow());
+
+  /** Scans that arrive after the delivery are of no interest, so they are not dead letters. */
+  public static final WorkflowDefinition<TrackingResult> TRACKING =
+      WorkflowDefinition.of(TrackingWorkflow.NAME, TrackingResult.class, new TrackingWorkflow())
+          .discardUnread(TrackingWorkflow.SCAN);
+
+  public static final List<WorkflowDefinition<?>> ALL = List.of(SHIPMENT, WAIT_SEQUENCE, TRACKING);
+
+  private ExampleWorkflows() {}
+}

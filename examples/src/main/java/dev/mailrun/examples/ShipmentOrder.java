@@ -1,0 +1,45 @@
+package dev.mailrun.examples;
+
+import dev.mailrun.sdk.workflow.WaitOptions;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of {@link ShipmentWorkflow}. Every field is optional.
+ *
+ * @param paymentTimeoutMs 24 hours by default
+ * @param paymentDeadline in milliseconds since the epoch; takes precedence over the timeout
+ * @param customsTimeoutMs no timeout by default
+ * @param deliveryTimeoutMs no timeout by default
+ */
+public record ShipmentOrder(
+    @Nullable Long paymentTimeoutMs,
+    @Nullable Long paymentDeadline,
+    @Nullable Long customsTimeoutMs,
+    @Nullable Long deliveryTimeoutMs) {
+  public static final ShipmentOrder DEFAULT = new ShipmentOrder(null, null, null, null);
+
+  WaitOptions paymentWait() {
+    if (paymentDeadline != null) {
+      return WaitOptions.deadline(Instant.ofEpochMilli(paymentDeadline));
+    }
+    return paymentTimeoutMs == null
+        ? WaitOptions.timeout(Duration.ofHours(24))
+        : toWaitOptions(paymentTimeoutMs);
+  }
+
+  WaitOptions customsWait() {
+    return toWaitOptions(customsTimeoutMs);
+  }
+
+  WaitOptions deliveryWait() {
+    return toWaitOptions(deliveryTimeoutMs);
+  }
+
+  private static WaitOptions toWaitOptions(@Nullable Long timeoutMs) {
+    return timeoutMs == null
+        ? WaitOptions.NO_TIMEOUT
+        : WaitOptions.timeout(Duration.ofMillis(timeoutMs));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.mailrun.sdk.internal.replay;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.UnreadEventPolicy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects what a handler has done since its last commit. It normally yields one command, and
+ * several only if one would exceed the limits of a commit.
+ */
+final class CommitBuffer {
+  private static final int MAX_ENTRIES_PER_COMMIT = 1000;
+
+  /** Leaves room for a status value, a result and the fixed fields. */
+  private static final int MAX_ENTRY_BYTES_PER_COMMIT =
+      Limits.MAX_COMMIT_BYTES - 2 * Limits.MAX_PAYLOAD_BYTES - (256 << 10);
+
+  private final String runId;
+  private final long instanceId;
+  private final int generation;
+  private final List<HistoryEntry> entries = new ArrayList<>(2);
+  private @Nullable Payload statusValue;
+  private @Nullable UnreadEventPolicy policy;
+
+  CommitBuffer(Task task, UnreadEventPolicy policy) {
+    this.runId = task.getRunId();
+    this.instanceId = task.getInstanceId();
+    this.generation = task.getGeneration();
+    if (task.getHistoryLength() == 0 || !policy.equals(task.getUnreadEventPolicy())) {
+      this.policy = policy;
+    }
+  }
+
+  void add(HistoryEntry entry) {
+    entries.add(entry);
+  }
+
+  void setStatusValue(Payload statusValue) {
+    this.statusValue = statusValue;
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty() && statusValue == null;
+  }
+
+  /** Empties the buffer into commits, and applies {@code end} to the last one. */
+  List<Command> drain(int firstPosition, Consumer<CommitTask.Builder> end) {
+    List<Command> commands = new ArrayList<>(1);
+    CommitTask.Builder commit = startCommit(firstPosition);
+    int commitBytes = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      HistoryEntry entry = entries.get(index);
+      commitBytes += entry.getSerializedSize();
+      if (commitBytes > MAX_ENTRY_BYTES_PER_COMMIT
+          || commit.getEntriesCount() == MAX_ENTRIES_PER_COMMIT) {
+        commands.add(toCommand(commit));
+        commit = startCommit(firstPosition + index);
+        commitBytes = entry.getSerializedSize();
+      }
+      commit.addEntries(entry);
+    }
+    entries.clear();
+    end.accept(commit);
+    commands.add(toCommand(commit));
+    return commands;
+  }
+
+  /** Reports a failure. Step results are committed first, so that a retry does not repeat them. */
+  List<Command> drainWithFailure(int firstPosition, Failure cause, boolean park) {
+    List<Command> commands = new ArrayList<>(2);
+    int position = firstPosition;
+    if (entries.stream().anyMatch(HistoryEntry::hasStep)) {
+      position += entries.size();
+      commands.addAll(drain(firstPosition, commit -> {}));
+    }
+    FailTask.Builder failure =
+        FailTask.newBuilder()
+            .setInstanceId(instanceId)
+            .setGeneration(generation)
+            .setPosition(position)
+            .setCause(cause)
+            .setPark(park);
+    commands.add(Command.newBuilder().setRunId(runId).setFailTask(failure).build());
+    return commands;
+  }
+
+  private CommitTask.Builder startCommit(int position) {
+    CommitTask.Builder commit =
+        CommitTask.newBuilder()
+            .setInstanceId(instanceId)
+            .setGeneration(generation)
+            .setPosition(position);
+    if (statusValue != null) {
+      commit.setStatusValue(statusValue);
+      statusValue = null;
+    }
+    if (policy != null) {
+      commit.setUnreadEventPolicy(policy);
+      policy = null;
+    }
+    return commit;
+  }
+
+  private Command toCommand(CommitTask.Builder commit) {
+    return Command.newBuilder().setRunId(runId).setCommit(commit).build();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.mailrun.sdk.internal.replay;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Builds {@link Failure} records of bounded size. */
+final class Failures {
+  private static final int MAX_MESSAGE_CHARS = 2048;
+  private static final int MAX_STACK_TRACE_CHARS = 4096;
+
+  private Failures() {}
+
+  static Failure create(String type, String message) {
+    return Failure.newBuilder()
+        .setType(type)
+        .setMessage(truncate(message, MAX_MESSAGE_CHARS))
+        .build();
+  }
+
+  static Failure summarize(Throwable cause) {
+    return create(cause.getClass().getName(), Objects.requireNonNullElse(cause.getMessage(), ""));
+  }
+
+  static Failure captureWithStackTrace(Throwable cause) {
+    var stackTrace = new StringWriter();
+    cause.printStackTrace(new PrintWriter(stackTrace));
+    return summarize(cause).toBuilder()
+        .setStackTrace(truncate(stackTrace.toString(), MAX_STACK_TRACE_CHARS))
+        .build();
+  }
+
+  static Failure createDivergence(
+      String runId, int position, HistoryEntry recorded, String attempted) {
+    return create(
+        "Divergence",
+        "run \"%s\" departs from its history at position %d: recorded %s, attempted %s"
+            .formatted(runId, position, describeCall(recorded), attempted));
+  }
+
+  static String describeCall(HistoryEntry entry) {
+    return switch (entry.getKindCase()) {
+      case WAIT ->
+          entry.getWait().getNamesCount() == 0
+              ? "sleep"
+              : "wait for " + entry.getWait().getNamesList();
+      case STEP -> describeStep(entry.getStep().getName(), entry.getStep().getBranchIndex());
+      case MARKER -> {
+        String kind = entry.getMarker().getKind().name().replace("MARKER_KIND_", "");
+        String marker = kind.toLowerCase(Locale.ROOT) + " marker";
+        String name = entry.getMarker().getName();
+        yield name.isEmpty()
+            ? marker
+            : "%s \"%s\" = %d".formatted(marker, name, entry.getMarker().getValue());
+      }
+      case CLOSE_MAILBOX -> "closeMailbox";
+      case START_CHILD ->
+          "start of child \"%s\" of workflow \"%s\""
+              .formatted(entry.getStartChild().getRunId(), entry.getStartChild().getWorkflow());
+      case SEND_EVENT ->
+          "send of \"%s\" to run \"%s\""
+              .formatted(entry.getSendEvent().getName(), entry.getSendEvent().getRunId());
+      case KIND_NOT_SET -> "an entry that this SDK version does not know";
+    };
+  }
+
+  static String describeStep(String name, int branchIndex) {
+    return "step \"" + name + "\"" + (branchIndex == 0 ? "" : " in branch " + branchIndex);
+  }
+
+  /** Replaces unpaired surrogates as serialization does, so that replays see the same text. */
+  private static String truncate(String text, int maxChars) {
+    String prefix = text.length() <= maxChars ? text : text.substring(0, maxChars) + "...";
+    return ByteString.copyFromUtf8(prefix).toStringUtf8();
+  }
+}

@@ -1,0 +1,37 @@
+package dev.mailrun.sdk.internal.replay;
+
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The threads, clocks and randomness that handlers use.
+ *
+ * @param executor runs handlers, and the attempts of steps that are parallel or have a timeout
+ * @param canBlock whether {@code executor} gives each task a thread. If not, a handler unwinds at
+ *     every commit, parallel steps run in order, and step timeouts have no effect
+ */
+public record HandlerEnvironment(
+    Executor executor,
+    boolean canBlock,
+    LongSupplier nanoClock,
+    LongSupplier wallClockMillis,
+    RandomGenerator random) {
+
+  /** Creates the production environment, with a virtual thread for each handler. */
+  public static HandlerEnvironment createThreaded() {
+    return new HandlerEnvironment(
+        Thread::startVirtualThread,
+        true,
+        System::nanoTime,
+        System::currentTimeMillis,
+        new SecureRandom());
+  }
+
+  /** Creates a deterministic environment that runs everything on the calling thread. */
+  public static HandlerEnvironment createInline(
+      LongSupplier wallClockMillis, RandomGenerator random) {
+    return new HandlerEnvironment(Runnable::run, false, () -> 0, wallClockMillis, random);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.mailrun.sdk.internal.replay;
+
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.UnreadEventPolicy;
+import dev.mailrun.sdk.workflow.RunCancelledException;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a workflow handler from the top. It replays the history, executes new steps, and
+ * reports a {@link Decision} to its {@link TaskOwner} when it needs the node.
+ */
+public final class HandlerExecution implements Runnable {
+  private static final Failure ENDLESS_UNWIND =
+      Failures.create(
+          "SuspensionCaught",
+          "the handler catches Throwable or Error in a loop around a WorkflowContext call, so it"
+              + " cannot suspend; catch Exception instead");
+
+  private final WorkflowDefinition<?> definition;
+  private final Payload input;
+  private final HandlerGate gate;
+  private final HistoryCursor cursor;
+  private final ReplayContext context;
+
+  /** Prepares an execution; {@code history} starts at position 0. */
+  public HandlerExecution(
+      WorkflowDefinition<?> definition,
+      HandlerEnvironment environment,
+      Task task,
+      HistorySlice history,
+      TaskOwner owner) {
+    this.definition = definition;
+    this.input = task.getInput();
+    this.gate = new HandlerGate(owner, environment.canBlock(), this::reportEndlessUnwind);
+    var buffer = new CommitBuffer(task, createPolicy(definition));
+    this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
+    this.context = new ReplayContext(RunIdentity.of(task), environment, cursor, gate);
+  }
+
+  @Override
+  public void run() {
+    gate.enterHandler();
+    try {
+      runToEnd();
+    } catch (Throwable cause) {
+      if (!gate.isUnwinding()) {
+        var unused = cursor.crash(cause);
+      }
+    }
+    gate.exitHandler();
+  }
+
+  /** Continues a blocked handler; {@code history} starts at {@link Decision#resumePosition}. */
+  public void resume(TaskOwner owner, HistorySlice history) {
+    gate.resume(owner, history);
+  }
+
+  /** Unwinds a blocked handler, which then reports no further decision. */
+  public void abandon() {
+    gate.abandon();
+  }
+
+  private void runToEnd() throws Exception {
+    try {
+      Payload result = encodeResult(invokeHandler(definition));
+      throw cursor.finish("completion", commit -> commit.setComplete(result));
+    } catch (TerminalException e) {
+      throw cursor.finish(
+          "failure with " + e, commit -> commit.setFail(Failures.captureWithStackTrace(e)));
+    } catch (RunCancelledException e) {
+      throw cursor.finish("cancellation", commit -> commit.setCancelled(true));
+    }
+  }
+
+  private <I> @Nullable Object invokeHandler(WorkflowDefinition<I> workflow) throws Exception {
+    return workflow.handler().run(context, Payloads.decode(input, workflow.inputType()));
+  }
+
+  private static Payload encodeResult(@Nullable Object result) {
+    try {
+      return Payloads.encode("the workflow result", result);
+    } catch (Payloads.TooLargeException e) {
+      throw new TerminalException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Decision reportEndlessUnwind() {
+    return cursor.createFailure(ENDLESS_UNWIND, true);
+  }
+
+  private static UnreadEventPolicy createPolicy(WorkflowDefinition<?> definition) {
+    if (definition.followUpWorkflow() == null && definition.discardedEventNames().isEmpty()) {
+      return UnreadEventPolicy.getDefaultInstance();
+    }
+    return UnreadEventPolicy.newBuilder()
+        .setFollowUpWorkflow(Objects.requireNonNullElse(definition.followUpWorkflow(), ""))
+        .addAllDiscardedNames(definition.discardedEventNames())
+        .build();
+  }
+}

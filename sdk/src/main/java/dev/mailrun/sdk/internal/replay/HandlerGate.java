@@ -1,0 +1,130 @@
+package dev.mailrun.sdk.internal.replay;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops and resumes one handler. Once the handler unwinds, its decision is final and every later
+ * call throws again, so neither {@code catch (Throwable)} nor {@code finally} can change a history.
+ *
+ * <p>{@link #resume} and {@link #abandon} are called by the worker, and all else by the handler.
+ */
+final class HandlerGate {
+  /** A handler that makes this many calls while it unwinds is retrying in a loop. */
+  private static final int MAX_CALLS_WHILE_UNWINDING = 10_000;
+
+  private record Resumption(TaskOwner owner, HistorySlice history) {}
+
+  private final boolean canBlock;
+  private final Supplier<Decision> endlessUnwindDecision;
+  private volatile CompletableFuture<@Nullable Resumption> resumption = new CompletableFuture<>();
+  private @Nullable TaskOwner owner;
+  private @Nullable Thread handlerThread;
+  private @Nullable Decision finalDecision;
+  private boolean unwinding;
+  private boolean inStep;
+  private int callsWhileUnwinding;
+
+  HandlerGate(TaskOwner owner, boolean canBlock, Supplier<Decision> endlessUnwindDecision) {
+    this.owner = owner;
+    this.canBlock = canBlock;
+    this.endlessUnwindDecision = endlessUnwindDecision;
+  }
+
+  void enterHandler() {
+    handlerThread = Thread.currentThread();
+  }
+
+  /** Reports the decision with which the handler unwound. An abandoned handler has none. */
+  void exitHandler() {
+    if (finalDecision != null) {
+      report(finalDecision);
+    }
+  }
+
+  /** Unwinds the handler instead if the task is known to be lost. */
+  void enterStep() {
+    if (owner == null || !owner.isOwned()) {
+      throw unwind(new Decision(List.of(), 0, false));
+    }
+    inStep = true;
+  }
+
+  void exitStep() {
+    inStep = false;
+  }
+
+  boolean canBlock() {
+    return canBlock;
+  }
+
+  boolean isUnwinding() {
+    return unwinding;
+  }
+
+  /** Throws unless the caller is the handler and may record something. */
+  void checkActive() {
+    if (inStep || !Thread.currentThread().equals(handlerThread)) {
+      throw new IllegalStateException(
+          "WorkflowContext cannot be used inside a step or on another thread");
+    }
+    if (unwinding) {
+      if (++callsWhileUnwinding == MAX_CALLS_WHILE_UNWINDING) {
+        stopEndlessUnwind();
+      }
+      throw Suspension.INSTANCE;
+    }
+  }
+
+  /** Makes {@code decision} final, and returns the error for the caller to throw. */
+  Suspension unwind(Decision decision) {
+    unwinding = true;
+    finalDecision = decision;
+    return Suspension.INSTANCE;
+  }
+
+  /** Reports {@code decision} and waits for the worker's answer. */
+  HistorySlice block(Decision decision) {
+    var answer = new CompletableFuture<@Nullable Resumption>();
+    resumption = answer;
+    report(decision);
+    Resumption next = answer.join();
+    if (next == null) {
+      unwinding = true;
+      throw Suspension.INSTANCE;
+    }
+    owner = next.owner();
+    return next.history();
+  }
+
+  void resume(TaskOwner newOwner, HistorySlice history) {
+    resumption.complete(new Resumption(newOwner, history));
+  }
+
+  void abandon() {
+    resumption.complete(null);
+  }
+
+  /** Drops the owner, so that a blocked handler does not retain its task. */
+  private void report(Decision decision) {
+    TaskOwner lastOwner = Objects.requireNonNull(owner);
+    owner = null;
+    lastOwner.onDecision(decision);
+  }
+
+  /** No exception can end such a handler, so this parks the run and stops the thread for good. */
+  private void stopEndlessUnwind() {
+    if (finalDecision != null) {
+      report(endlessUnwindDecision.get());
+      finalDecision = null;
+    }
+    while (canBlock) {
+      Thread.interrupted();
+      LockSupport.park(this);
+    }
+  }
+}

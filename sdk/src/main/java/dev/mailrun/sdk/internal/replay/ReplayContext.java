@@ -1,0 +1,253 @@
+package dev.mailrun.sdk.internal.replay;
+
+import dev.mailrun.protocol.CloseMailboxEntry;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.Names;
+import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.Step;
+import dev.mailrun.sdk.workflow.TimedOut;
+import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.sdk.workflow.WaitOutcome;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Validates the calls of a handler and maps them to history entries. */
+final class ReplayContext implements WorkflowContext {
+  private static final HistoryEntry CLOSE_MAILBOX =
+      HistoryEntry.newBuilder().setCloseMailbox(CloseMailboxEntry.getDefaultInstance()).build();
+
+  private final RunIdentity run;
+  private final HandlerEnvironment environment;
+  private final HistoryCursor cursor;
+  private final HandlerGate gate;
+  private final WaitRunner waits;
+  private final MarkerRecorder markers;
+  private @Nullable Logger logger;
+
+  ReplayContext(
+      RunIdentity run, HandlerEnvironment environment, HistoryCursor cursor, HandlerGate gate) {
+    this.run = run;
+    this.environment = environment;
+    this.cursor = cursor;
+    this.gate = gate;
+    this.waits = new WaitRunner(run.runId(), cursor);
+    this.markers = new MarkerRecorder(cursor);
+  }
+
+  @Override
+  public String runId() {
+    return run.runId();
+  }
+
+  @Override
+  public Instant startedAt() {
+    return Instant.ofEpochMilli(run.startedAt());
+  }
+
+  @Override
+  public <T> Received<T> waitFor(EventKey<T> key) {
+    return new ReceivedEvent<>(waits.awaitEvent(key.name()), key.type());
+  }
+
+  @Override
+  public <T> WaitOutcome<T> waitForAny(
+      List<? extends EventKey<? extends T>> keys, WaitOptions options) {
+    List<String> names = getNames(keys);
+    WaitEntry wait = waits.await(names, 1, options);
+    return wait.getEventsCount() == 0
+        ? new TimedOut<>(
+            Instant.ofEpochMilli(wait.hasDeadline() ? wait.getDeadline() : wait.getOpenedAt()))
+        : toReceived(wait.getEvents(0), keys, names);
+  }
+
+  @Override
+  public <T> List<Received<T>> waitForBatch(
+      List<? extends EventKey<? extends T>> keys, int maxEvents, WaitOptions options) {
+    if (maxEvents < 1) {
+      throw new IllegalArgumentException("maxEvents must be at least 1, but is " + maxEvents);
+    }
+    List<String> names = getNames(keys);
+    WaitEntry wait = waits.await(names, maxEvents, options);
+    List<Received<T>> events = new ArrayList<>(wait.getEventsCount());
+    for (MailboxEvent event : wait.getEventsList()) {
+      events.add(toReceived(event, keys, names));
+    }
+    return events;
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    waits.await(List.of(), 1, WaitOptions.timeout(duration));
+  }
+
+  @Override
+  public void sleepUntil(Instant deadline) {
+    waits.await(List.of(), 1, WaitOptions.deadline(deadline));
+  }
+
+  @Override
+  public <T> List<T> parallel(List<? extends Step<? extends T>> steps) {
+    gate.checkActive();
+    int keyPosition = cursor.getPosition() - markers.getVersionMarkerCount();
+    List<StepBranch> branches = new ArrayList<>(steps.size());
+    for (int index = 0; index < steps.size(); index++) {
+      branches.add(new StepBranch(run, steps.get(index), index, keyPosition + index, 1));
+    }
+    var runner = new StepRunner(cursor, gate, environment);
+    var outcomes = new StepEntry[steps.size()];
+    while (!branches.isEmpty()) {
+      runner.runAttempts(branches, outcomes);
+      branches = awaitBackoff(branches, outcomes);
+    }
+    List<T> results = new ArrayList<>(steps.size());
+    for (int index = 0; index < steps.size(); index++) {
+      results.add(StepBranch.decodeResult(steps.get(index), outcomes[index]));
+    }
+    return results;
+  }
+
+  @Override
+  public <R> ChildRun<R> startChild(
+      String runId, String workflow, @Nullable Object input, Class<R> resultType) {
+    Names.requireValid("runId", runId);
+    Names.requireValid("workflow", workflow);
+    return new RunMessenger(cursor, waits).startChild(runId, workflow, input, resultType);
+  }
+
+  @Override
+  public <T> long send(String runId, EventKey<T> key, T payload) {
+    Names.requireValid("runId", runId);
+    return new RunMessenger(cursor, waits).send(runId, key.name(), payload);
+  }
+
+  @Override
+  public List<Received<byte[]>> closeMailbox() {
+    List<Received<byte[]>> events = new ArrayList<>();
+    HistoryEntry recorded;
+    do {
+      recorded = cursor.peek();
+      if (recorded == null) {
+        recorded = cursor.resolve(CLOSE_MAILBOX);
+      }
+      if (!recorded.hasCloseMailbox()) {
+        throw cursor.diverge(recorded, Failures.describeCall(CLOSE_MAILBOX));
+      }
+      cursor.advance();
+      for (MailboxEvent event : recorded.getCloseMailbox().getEventsList()) {
+        events.add(new ReceivedEvent<>(event, byte[].class));
+      }
+    } while (recorded.getCloseMailbox().getHasMore());
+    return events;
+  }
+
+  @Override
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public <R> R continueAsNew(@Nullable Object input) {
+    Payload payload = Payloads.encode("the continueAsNew input", input);
+    throw cursor.finish("continueAsNew", commit -> commit.setContinueAsNew(payload));
+  }
+
+  @Override
+  public int getVersion(String changeId, int latestVersion) {
+    Names.requireValid("changeId", changeId);
+    if (latestVersion < 1) {
+      throw new IllegalArgumentException(
+          "latestVersion must be at least 1, but is " + latestVersion);
+    }
+    return markers.getVersion(changeId, latestVersion);
+  }
+
+  @Override
+  public Instant currentTime() {
+    return Instant.ofEpochMilli(
+        markers.recordValue(MarkerKind.MARKER_KIND_TIME, environment.wallClockMillis()));
+  }
+
+  @Override
+  public RandomGenerator newRandom() {
+    // The algorithm of Random is specified, so a replay on another JDK draws the same values.
+    return new Random(recordRandomLong());
+  }
+
+  @Override
+  public UUID randomUuid() {
+    long versionedBits = (recordRandomLong() & ~0xF000L) | 0x4000L;
+    long variantBits = (recordRandomLong() >>> 2) | Long.MIN_VALUE;
+    return new UUID(versionedBits, variantBits);
+  }
+
+  @Override
+  public void setStatusValue(Object value) {
+    gate.checkActive();
+    if (!cursor.isReplaying()) {
+      try {
+        cursor.setStatusValue(Payloads.encode("the status value", value));
+      } catch (RuntimeException e) {
+        // A replay skips the encoding, so the handler must not be able to catch its failure.
+        throw cursor.crash(e);
+      }
+    }
+  }
+
+  @Override
+  public Logger logger() {
+    if (logger == null) {
+      logger = new ReplayLogger(run, () -> gate.isUnwinding() || cursor.isReplaying());
+    }
+    return logger;
+  }
+
+  /** Sleeps for the longest backoff of the branches that retry, and returns their next attempts. */
+  private List<StepBranch> awaitBackoff(List<StepBranch> branches, StepEntry[] outcomes) {
+    List<StepBranch> retries = new ArrayList<>(0);
+    long backoffMillis = 0;
+    for (StepBranch branch : branches) {
+      if (outcomes[branch.index()].getWillRetry()) {
+        retries.add(branch.toNextAttempt());
+        backoffMillis = Math.max(backoffMillis, branch.computeBackoffMillis());
+      }
+    }
+    if (!retries.isEmpty()) {
+      sleep(Duration.ofMillis(backoffMillis));
+    }
+    return retries;
+  }
+
+  private long recordRandomLong() {
+    return markers.recordValue(MarkerKind.MARKER_KIND_RANDOM, environment.random()::nextLong);
+  }
+
+  private <T> Received<T> toReceived(
+      MailboxEvent event, List<? extends EventKey<? extends T>> keys, List<String> names) {
+    return new ReceivedEvent<T>(event, keys.get(names.indexOf(event.getName())).type());
+  }
+
+  private static List<String> getNames(List<? extends EventKey<?>> keys) {
+    if (keys.isEmpty()) {
+      throw new IllegalArgumentException("keys must not be empty");
+    }
+    List<String> names = new ArrayList<>(keys.size());
+    for (EventKey<?> key : keys) {
+      if (names.contains(key.name())) {
+        throw new IllegalArgumentException("keys contains \"" + key.name() + "\" twice");
+      }
+      names.add(key.name());
+    }
+    return names;
+  }
+}

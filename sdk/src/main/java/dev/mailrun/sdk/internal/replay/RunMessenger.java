@@ -1,0 +1,106 @@
+package dev.mailrun.sdk.internal.replay;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.protocol.ChildOutcome;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.SendEventEntry;
+import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.sdk.workflow.ChildFailedException;
+import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.SendRefusedException;
+import dev.mailrun.sdk.workflow.TerminalException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Replays or records the operations that reach other runs through the outbox. */
+record RunMessenger(HistoryCursor cursor, WaitRunner waits) {
+  <R> ChildRun<R> startChild(
+      String runId, String workflow, @Nullable Object input, Class<R> resultType) {
+    var request =
+        StartChildEntry.newBuilder()
+            .setRunId(runId)
+            .setWorkflow(workflow)
+            .setInput(Payloads.encode("the child input", input));
+    HistoryEntry attempted = HistoryEntry.newBuilder().setStartChild(request).build();
+    HistoryEntry recorded = replayOrResolve(attempted);
+    StartChildEntry start = recorded.getStartChild();
+    if (!start.getRunId().equals(runId) || !start.getWorkflow().equals(workflow)) {
+      throw cursor.diverge(recorded, Failures.describeCall(attempted));
+    }
+    cursor.advance();
+    if (start.getResult() != ResultCode.RESULT_CODE_STARTED) {
+      throw new TerminalException(
+          "child run \"" + runId + "\" was not started: " + formatCode(start.getResult()));
+    }
+    return new Child<>(runId, resultType);
+  }
+
+  long send(String runId, String eventName, @Nullable Object payload) {
+    var request =
+        SendEventEntry.newBuilder()
+            .setRunId(runId)
+            .setName(eventName)
+            .setPayload(Payloads.encode("the event payload", payload));
+    HistoryEntry attempted = HistoryEntry.newBuilder().setSendEvent(request).build();
+    HistoryEntry recorded = replayOrResolve(attempted);
+    SendEventEntry send = recorded.getSendEvent();
+    if (!send.getRunId().equals(runId) || !send.getName().equals(eventName)) {
+      throw cursor.diverge(recorded, Failures.describeCall(attempted));
+    }
+    cursor.advance();
+    if (send.getResult() != ResultCode.RESULT_CODE_ACCEPTED) {
+      throw new SendRefusedException(runId, eventName, formatCode(send.getResult()));
+    }
+    return send.getSequence();
+  }
+
+  private HistoryEntry replayOrResolve(HistoryEntry attempted) {
+    HistoryEntry recorded = cursor.peek();
+    return recorded != null ? recorded : cursor.resolve(attempted);
+  }
+
+  private static String formatCode(ResultCode code) {
+    return code.name().replace("RESULT_CODE_", "").toLowerCase(Locale.ROOT);
+  }
+
+  private final class Child<R> implements ChildRun<R> {
+    private final String runId;
+    private final Class<R> resultType;
+    private @Nullable ChildOutcome outcome;
+
+    Child(String runId, Class<R> resultType) {
+      this.runId = runId;
+      this.resultType = resultType;
+    }
+
+    @Override
+    public String runId() {
+      return runId;
+    }
+
+    @Override
+    public R awaitResult() {
+      if (outcome == null) {
+        outcome = awaitOutcome();
+      }
+      if (outcome.getStatus() != RunStatus.RUN_STATUS_COMPLETED) {
+        boolean cancelled = outcome.getStatus() == RunStatus.RUN_STATUS_CANCELLED;
+        throw new ChildFailedException(runId, cancelled, outcome.getFailure().getMessage());
+      }
+      return Payloads.decode(outcome.getResult(), resultType);
+    }
+
+    private ChildOutcome awaitOutcome() {
+      MailboxEvent event = waits.awaitEvent(Limits.CHILD_EVENT_PREFIX + runId);
+      try {
+        return ChildOutcome.parseFrom(event.getPayload().getData());
+      } catch (InvalidProtocolBufferException e) {
+        throw cursor.crash(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.mailrun.sdk.internal.replay;
+
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.protocol.WaitResolution;
+import dev.mailrun.sdk.workflow.RunCancelledException;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WaitOptions;
+import java.util.List;
+
+/**
+ * Replays or opens waits. A recorded wait matches a call with the same names that can represent its
+ * outcome, so new code may change a timeout or a batch size without a version marker.
+ */
+record WaitRunner(String runId, HistoryCursor cursor) {
+  /**
+   * Returns the recorded wait, which ended with events or a timeout.
+   *
+   * @param names empty for a sleep
+   */
+  WaitEntry await(List<String> names, int maxEvents, WaitOptions options) {
+    HistoryEntry recorded = cursor.peek();
+    if (recorded == null) {
+      recorded = cursor.resolve(createEntry(names, maxEvents, options));
+    }
+    WaitEntry wait = recorded.getWait();
+    if (!recorded.hasWait() || !hasSameNames(wait, names)) {
+      throw cursor.diverge(recorded, Failures.describeCall(createEntry(names, maxEvents, options)));
+    }
+    checkOutcome(recorded, maxEvents, options);
+    cursor.advance();
+    if (wait.getResolution() == WaitResolution.WAIT_RESOLUTION_CANCELLED) {
+      throw new RunCancelledException(runId);
+    }
+    return wait;
+  }
+
+  /** Waits without a timeout. The node ends such a wait at once if {@code name} is closed. */
+  MailboxEvent awaitEvent(String name) {
+    WaitEntry wait = await(List.of(name), 1, WaitOptions.NO_TIMEOUT);
+    if (wait.getEventsCount() == 0) {
+      throw new TerminalException("event \"" + name + "\" is closed, so the wait cannot end");
+    }
+    return wait.getEvents(0);
+  }
+
+  private void checkOutcome(HistoryEntry recorded, int maxEvents, WaitOptions options) {
+    WaitEntry wait = recorded.getWait();
+    switch (wait.getResolution()) {
+      case WAIT_RESOLUTION_EVENTS -> {
+        if (wait.getEventsCount() > maxEvents) {
+          throw cursor.diverge(
+              recorded,
+              "a wait with maxEvents %d, but the outcome has %d events"
+                  .formatted(maxEvents, wait.getEventsCount()));
+        }
+      }
+      case WAIT_RESOLUTION_TIMEOUT -> {
+        if (wait.hasDeadline() && options.timeout() == null && options.deadline() == null) {
+          throw cursor.diverge(recorded, "a wait without a timeout, but the outcome is a timeout");
+        }
+      }
+      case WAIT_RESOLUTION_CANCELLED -> {}
+      case WAIT_RESOLUTION_OPEN, UNRECOGNIZED ->
+          throw cursor.crash(
+              new IllegalStateException(
+                  "the recorded wait has resolution " + wait.getResolution()));
+    }
+  }
+
+  private static boolean hasSameNames(WaitEntry wait, List<String> names) {
+    if (wait.getNamesCount() == 1 && names.size() == 1) {
+      return wait.getNames(0).equals(names.getFirst());
+    }
+    return wait.getNamesList().containsAll(names) && names.containsAll(wait.getNamesList());
+  }
+
+  private static HistoryEntry createEntry(List<String> names, int maxEvents, WaitOptions options) {
+    WaitEntry.Builder wait =
+        WaitEntry.newBuilder().addAllNames(names).setCloseOnTimeout(options.closesOnTimeout());
+    if (maxEvents > 1) {
+      wait.setMaxEvents(maxEvents);
+    }
+    if (options.timeout() != null) {
+      wait.setTimeoutMs(Millis.roundUp(options.timeout()));
+    }
+    if (options.deadline() != null) {
+      wait.setDeadline(Millis.roundUp(options.deadline()));
+    }
+    return HistoryEntry.newBuilder().setWait(wait).build();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.mailrun.sdk.internal.worker;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses the nodes that a worker attaches to: all of a small cluster, or a random subset of a
+ * large one plus the nodes that asked for this worker. Requested nodes are bounded; idle ones are
+ * dropped, and the oldest gives way to a new request, so a few workers rotate over many nodes.
+ */
+final class NodeSelector {
+  static final int MAX_NODES_FOR_FULL_ATTACHMENT = 16;
+  static final int SUBSET_SIZE = 4;
+  static final int MAX_REQUESTED_NODES = 60;
+  static final long REQUESTED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
+  static final long REQUESTED_MIN_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_ATTACHED_SEEDS = 3;
+
+  private static final class RequestedNode {
+    final long requestedNanos;
+    long lastUsedNanos;
+
+    RequestedNode(long nowNanos) {
+      requestedNanos = nowNanos;
+      lastUsedNanos = nowNanos;
+    }
+  }
+
+  private final RandomGenerator random;
+  private final List<String> seeds;
+  private final Set<String> subset = new LinkedHashSet<>();
+  private final SequencedMap<String, RequestedNode> requestedNodes = new LinkedHashMap<>();
+  private List<String> candidates = List.of();
+
+  NodeSelector(List<String> seedAddresses, RandomGenerator random) {
+    this.random = random;
+    this.seeds = new ArrayList<>(seedAddresses);
+    Collections.shuffle(seeds, random);
+  }
+
+  void setMap(ClusterMap map) {
+    // A node that was declared dead leads again as soon as it returns, before the map says so.
+    boolean isSmall = map.getNodesCount() <= MAX_NODES_FOR_FULL_ATTACHMENT;
+    candidates =
+        map.getNodesList().stream()
+            .filter(node -> isSmall || node.getState() != NodeState.NODE_STATE_DEAD)
+            .map(NodeInfo::getClientAddress)
+            .distinct()
+            .toList();
+    subset.retainAll(new LinkedHashSet<>(candidates));
+    fillSubset();
+  }
+
+  void onAttachRequest(String address, long nowNanos) {
+    if (subset.contains(address) || requestedNodes.containsKey(address)) {
+      return;
+    }
+    if (requestedNodes.size() == MAX_REQUESTED_NODES) {
+      long oldestNanos = requestedNodes.firstEntry().getValue().requestedNanos;
+      if (nowNanos - oldestNanos < REQUESTED_MIN_LIFETIME_NANOS) {
+        return;
+      }
+      requestedNodes.pollFirstEntry();
+    }
+    requestedNodes.put(address, new RequestedNode(nowNanos));
+  }
+
+  void onTaskActivity(String address, long lastTaskNanos) {
+    RequestedNode node = requestedNodes.get(address);
+    if (node != null) {
+      node.lastUsedNanos = lastTaskNanos;
+    }
+  }
+
+  /** Prefers other nodes to {@code address}, where there is a choice. */
+  void onFailure(String address) {
+    requestedNodes.remove(address);
+    if (subset.remove(address)) {
+      fillSubset();
+    }
+    if (seeds.remove(address)) {
+      seeds.add(address);
+    }
+  }
+
+  /**
+   * Returns the addresses to attach to.
+   *
+   * @param responsiveAddresses the nodes that answer; seeds are added unless one is from the map
+   */
+  Set<String> select(Set<String> responsiveAddresses, long nowNanos) {
+    requestedNodes.values().removeIf(node -> nowNanos - node.lastUsedNanos > REQUESTED_IDLE_NANOS);
+    Set<String> selected = new LinkedHashSet<>(subset);
+    if (Collections.disjoint(subset, responsiveAddresses)) {
+      selected.addAll(seeds.subList(0, Math.min(seeds.size(), MAX_ATTACHED_SEEDS)));
+    }
+    selected.addAll(requestedNodes.keySet());
+    return selected;
+  }
+
+  private void fillSubset() {
+    if (candidates.size() <= MAX_NODES_FOR_FULL_ATTACHMENT) {
+      subset.addAll(candidates);
+      return;
+    }
+    List<String> shuffled = new ArrayList<>(candidates);
+    Collections.shuffle(shuffled, random);
+    for (String address : shuffled) {
+      if (subset.size() < SUBSET_SIZE) {
+        subset.add(address);
+      }
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.mailrun.sdk.workflow;
+
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.ReferenceId;
+import java.time.Instant;
+
+/**
+ * An event that the run has read. The payload is decoded on demand, so a replay does not pay for
+ * payloads that only steps use.
+ *
+ * @param <T> the payload type
+ */
+public non-sealed interface Received<T> extends WaitOutcome<T> {
+  /** Returns the event name. */
+  String name();
+
+  /** Returns the index in the run's mailbox, from 1. */
+  long sequence();
+
+  /** Returns the reference ID of the send. */
+  ReferenceId referenceId();
+
+  /** Returns the cluster time at which the send was accepted. */
+  Instant acceptedAt();
+
+  /**
+   * Decodes the payload as the type of its {@link EventKey}. Each call decodes a new value.
+   *
+   * @throws PayloadDecodeException if the bytes are not a value of the type, on every replay alike
+   */
+  T payload();
+
+  /**
+   * Decodes the payload as {@code type}; {@code byte[].class} gives the bytes that were sent.
+   *
+   * @throws PayloadDecodeException if the bytes are not a value of {@code type}
+   */
+  <U> U payloadAs(Class<U> type);
+
+  /** Returns whether the event has the name of {@code key}. */
+  default boolean matches(EventKey<?> key) {
+    return name().equals(key.name());
+  }
+}

@@ -1,0 +1,14 @@
+package dev.mailrun.sdk.workflow;
+
+/**
+ * The recorded cancellation of the run. A handler may catch it to run compensation steps. If the
+ * handler throws it, the run closes as cancelled.
+ */
+public final class RunCancelledException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Creates the exception. */
+  public RunCancelledException(String runId) {
+    super("run \"" + runId + "\" was cancelled");
+  }
+}

@@ -1,0 +1,29 @@
+package dev.mailrun.sdk.workflow;
+
+/**
+ * The recorded failure of a step's last attempt. It has no cause, because the original exception
+ * does not exist on replay.
+ */
+public final class StepFailedException extends TerminalException {
+  private static final long serialVersionUID = 1;
+
+  private final String failureType;
+  private final String failureMessage;
+
+  /** Creates the exception from the recorded fields. */
+  public StepFailedException(String stepName, String failureType, String failureMessage) {
+    super("step \"" + stepName + "\" failed with " + failureType + ": " + failureMessage);
+    this.failureType = failureType;
+    this.failureMessage = failureMessage;
+  }
+
+  /** Returns the class name of the exception that the step threw. */
+  public String failureType() {
+    return failureType;
+  }
+
+  /** Returns the message of the exception that the step threw. */
+  public String failureMessage() {
+    return failureMessage;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.mailrun.sdk.workflow;
+
+import dev.mailrun.sdk.EventKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * The recorded operations of a run. On replay, each call returns the outcome that was recorded for
+ * it. The context belongs to the handler's thread and cannot be used inside a step.
+ *
+ * <p>A call may suspend the run by throwing an {@link Error} through the handler. Do not catch
+ * {@code Throwable}, and expect {@code finally} blocks to run more than once. Once a handler is
+ * suspending, further calls throw the same error and record nothing.
+ *
+ * <p>Waits, sleeps, step backoffs and {@link ChildRun#awaitResult} throw {@link
+ * RunCancelledException} once, when the run is cancelled. After that, only a wait that finds no
+ * unread event throws it again.
+ */
+public interface WorkflowContext {
+  /** Returns the ID of this run. */
+  String runId();
+
+  /** Returns the cluster time at which the run started. */
+  Instant startedAt();
+
+  /**
+   * Reads the oldest unread event of {@code key}, waiting without a timeout.
+   *
+   * @throws TerminalException if the run has closed the event name and none is unread
+   */
+  <T> Received<T> waitFor(EventKey<T> key);
+
+  /** Reads the oldest unread event of {@code key}, or times out. */
+  default <T> WaitOutcome<T> waitFor(EventKey<T> key, WaitOptions options) {
+    return waitForAny(List.of(key), options);
+  }
+
+  /** Reads the oldest unread event among {@code keys}, or times out. Other events stay unread. */
+  <T> WaitOutcome<T> waitForAny(List<? extends EventKey<? extends T>> keys, WaitOptions options);
+
+  /**
+   * Reads up to {@code maxEvents} unread events among {@code keys} as one recorded outcome, waiting
+   * until there is at least one. A batch ends at 1,000 events or about 1 MiB.
+   *
+   * @return the events in mailbox order; empty if the wait timed out
+   */
+  <T> List<Received<T>> waitForBatch(
+      List<? extends EventKey<? extends T>> keys, int maxEvents, WaitOptions options);
+
+  /** Suspends the run for at least {@code duration}. */
+  void sleep(Duration duration);
+
+  /** Suspends the run until cluster time reaches {@code deadline}. */
+  void sleepUntil(Instant deadline);
+
+  /**
+   * Executes a side effect with {@link StepOptions#DEFAULT} and records its result.
+   *
+   * @throws StepFailedException if {@code function} throws {@link TerminalException}
+   */
+  default <T> T step(String name, Class<T> resultType, StepFunction<T> function) {
+    return step(name, resultType, StepOptions.DEFAULT, function);
+  }
+
+  /**
+   * Executes a side effect at least once and records exactly one result. Everything that the
+   * handler did before is durable when {@code function} starts.
+   *
+   * @return the result as decoded from its recorded bytes
+   * @throws StepFailedException if the last permitted attempt failed
+   */
+  default <T> T step(
+      String name, Class<T> resultType, StepOptions options, StepFunction<T> function) {
+    return parallel(List.of(new Step<>(name, resultType, options, function))).getFirst();
+  }
+
+  /** Executes a side effect that has no result, with {@link StepOptions#DEFAULT}. */
+  default void step(String name, StepAction action) {
+    step(name, StepOptions.DEFAULT, action);
+  }
+
+  /** Executes a side effect that has no result. */
+  default void step(String name, StepOptions options, StepAction action) {
+    step(
+        name,
+        Boolean.class,
+        options,
+        step -> {
+          action.execute(step);
+          return true;
+        });
+  }
+
+  /**
+   * Executes steps concurrently, and returns when every one has a result or has failed for good.
+   *
+   * @return the results in the order of {@code steps}
+   * @throws StepFailedException for the first element of {@code steps} that failed
+   */
+  <T> List<T> parallel(List<? extends Step<? extends T>> steps);
+
+  /**
+   * Starts a run as a child of this one, exactly once.
+   *
+   * @throws TerminalException if a run with {@code runId} already exists
+   */
+  <R> ChildRun<R> startChild(
+      String runId, String workflow, @Nullable Object input, Class<R> resultType);
+
+  /**
+   * Sends an event to another run, exactly once.
+   *
+   * @return the sequence number in the receiver's mailbox
+   * @throws SendRefusedException if the receiver refused the event
+   */
+  <T> long send(String runId, EventKey<T> key, T payload);
+
+  /**
+   * Closes the mailbox, so that later sends are refused, and reads every unread event.
+   *
+   * @return the events in mailbox order; decode them with {@link Received#payloadAs}
+   */
+  List<Received<byte[]>> closeMailbox();
+
+  /**
+   * Restarts the handler with {@code input} and an empty history. Unread events and reference IDs
+   * are kept, and the run never looks closed to a sender.
+   *
+   * @return never; the type permits {@code return context.continueAsNew(input)}
+   */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // No value of the type is ever returned.
+  <R> R continueAsNew(@Nullable Object input);
+
+  /**
+   * Selects a branch of changed code. A run that passed this point before the call was added gets
+   * 0. Any other run records {@code latestVersion}, and gets that value on every replay.
+   *
+   * @param latestVersion at least 1; increase it with each further change at this point
+   */
+  int getVersion(String changeId, int latestVersion);
+
+  /** Records the worker's wall-clock time, in milliseconds. */
+  Instant currentTime();
+
+  /** Records a seed and returns a generator for it. Not for cryptographic use. */
+  RandomGenerator newRandom();
+
+  /** Records a random version 4 UUID. */
+  UUID randomUuid();
+
+  /** Publishes {@code value} to readers of the run, with the next wait, step or result. */
+  void setStatusValue(Object value);
+
+  /** Returns a logger that is silent while the handler replays or suspends. */
+  Logger logger();
+}

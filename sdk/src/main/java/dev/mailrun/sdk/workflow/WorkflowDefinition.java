@@ -1,0 +1,49 @@
+package dev.mailrun.sdk.workflow;
+
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.Names;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named workflow that a worker hosts. Events that are unread when a run closes become dead
+ * letters, unless the definition discards them or names a follow-up workflow.
+ *
+ * @param followUpWorkflow the workflow that receives unread events, or null
+ * @param discardedEventNames the event names that are discarded if unread
+ * @param <I> the input type
+ */
+public record WorkflowDefinition<I>(
+    String name,
+    Class<I> inputType,
+    Workflow<I, ?> handler,
+    @Nullable String followUpWorkflow,
+    List<String> discardedEventNames) {
+
+  /** Validates the names. */
+  public WorkflowDefinition {
+    Names.requireValid("workflow name", name);
+    if (followUpWorkflow != null) {
+      Names.requireValid("followUpWorkflow", followUpWorkflow);
+    }
+    discardedEventNames = List.copyOf(discardedEventNames);
+  }
+
+  /** Defines a workflow. Use {@code Void.class} as {@code inputType} to ignore the input. */
+  public static <I> WorkflowDefinition<I> of(
+      String name, Class<I> inputType, Workflow<I, ?> handler) {
+    return new WorkflowDefinition<>(name, inputType, handler, null, List.of());
+  }
+
+  /** Forwards the unread events of a closed run to a new run of {@code workflow}. */
+  public WorkflowDefinition<I> forwardUnreadTo(String workflow) {
+    return new WorkflowDefinition<>(name, inputType, handler, workflow, discardedEventNames);
+  }
+
+  /** Discards unread events of {@code keys}. This takes precedence over the follow-up workflow. */
+  public WorkflowDefinition<I> discardUnread(EventKey<?>... keys) {
+    List<String> names = Arrays.stream(keys).map(EventKey::name).toList();
+    return new WorkflowDefinition<>(name, inputType, handler, followUpWorkflow, names);
+  }
+}
