@@ -1,0 +1,321 @@
+package dev.mailrun.transport.client;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAUTHENTICATED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.ListCursor;
+import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.TerminateRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterClientTest {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final int MAX_PENDING_COUNT = 40_000;
+  private static final Command SEND =
+      Command.newBuilder().setRunId("run").setSend(SendEvent.newBuilder().setName("a")).build();
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeCluster.Node first = cluster.getNode(1);
+  private final FakeCluster.Node second = cluster.getNode(2);
+  private final FakeCluster.Node third = cluster.getNode(3);
+  private final List<ResultCode> results = new ArrayList<>();
+  private final ClusterClient client =
+      new ClusterClient(
+          new NodeConnection.Context(cluster, cluster, FrameBatcher.createAdaptive(cluster)),
+          new SplittableRandom(1),
+          new ClusterClient.Settings(List.of("node:1", "node:2"), "", MAX_PENDING_COUNT, 1 << 30));
+
+  private void submit(Command command) {
+    client.submit(command, TIMEOUT_NANOS, result -> results.add(result.getCode()));
+  }
+
+  private void submitSends(int count) {
+    for (int index = 0; index < count; index++) {
+      submit(SEND);
+    }
+  }
+
+  private void query(Query.Builder query) {
+    client.query(query.build(), TIMEOUT_NANOS, result -> results.add(result.getCode()));
+  }
+
+  /** Learns the map and connects to the first node. */
+  private void connect() {
+    submit(SEND);
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+    results.clear();
+    first.requests.clear();
+    first.requestFrameCount = 0;
+  }
+
+  /** Submits a command whose first attempt reaches the first node and is never answered. */
+  private void submitWithLostReply(Command command) {
+    connect();
+    first.responder = request -> null;
+    submit(command);
+    cluster.advanceMillis(10);
+    assertThat(first.requests).hasSize(1);
+    first.kill();
+  }
+
+  @Test
+  void batchesConcurrentRequestsIntoOneFrame() {
+    connect();
+    submitSends(500);
+    cluster.advanceMillis(10);
+    assertThat(results).hasSize(500).containsOnly(RESULT_CODE_ACCEPTED);
+    assertThat(first.requestFrameCount).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotDelayOneRequestAtATime() {
+    connect();
+    client.submit(SEND, TIMEOUT_NANOS, one -> client.submit(SEND, TIMEOUT_NANOS, two -> submit(SEND)));
+    cluster.advanceMillis(1);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void schedulesNothingWhenIdle() {
+    connect();
+    cluster.advanceMillis(11_000);
+    assertThat(cluster.hasTasks()).isFalse();
+  }
+
+  @Test
+  void followsALeaderHintAndRemembersIt() {
+    connect();
+    first.redirectTo(3);
+    submit(SEND);
+    cluster.advanceMillis(5);
+    submit(SEND);
+    cluster.advanceMillis(5);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED, RESULT_CODE_ACCEPTED);
+    assertThat(first.requests).hasSize(1);
+    assertThat(second.requests).isEmpty();
+  }
+
+  @Test
+  void retriesWithTheSameGeneratedReferenceId() {
+    second.answerWith(RESULT_CODE_DUPLICATE);
+    submitWithLostReply(SEND);
+    cluster.advanceMillis(200);
+    assertThat(results).containsExactly(RESULT_CODE_DUPLICATE);
+    assertThat(second.requests.getFirst().getCommand()).isEqualTo(first.requests.getFirst().getCommand());
+    assertThat(second.requests.getFirst().getCommand().getSend().getReferenceId()).hasSize(32);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ACCEPTED, ACCEPTED",
+    "RUN_CLOSED, RUN_CLOSED",
+    "EVENT_CLOSED, EVENT_CLOSED",
+    "RUN_NOT_FOUND, UNKNOWN",
+    "QUOTA_EXCEEDED, UNKNOWN",
+    "DISK_FULL, UNKNOWN",
+    "OVERLOADED, UNKNOWN",
+    "PERMISSION_DENIED, UNKNOWN",
+    "NOT_LEADER, UNKNOWN",
+    "UNAVAILABLE, UNKNOWN"
+  })
+  void passesOnOnlyAnswersThatSettleALostAttempt(String retryAnswer, String expected) {
+    second.answerWith(ResultCode.valueOf("RESULT_CODE_" + retryAnswer));
+    third.answerWith(ResultCode.valueOf("RESULT_CODE_" + retryAnswer));
+    submitWithLostReply(SEND);
+    cluster.advanceMillis(11_000);
+    assertThat(results).containsExactly(ResultCode.valueOf("RESULT_CODE_" + expected));
+  }
+
+  @Test
+  void reportsUnknownIfALostTerminationMayHaveClosedTheRun() {
+    second.answerWith(RESULT_CODE_RUN_CLOSED);
+    submitWithLostReply(SEND.toBuilder().setTerminate(TerminateRun.getDefaultInstance()).build());
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN);
+  }
+
+  @Test
+  void keepsTheDoubtOfAnUnknownAnswer() {
+    first.answerWith(RESULT_CODE_UNKNOWN);
+    second.answerWith(RESULT_CODE_RUN_NOT_FOUND);
+    submit(SEND);
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN);
+  }
+
+  @Test
+  void hasNoDoubtAboutANodeThatNeverAnsweredTheHello() {
+    client.updateMap(cluster.map);
+    first.paused = true;
+    second.answerWith(RESULT_CODE_RUN_NOT_FOUND);
+    submit(SEND);
+    cluster.advanceMillis(2_000);
+    assertThat(results).containsExactly(RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  void timesOutAsUnknownWhileAnAttemptIsUnanswered() {
+    first.responder = request -> null;
+    submit(SEND);
+    cluster.advanceMillis(9_999);
+    assertThat(results).isEmpty();
+    cluster.advanceMillis(20);
+    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN);
+    assertThat(cluster.countRequests()).isEqualTo(1);
+  }
+
+  @Test
+  void neverSendsARequestAfterRefusingIt() {
+    List.of(first, second, third).forEach(node -> node.redirectTo(0));
+    submitSends(10);
+    cluster.advanceMillis(10_020);
+    int requestCount = cluster.countRequests();
+    cluster.advanceMillis(5_000);
+    assertThat(results).hasSize(10).contains(RESULT_CODE_UNAVAILABLE).isSubsetOf(RESULT_CODE_UNAVAILABLE, RESULT_CODE_UNKNOWN);
+    assertThat(cluster.countRequests()).isEqualTo(requestCount);
+  }
+
+  @Test
+  void leavesAPausedLeaderWithinTwoSeconds() {
+    connect();
+    first.paused = true;
+    second.redirectTo(1);
+    submitSends(100);
+    cluster.advanceMillis(1_500);
+    assertThat(results).hasSize(100).containsOnly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void probesWithSingleRequestsDuringAnElection() {
+    connect();
+    first.kill();
+    second.redirectTo(1);
+    third.redirectTo(0);
+    submitSends(5_000);
+    cluster.advanceMillis(1_500);
+    assertThat(cluster.countRequests()).isLessThan(100);
+    third.answerWith(RESULT_CODE_ACCEPTED);
+    cluster.advanceMillis(400);
+    assertThat(results).hasSize(5_000).containsOnly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void backsOffFromARedirectLoop() {
+    first.redirectTo(2);
+    second.redirectTo(1);
+    submit(SEND);
+    cluster.advanceMillis(5_000);
+    assertThat(cluster.countRequests()).isLessThan(100);
+  }
+
+  @Test
+  void limitsRetriesUnderSustainedOverload() {
+    connect();
+    first.answerWith(RESULT_CODE_OVERLOADED);
+    submitSends(30_000);
+    cluster.advanceMillis(500);
+    assertThat(results).hasSize(30_000).containsOnly(RESULT_CODE_OVERLOADED);
+    assertThat(cluster.countRequests()).isBetween(30_001, 31_000);
+  }
+
+  @Test
+  void refusesAtOnceAboveThePendingLimit() {
+    connect();
+    first.responder = request -> null;
+    submitSends(MAX_PENDING_COUNT + 1);
+    assertThat(results).isEmpty();
+    cluster.advanceMillis(0);
+    assertThat(results).containsExactly(RESULT_CODE_OVERLOADED);
+  }
+
+  @Test
+  void fetchesANewMapAfterASlotMoved() {
+    connect();
+    cluster.map = FakeCluster.createMap(2, List.of(4));
+    first.answerWith(RESULT_CODE_SLOT_MOVED);
+    submit(SEND);
+    cluster.advanceMillis(500);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+    assertThat(cluster.getNode(4).requests).hasSize(1);
+  }
+
+  @Test
+  void ignoresAnOlderOrIncompleteMap() {
+    client.updateMap(FakeCluster.createMap(5, List.of(2)));
+    client.updateMap(FakeCluster.createMap(4, List.of(3)));
+    client.updateMap(FakeCluster.createMap(6, List.of(3)).toBuilder().clearPartitions().build());
+    assertThat(client.getRoutingTable().getMap().getVersion()).isEqualTo(5);
+  }
+
+  @Test
+  void waitsForASeedToComeUp() {
+    first.kill();
+    second.kill();
+    submit(SEND);
+    cluster.advanceMillis(3_000);
+    second.dead = false;
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void reportsARejectedTokenWithoutWaitingForTheTimeout() {
+    first.rejection = CommandResult.newBuilder().setCode(RESULT_CODE_UNAUTHENTICATED).build();
+    second.rejection = first.rejection;
+    submit(SEND);
+    cluster.advanceMillis(200);
+    assertThat(results).containsExactly(RESULT_CODE_UNAUTHENTICATED);
+  }
+
+  @Test
+  void retriesAQueryWithoutDoubt() {
+    first.answerWith(RESULT_CODE_UNKNOWN);
+    second.answerWith(RESULT_CODE_RUN_NOT_FOUND);
+    query(Query.newBuilder().setRunId("run").setDescribe(DescribeRun.getDefaultInstance()));
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  void refusesACursorOutsideTheSlots() {
+    query(Query.newBuilder().setListRuns(ListRuns.newBuilder().setCursor(ListCursor.newBuilder().setSlot(Slots.COUNT))));
+    cluster.advanceMillis(0);
+    assertThat(results).containsExactly(RESULT_CODE_INVALID_ARGUMENT);
+  }
+
+  @Test
+  void separatesSentFromUnsentRequestsOnClose() {
+    connect();
+    first.responder = request -> null;
+    submit(SEND);
+    cluster.advanceMillis(10);
+    submit(SEND);
+    client.close();
+    cluster.advanceMillis(11_000);
+    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN, RESULT_CODE_UNAVAILABLE);
+    assertThat(first.requests).hasSize(1);
+  }
+}

@@ -1,0 +1,206 @@
+package dev.mailrun.transport.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Network;
+import java.io.Closeable;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Scripted nodes behind a network on virtual time. Node n has the address {@code node:n}. */
+final class FakeCluster implements EventLoop, Network {
+  private static final long LATENCY_NANOS = 100_000;
+
+  private record Task(long dueNanos, long order, Runnable action) {}
+
+  static final class Node {
+    final List<Request> requests = new ArrayList<>();
+    final List<Link> links = new ArrayList<>();
+
+    /** Returns null to leave a request unanswered. */
+    Function<Request, Response.Builder> responder = request -> answer(ResultCode.RESULT_CODE_ACCEPTED);
+
+    CommandResult rejection;
+    boolean paused;
+    boolean dead;
+    int requestFrameCount;
+
+    void answerWith(ResultCode code) {
+      responder = request -> answer(code);
+    }
+
+    void redirectTo(int leaderNodeId) {
+      responder = request -> answer(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNodeId(leaderNodeId);
+    }
+
+    void dropConnections() {
+      links.forEach(Link::close);
+    }
+
+    void kill() {
+      dead = true;
+      dropConnections();
+    }
+  }
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
+  private final List<Node> nodes = List.of(new Node(), new Node(), new Node(), new Node());
+  private long nowNanos;
+  private long taskCount;
+  ClusterMap map = createMap(1, List.of(1, 2, 3));
+
+  static Response.Builder answer(ResultCode code) {
+    return Response.newBuilder().setResult(CommandResult.newBuilder().setCode(code));
+  }
+
+  /** Returns a map with one partition. */
+  static ClusterMap createMap(long version, List<Integer> replicaNodeIds) {
+    var map = ClusterMap.newBuilder().setClusterId("cluster").setVersion(version);
+    replicaNodeIds.forEach(id -> map.addNodes(NodeInfo.newBuilder().setId(id).setClientAddress("node:" + id)));
+    return map.addPartitions(
+            PartitionInfo.newBuilder().setId(1).setEndSlot(Slots.COUNT).addAllReplicaNodeIds(replicaNodeIds))
+        .build();
+  }
+
+  Node getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  int countRequests() {
+    return nodes.stream().mapToInt(node -> node.requests.size()).sum();
+  }
+
+  void advanceMillis(long millis) {
+    long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+    while (!tasks.isEmpty() && tasks.peek().dueNanos <= endNanos) {
+      Task task = tasks.remove();
+      nowNanos = task.dueNanos;
+      task.action.run();
+    }
+    nowNanos = endNanos;
+  }
+
+  boolean hasTasks() {
+    return !tasks.isEmpty();
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    schedule(0, action);
+  }
+
+  @Override
+  public ScheduledTask schedule(long delayNanos, Runnable action) {
+    var task = new Task(nowNanos + delayNanos, taskCount++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public Connection connect(String address, ConnectionHandler handler) {
+    Node node = getNode(Integer.parseInt(address.substring("node:".length())));
+    var link = new Link(node, handler);
+    node.links.add(link);
+    if (node.dead) {
+      link.closed = true;
+      execute(() -> handler.onClose(link, new ConnectException("refused")));
+    }
+    return link;
+  }
+
+  @Override
+  public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory) {
+    throw new UnsupportedOperationException("A client does not listen");
+  }
+
+  final class Link implements Connection {
+    private final Node node;
+    private final ConnectionHandler handler;
+    private boolean closed;
+
+    Link(Node node, ConnectionHandler handler) {
+      this.node = node;
+      this.handler = handler;
+    }
+
+    @Override
+    public void send(MessageLite frame) {
+      schedule(LATENCY_NANOS, () -> serveFrame((ClientFrame) frame));
+    }
+
+    private void serveFrame(ClientFrame frame) {
+      if (closed || node.paused) {
+        return;
+      }
+      var reply = NodeFrame.newBuilder();
+      if (node.rejection != null) {
+        reply.setRejection(node.rejection);
+      } else if (frame.hasKnownMapVersion() && frame.getKnownMapVersion() < map.getVersion()) {
+        reply.setClusterMap(map);
+      }
+      node.requestFrameCount += frame.getRequestsCount() > 0 ? 1 : 0;
+      for (Request request : frame.getRequestsList()) {
+        node.requests.add(request);
+        Response.Builder response = node.responder.apply(request);
+        if (response != null) {
+          reply.addResponses(response.setId(request.getId()).setMapVersion(map.getVersion()));
+        }
+      }
+      if (frame.getPing() || reply.getResponsesCount() > 0) {
+        schedule(LATENCY_NANOS, () -> deliverFrame(reply.build()));
+      }
+    }
+
+    private void deliverFrame(NodeFrame frame) {
+      try {
+        if (!closed) {
+          handler.onFrame(this, frame.toByteArray());
+        }
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean enabled) {}
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        execute(() -> handler.onClose(this, null));
+      }
+    }
+  }
+}

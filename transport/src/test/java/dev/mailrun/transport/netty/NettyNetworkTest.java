@@ -1,0 +1,192 @@
+package dev.mailrun.transport.netty;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyNetworkTest {
+  private static final String CLOSED = "closed";
+  private static final String WRITABLE = "writable";
+
+  /** Queues frames, the cause of a close or {@link #CLOSED}, and {@link #WRITABLE}. */
+  private static class Recorder implements ConnectionHandler {
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) throws InvalidProtocolBufferException {
+      events.add(Payload.parseFrom(frame));
+    }
+
+    @Override
+    public void onClose(Connection connection, Throwable cause) {
+      events.add(cause == null ? CLOSED : cause);
+    }
+  }
+
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
+  private final NettyNetwork network = new NettyNetwork(loop, null, null);
+  private final Recorder client = new Recorder();
+  private int port;
+
+  @BeforeEach
+  void findFreePort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+  }
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private void listen(ConnectionHandler handler) throws Exception {
+    var task = new FutureTask<>(() -> network.listen("127.0.0.1:" + port, () -> handler));
+    loop.execute(task);
+    task.get();
+  }
+
+  private void connectAndSend(String host, ConnectionHandler handler, List<Payload> frames) {
+    loop.execute(() -> frames.forEach(network.connect(host + ":" + port, handler)::send));
+  }
+
+  private static Payload createFrame(int size) {
+    var bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    return Payload.newBuilder().setData(ByteString.copyFrom(bytes)).build();
+  }
+
+  @Test
+  void deliversFramesThatWereSentBeforeTheConnectionOpened() throws Exception {
+    var server = new Recorder();
+    listen(server);
+    List<Payload> frames = List.of(createFrame(0), createFrame(5 << 20), createFrame(300));
+    connectAndSend("localhost", client, frames);
+    for (Payload frame : frames) {
+      assertThat(server.events.take()).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void deliversAFrameThatPrecedesAClose() throws Exception {
+    listen(
+        new Recorder() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            connection.send(createFrame(10));
+            connection.close();
+          }
+        });
+    connectAndSend("127.0.0.1", client, List.of(createFrame(1)));
+    assertThat(client.events.take()).isEqualTo(createFrame(10));
+    assertThat(client.events.take()).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void becomesWritableOnceThePeerReads() throws Exception {
+    listen(new Recorder());
+    var sender =
+        new Recorder() {
+          @Override
+          public void onOpen(Connection connection) {
+            while (connection.isWritable()) {
+              connection.send(createFrame(1 << 20));
+            }
+          }
+
+          @Override
+          public void onWritable(Connection connection) {
+            events.add(WRITABLE);
+          }
+        };
+    connectAndSend("127.0.0.1", sender, List.of());
+    assertThat(sender.events.take()).isEqualTo(WRITABLE);
+  }
+
+  @Test
+  void reportsARefusedConnectionAndAMalformedAddress() throws Exception {
+    connectAndSend("127.0.0.1", client, List.of(createFrame(1)));
+    assertThat(client.events.take()).isInstanceOf(ConnectException.class);
+    connectAndSend("not a host", client, List.of());
+    assertThat(client.events.take()).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void closesAConnectionThatUsesAnotherProtocol() throws Exception {
+    var server = new Recorder();
+    listen(server);
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+      assertThat(server.events.take()).isInstanceOf(ProtocolException.class);
+    }
+  }
+
+  @Test
+  void namesTheAddressThatIsInUse() throws Exception {
+    listen(new Recorder());
+    assertThatThrownBy(() -> network.listen("127.0.0.1:" + port, Recorder::new))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("127.0.0.1:" + port);
+  }
+
+  @Test
+  void passesExceptionsOfHandlersAndTasksToTheFailureHandler() throws Exception {
+    var failure = new IllegalStateException("broken invariant");
+    listen(
+        new Recorder() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            throw failure;
+          }
+        });
+    connectAndSend("127.0.0.1", client, List.of(createFrame(1)));
+    assertThat(failures.take()).isSameAs(failure);
+    loop.execute(
+        () -> {
+          throw failure;
+        });
+    assertThat(failures.take()).isSameAs(failure);
+  }
+
+  @Test
+  void runsTimersWhileATaskResubmitsItself() {
+    var timerRan = new CompletableFuture<Void>();
+    loop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            if (!timerRan.isDone()) {
+              loop.execute(this);
+            }
+          }
+        });
+    loop.execute(() -> loop.schedule(1_000_000, () -> timerRan.complete(null)));
+    assertThat(timerRan).succeedsWithin(30, SECONDS);
+  }
+}
