@@ -49,7 +49,12 @@ class MailrunClientTest {
   }
 
   private void answerWith(ResultCode code) {
-    var result = CommandResult.newBuilder().setCode(code).setSequence(7).setRunStatus(RunStatus.RUN_STATUS_COMPLETED).build();
+    var result =
+        CommandResult.newBuilder()
+            .setCode(code)
+            .setSequence(7)
+            .setRunStatus(RunStatus.RUN_STATUS_COMPLETED)
+            .build();
     node.responder = request -> Response.newBuilder().setResult(result);
   }
 
@@ -58,7 +63,11 @@ class MailrunClientTest {
   }
 
   private void describeAs(RunStatus status) {
-    var run = RunDescription.newBuilder().setStatus(status).setResult(PayloadCodec.encode(new Payment(5))).build();
+    var run =
+        RunDescription.newBuilder()
+            .setStatus(status)
+            .setResult(PayloadCodec.encode(new Payment(5)))
+            .build();
     node.responder = request -> answerQuery(QueryResult.newBuilder().setRun(run));
   }
 
@@ -90,14 +99,19 @@ class MailrunClientTest {
     client.close();
     assertThatThrownBy(result::join)
         .cause()
-        .isInstanceOfSatisfying(OutcomeUnknownException.class, unknown -> assertThat(unknown.getReferenceId()).contains(REFERENCE));
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            unknown -> assertThat(unknown.getReferenceId()).contains(REFERENCE));
     assertThatIllegalStateException().isThrownBy(this::sendPayment);
   }
 
   @Test
   void completesEveryFutureThatRacesWithClose() {
     answerWith(ResultCode.RESULT_CODE_ACCEPTED);
-    var futures = IntStream.range(0, 5_000).mapToObj(index -> sendPaymentAsync().exceptionally(failure -> null)).toArray(CompletableFuture[]::new);
+    var futures =
+        IntStream.range(0, 5_000)
+            .mapToObj(index -> sendPaymentAsync().exceptionally(failure -> null))
+            .toArray(CompletableFuture[]::new);
     client.close();
     assertThat(CompletableFuture.allOf(futures)).succeedsWithin(30, SECONDS);
   }
@@ -120,17 +134,22 @@ class MailrunClientTest {
     answerWith(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
     assertThat(client.describe("order")).isEmpty();
     assertThatThrownBy(() -> client.cancel("order", ""))
-        .isInstanceOfSatisfying(RequestRefusedException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.RUN_NOT_FOUND));
+        .isInstanceOfSatisfying(
+            RequestRefusedException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.RUN_NOT_FOUND));
   }
 
   @Test
   void awaitsAResultAFailureOrTheTimeout() throws Exception {
     describeAs(RunStatus.RUN_STATUS_COMPLETED);
-    assertThat(client.awaitResult("order", Payment.class, Duration.ofSeconds(Long.MAX_VALUE))).isEqualTo(new Payment(5));
+    assertThat(client.awaitResult("order", Payment.class, Duration.ofSeconds(Long.MAX_VALUE)))
+        .isEqualTo(new Payment(5));
     describeAs(RunStatus.RUN_STATUS_CANCELLED);
-    assertThatThrownBy(() -> client.awaitResult("order", Payment.class, Duration.ZERO)).isInstanceOf(RunFailedException.class);
+    assertThatThrownBy(() -> client.awaitResult("order", Payment.class, Duration.ZERO))
+        .isInstanceOf(RunFailedException.class);
     describeAs(RunStatus.RUN_STATUS_PARKED);
-    assertThatThrownBy(() -> client.awaitResult("order", Payment.class, Duration.ZERO)).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(() -> client.awaitResult("order", Payment.class, Duration.ZERO))
+        .isInstanceOf(TimeoutException.class);
   }
 
   @Test
@@ -138,9 +157,13 @@ class MailrunClientTest {
     node.responder =
         request -> {
           long sequence = request.getQuery().getListEvents().getAfterSequence() + 1;
-          return answerQuery(QueryResult.newBuilder().addEvents(MailboxEvent.newBuilder().setSequence(sequence)).setHasMore(true));
+          return answerQuery(
+              QueryResult.newBuilder()
+                  .addEvents(MailboxEvent.newBuilder().setSequence(sequence))
+                  .setHasMore(true));
         };
-    assertThat(client.listEvents("order").limit(3).map(EventInfo::sequence)).containsExactly(1L, 2L, 3L);
+    assertThat(client.listEvents("order").limit(3).map(EventInfo::sequence))
+        .containsExactly(1L, 2L, 3L);
     assertThat(node.requests).hasSize(3);
   }
 

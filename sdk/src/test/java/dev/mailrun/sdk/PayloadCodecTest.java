@@ -34,12 +34,14 @@ class PayloadCodecTest {
 
   @Test
   void ignoresUnknownProperties() {
-    assertThat(PayloadCodec.decode(createPayload("{\"port\":\"a\",\"added\":1}"), Scan.class)).isEqualTo(new Scan("a", null));
+    assertThat(PayloadCodec.decode(createPayload("{\"port\":\"a\",\"added\":1}"), Scan.class))
+        .isEqualTo(new Scan("a", null));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"{", "{} {}", "[]", "{\"time\":\"soon\"}", " "})
   void throwsOneExceptionTypeForMalformedPayloads(String text) {
-    assertThatThrownBy(() -> PayloadCodec.decode(createPayload(text), Scan.class)).isInstanceOf(PayloadDecodeException.class);
+    assertThatThrownBy(() -> PayloadCodec.decode(createPayload(text), Scan.class))
+        .isInstanceOf(PayloadDecodeException.class);
   }
 }

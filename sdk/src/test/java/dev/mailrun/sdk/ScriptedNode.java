@@ -46,7 +46,11 @@ final class ScriptedNode implements ConnectionHandler, AutoCloseable {
           ClusterMap.newBuilder()
               .setVersion(1)
               .addNodes(NodeInfo.newBuilder().setId(1).setClientAddress(address))
-              .addPartitions(PartitionInfo.newBuilder().setId(1).setEndSlot(Slots.COUNT).addReplicaNodeIds(1)));
+              .addPartitions(
+                  PartitionInfo.newBuilder()
+                      .setId(1)
+                      .setEndSlot(Slots.COUNT)
+                      .addReplicaNodeIds(1)));
     }
     for (Request request : frame.getRequestsList()) {
       requests.add(request);

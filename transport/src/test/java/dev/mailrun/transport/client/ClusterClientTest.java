@@ -93,7 +93,8 @@ class ClusterClientTest {
   @Test
   void doesNotDelayOneRequestAtATime() {
     connect();
-    client.submit(SEND, TIMEOUT_NANOS, one -> client.submit(SEND, TIMEOUT_NANOS, two -> submit(SEND)));
+    client.submit(
+        SEND, TIMEOUT_NANOS, one -> client.submit(SEND, TIMEOUT_NANOS, two -> submit(SEND)));
     cluster.advanceMillis(1);
     assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
   }
@@ -124,7 +125,8 @@ class ClusterClientTest {
     submitWithLostReply(SEND);
     cluster.advanceMillis(200);
     assertThat(results).containsExactly(RESULT_CODE_DUPLICATE);
-    assertThat(second.requests.getFirst().getCommand()).isEqualTo(first.requests.getFirst().getCommand());
+    assertThat(second.requests.getFirst().getCommand())
+        .isEqualTo(first.requests.getFirst().getCommand());
     assertThat(second.requests.getFirst().getCommand().getSend().getReferenceId()).hasSize(32);
   }
 
@@ -194,7 +196,10 @@ class ClusterClientTest {
     cluster.advanceMillis(10_020);
     int requestCount = cluster.countRequests();
     cluster.advanceMillis(5_000);
-    assertThat(results).hasSize(10).contains(RESULT_CODE_UNAVAILABLE).isSubsetOf(RESULT_CODE_UNAVAILABLE, RESULT_CODE_UNKNOWN);
+    assertThat(results)
+        .hasSize(10)
+        .contains(RESULT_CODE_UNAVAILABLE)
+        .isSubsetOf(RESULT_CODE_UNAVAILABLE, RESULT_CODE_UNKNOWN);
     assertThat(cluster.countRequests()).isEqualTo(requestCount);
   }
 
@@ -301,7 +306,10 @@ class ClusterClientTest {
 
   @Test
   void refusesACursorOutsideTheSlots() {
-    query(Query.newBuilder().setListRuns(ListRuns.newBuilder().setCursor(ListCursor.newBuilder().setSlot(Slots.COUNT))));
+    query(
+        Query.newBuilder()
+            .setListRuns(
+                ListRuns.newBuilder().setCursor(ListCursor.newBuilder().setSlot(Slots.COUNT))));
     cluster.advanceMillis(0);
     assertThat(results).containsExactly(RESULT_CODE_INVALID_ARGUMENT);
   }

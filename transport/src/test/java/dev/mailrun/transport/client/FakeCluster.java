@@ -38,7 +38,8 @@ final class FakeCluster implements EventLoop, Network {
     final List<Link> links = new ArrayList<>();
 
     /** Returns null to leave a request unanswered. */
-    Function<Request, Response.Builder> responder = request -> answer(ResultCode.RESULT_CODE_ACCEPTED);
+    Function<Request, Response.Builder> responder =
+        request -> answer(ResultCode.RESULT_CODE_ACCEPTED);
 
     CommandResult rejection;
     boolean paused;
@@ -50,7 +51,8 @@ final class FakeCluster implements EventLoop, Network {
     }
 
     void redirectTo(int leaderNodeId) {
-      responder = request -> answer(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNodeId(leaderNodeId);
+      responder =
+          request -> answer(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNodeId(leaderNodeId);
     }
 
     void dropConnections() {
@@ -77,9 +79,13 @@ final class FakeCluster implements EventLoop, Network {
   /** Returns a map with one partition. */
   static ClusterMap createMap(long version, List<Integer> replicaNodeIds) {
     var map = ClusterMap.newBuilder().setClusterId("cluster").setVersion(version);
-    replicaNodeIds.forEach(id -> map.addNodes(NodeInfo.newBuilder().setId(id).setClientAddress("node:" + id)));
+    replicaNodeIds.forEach(
+        id -> map.addNodes(NodeInfo.newBuilder().setId(id).setClientAddress("node:" + id)));
     return map.addPartitions(
-            PartitionInfo.newBuilder().setId(1).setEndSlot(Slots.COUNT).addAllReplicaNodeIds(replicaNodeIds))
+            PartitionInfo.newBuilder()
+                .setId(1)
+                .setEndSlot(Slots.COUNT)
+                .addAllReplicaNodeIds(replicaNodeIds))
         .build();
   }
 

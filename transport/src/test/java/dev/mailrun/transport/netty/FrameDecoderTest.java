@@ -27,7 +27,8 @@ class FrameDecoderTest {
     return Unpooled.buffer().writeInt(FrameDecoder.MAGIC).writeInt(FrameDecoder.WIRE_VERSION);
   }
 
-  private FrameDecoder beginFrame(String name, int length, int receivedLength) throws ProtocolException {
+  private FrameDecoder beginFrame(String name, int length, int receivedLength)
+      throws ProtocolException {
     FrameDecoder decoder = createDecoder(name);
     ByteBuf input = createPreamble().writeInt(length).writeZero(receivedLength);
     assertThat(decoder.readPreamble(input)).isTrue();
@@ -37,7 +38,8 @@ class FrameDecoderTest {
 
   @Property(tries = 200)
   void decodesFramesAcrossAnyChunkBoundaries(
-      @ForAll @Size(max = 10) List<byte[]> frames, @ForAll @IntRange(min = 1, max = 300) int chunkSize)
+      @ForAll @Size(max = 10) List<byte[]> frames,
+      @ForAll @IntRange(min = 1, max = 300) int chunkSize)
       throws ProtocolException {
     ByteBuf stream = createPreamble();
     frames.forEach(frame -> stream.writeInt(frame.length).writeBytes(frame));
@@ -59,7 +61,8 @@ class FrameDecoderTest {
   @Example
   void rejectsAnotherWireVersion() {
     ByteBuf input = Unpooled.buffer().writeInt(FrameDecoder.MAGIC).writeInt(2);
-    assertThatThrownBy(() -> createDecoder("only").readPreamble(input)).hasMessageContaining("wire version 2");
+    assertThatThrownBy(() -> createDecoder("only").readPreamble(input))
+        .hasMessageContaining("wire version 2");
   }
 
   @Example

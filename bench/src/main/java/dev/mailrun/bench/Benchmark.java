@@ -1,0 +1,244 @@
+package dev.mailrun.bench;
+
+import dev.mailrun.bench.check.EarlyChecker;
+import dev.mailrun.bench.check.RunSample;
+import dev.mailrun.bench.check.Verifier;
+import dev.mailrun.bench.load.BenchException;
+import dev.mailrun.bench.load.Dispatcher;
+import dev.mailrun.bench.load.LoadGenerator;
+import dev.mailrun.bench.load.LoadPlan;
+import dev.mailrun.bench.load.Sender;
+import dev.mailrun.bench.load.ShipmentPopulation;
+import dev.mailrun.bench.load.TrackingPopulation;
+import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.SavedState;
+import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.TrackingLedger;
+import dev.mailrun.bench.model.Workload;
+import dev.mailrun.bench.report.CpuMeter;
+import dev.mailrun.bench.report.Summary;
+import dev.mailrun.bench.report.Timeline;
+import dev.mailrun.sdk.MailrunClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One benchmark, in three phases: it starts the runs, generates the load and checks every run. */
+final class Benchmark {
+  /**
+   * What all phases use.
+   *
+   * @param timeout how long a phase may make no progress
+   */
+  record Context(
+      MailrunClient client,
+      Duration timeout,
+      PrintWriter log,
+      Findings findings,
+      Summary summary) {}
+
+  /** The storm's runs may take this many times as long to start as the live runs did, per run. */
+  private static final int STORM_SETUP_MARGIN = 2;
+
+  private static final long STORM_SETUP_EXTRA_MILLIS = 3_000;
+
+  private final Context context;
+  private final LoadOptions options;
+  private final LoadPlan plan;
+  private final Workload workload;
+  private final ShipmentLedger ledger;
+  private final Dispatcher dispatcher;
+  private final ShipmentPopulation shipments;
+  private final TrackingPopulation trackingRuns;
+  private final Timeline timeline;
+  private final Timeline hotTimeline;
+  private final int liveRunCount;
+  private final int stormRunCount;
+  private long stormDeadlineMillis;
+  private CompletableFuture<Long> stormDecisionMillis = CompletableFuture.completedFuture(0L);
+
+  Benchmark(Context context, LoadOptions options, Sender sender) {
+    this.context = context;
+    this.options = options;
+    plan = options.createPlan();
+    workload = options.createWorkload();
+    liveRunCount = options.computeShare(options.liveRunCount);
+    stormRunCount = options.computeShare(options.stormRunCount);
+    ledger = new ShipmentLedger((int) options.estimateRunCount());
+    dispatcher = new Dispatcher(context.client, sender, context.findings);
+    shipments =
+        new ShipmentPopulation(workload, ledger, liveRunCount, dispatcher, context.findings);
+    int busyRunCount =
+        plan.skew() > 0 ? Math.max(1, options.computeShare(options.busyRunCount)) : 0;
+    trackingRuns =
+        new TrackingPopulation(
+            workload, busyRunCount, plan.hotRunRate() > 0, dispatcher, context.findings);
+    timeline = new Timeline(plan.getTotalSeconds());
+    hotTimeline = new Timeline(plan.getTotalSeconds());
+  }
+
+  void run(CpuMeter serverCpu, CpuMeter workerCpu, @Nullable Path stateFile) throws IOException {
+    PhaseClock clock = prepareRuns();
+    var verifier =
+        new Verifier(
+            context.client,
+            new Verifier.Expectations(workload, ledger, stormDeadlineMillis),
+            context.findings,
+            new OutcomeRecorder(ledger, clock, plan.warmupSeconds(), timeline, context.summary),
+            context.timeout);
+    if (options.checkDelay == null) {
+      generateLoad(clock, serverCpu, workerCpu);
+    } else {
+      try (var earlyChecker = new EarlyChecker(verifier, ledger, options.checkDelay)) {
+        shipments.setFinishListener(earlyChecker::scheduleCheck);
+        generateLoad(clock, serverCpu, workerCpu);
+      }
+    }
+    if (stateFile != null) {
+      saveState(stateFile);
+    }
+    verifier.finishTrackingRuns(trackingRuns.getLedgers());
+    verifier.checkShipments(createProgress("Checking runs", ledger.getRunCount()));
+    summarizeTimelines();
+  }
+
+  private PhaseClock prepareRuns() {
+    trackingRuns.startRuns(context.timeout);
+    double millisPerRun = startLiveRuns();
+    long startMillis = options.startAtMillis;
+    if (stormRunCount > 0) {
+      if (startMillis == 0) {
+        long setupMillis = (long) (STORM_SETUP_MARGIN * millisPerRun * stormRunCount);
+        startMillis = System.currentTimeMillis() + setupMillis + STORM_SETUP_EXTRA_MILLIS;
+      }
+      startStormRuns(startMillis);
+    }
+    if (startMillis == 0) {
+      return PhaseClock.startingAt(System.currentTimeMillis() + 100);
+    }
+    long remainingMillis = startMillis - System.currentTimeMillis();
+    if (remainingMillis < 0) {
+      throw new BenchException(
+          "Starting the runs ended " + -remainingMillis + " ms too late; set a later --start-at");
+    }
+    context.log.println("The warm-up begins in " + remainingMillis / 1_000 + " s");
+    return PhaseClock.startingAt(startMillis);
+  }
+
+  /** Returns the time per run, in milliseconds, until the runs were waiting. */
+  private double startLiveRuns() {
+    long beginNanos = System.nanoTime();
+    shipments.startLiveRuns(context.timeout, createProgress("Starting runs", liveRunCount));
+    var sample = new RunSample(context.client, workload, 0, liveRunCount);
+    sample.awaitHandlers(context.timeout);
+    double millisPerRun = (System.nanoTime() - beginNanos) / 1e6 / liveRunCount;
+    context.summary.addCount("setup.liveRuns", liveRunCount);
+    context.summary.addCount("setup.startsPerSecond", (long) (1_000 / millisPerRun));
+    for (int stage = 1; options.steadyState && stage < ShipmentLedger.EVENTS_PER_RUN; stage++) {
+      shipments.advanceRuns(stage, context.timeout, createProgress("Advancing runs", liveRunCount));
+      sample.awaitHandlers(context.timeout);
+    }
+    return millisPerRun;
+  }
+
+  private void startStormRuns(long startMillis) {
+    stormDeadlineMillis = startMillis + getStormSecond() * 1_000L;
+    var sample = new RunSample(context.client, workload, ledger.getRunCount(), stormRunCount);
+    shipments.startStormRuns(
+        stormRunCount,
+        stormDeadlineMillis,
+        context.timeout,
+        createProgress("Starting storm runs", stormRunCount));
+    sample.awaitHandlers(context.timeout);
+    long delayMillis = stormDeadlineMillis - System.currentTimeMillis();
+    stormDecisionMillis =
+        CompletableFuture.supplyAsync(
+            () -> sample.awaitDecisions(context.timeout).join(),
+            CompletableFuture.delayedExecutor(
+                delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+  }
+
+  private int getStormSecond() {
+    return plan.warmupSeconds() + (int) options.stormOffset.toSeconds();
+  }
+
+  private void generateLoad(PhaseClock clock, CpuMeter serverCpu, CpuMeter workerCpu) {
+    CpuMeter generatorCpu = CpuMeter.ofProcesses(List.of(ProcessHandle.current().pid()));
+    List<CpuMeter> meters = List.of(serverCpu, workerCpu, generatorCpu);
+    var generator =
+        new LoadGenerator(plan, clock, dispatcher, shipments, trackingRuns, workload.seed());
+    generator.generateLoad(
+        timeline,
+        hotTimeline,
+        second -> {
+          if (second == plan.warmupSeconds()) {
+            meters.forEach(CpuMeter::start);
+          } else if (second == plan.getTotalSeconds()) {
+            meters.forEach(CpuMeter::stop);
+          }
+          printLoadProgress(second, generator.getOpenCount());
+        });
+    generator.drainRequests(context.timeout);
+    context.summary.addMaximum("cpu.servers", serverCpu.getUsedMicros());
+    context.summary.addMaximum("cpu.workers", workerCpu.getUsedMicros());
+    context.summary.addCount("cpu.generator", generatorCpu.getUsedMicros());
+    context.summary.addCount("unknownAttempts", dispatcher.getUnknownCount());
+  }
+
+  private void printLoadProgress(int second, int openCount) {
+    if (second > 0) {
+      boolean warmup = second <= plan.warmupSeconds();
+      context.log.printf(
+          "%-7s %4d s  %s  open %d  wrong %d%n",
+          warmup ? "warm-up" : "measure",
+          warmup ? second : second - plan.warmupSeconds(),
+          timeline.takeProgress(),
+          openCount,
+          context.findings.getWrongAnswerCount());
+    }
+  }
+
+  private void saveState(Path stateFile) throws IOException {
+    List<TrackingLedger.Totals> totals =
+        trackingRuns.getLedgers().stream().map(TrackingLedger::getTotals).toList();
+    new SavedState(SavedState.VERSION, workload, stormDeadlineMillis, ledger.exportStates(), totals)
+        .write(stateFile);
+  }
+
+  private void summarizeTimelines() {
+    Summary summary = context.summary;
+    timeline.addTotals(summary, "", plan.warmupSeconds(), plan.getTotalSeconds());
+    timeline.addSeries(summary, plan.warmupSeconds());
+    hotTimeline.addTotals(summary, "hot.", plan.warmupSeconds(), plan.getTotalSeconds());
+    if (stormRunCount > 0) {
+      int stormSeconds = (int) (summary.getMaxLatencyMicros("storm.handled") / 1_000_000) + 1;
+      timeline.addTotals(summary, "storm.", getStormSecond(), getStormSecond() + stormSeconds);
+      summary.addCount("storm.waits", stormRunCount);
+      summary.addMaximum(
+          "storm.sampleDecidedMillis", stormDecisionMillis.join() - stormDeadlineMillis);
+    }
+  }
+
+  private IntConsumer createProgress(String activity, int total) {
+    return new Progress(context.log, activity, total);
+  }
+
+  /** Checks the runs of an earlier benchmark again. */
+  static void verifyState(Context context, SavedState state) {
+    var expectations = Verifier.Expectations.of(state);
+    ShipmentLedger ledger = expectations.ledger();
+    var recorder =
+        new OutcomeRecorder(ledger, new PhaseClock(0, 0), 0, new Timeline(0), context.summary);
+    var verifier =
+        new Verifier(context.client, expectations, context.findings, recorder, context.timeout);
+    verifier.recheckTrackingRuns(state.trackingRuns());
+    verifier.checkShipments(new Progress(context.log, "Checking runs", ledger.getRunCount()));
+  }
+}

@@ -1,0 +1,110 @@
+package dev.mailrun.bench;
+
+import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.transport.netty.Addresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how to reach the cluster. */
+final class ClusterOptions {
+  enum Interface {
+    sdk,
+    http
+  }
+
+  @Option(
+      names = "--addresses",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Client ports of some nodes (default: " + ConnectionOptions.DEFAULT_ADDRESS + ").")
+  List<String> addresses = new ArrayList<>(List.of(ConnectionOptions.DEFAULT_ADDRESS));
+
+  @Option(
+      names = "--http-addresses",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "HTTP ports, for sends and server CPU (default: one below each of --addresses).")
+  List<String> httpAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:MAILRUN_TOKEN_FILE}",
+      description = "The file with the access token (or MAILRUN_TOKEN_FILE, or MAILRUN_TOKEN).")
+  @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:MAILRUN_CA_FILE}",
+      description = "The cluster's CA certificate, for TLS (or MAILRUN_CA_FILE).")
+  @Nullable Path caFile;
+
+  @Option(
+      names = "--interface",
+      paramLabel = "sdk|http",
+      description = "How events are sent (default: ${DEFAULT-VALUE}).")
+  Interface sendInterface = Interface.sdk;
+
+  @Option(
+      names = "--http-connections",
+      paramLabel = "N",
+      description = "The most HTTP connections, over all nodes (default: ${DEFAULT-VALUE}).")
+  int httpConnectionCount = 2_048;
+
+  @Option(
+      names = "--http-threads",
+      paramLabel = "N",
+      description = "I/O threads for HTTP (default: ${DEFAULT-VALUE}).")
+  int httpThreadCount = 2;
+
+  @Option(
+      names = "--server-pids",
+      split = ",",
+      paramLabel = "PID",
+      description = "Local nodes whose CPU time is reported (default: read from /metrics).")
+  List<Long> serverPids = new ArrayList<>();
+
+  @Option(
+      names = "--worker-pids",
+      split = ",",
+      paramLabel = "PID",
+      description = "Local workers whose CPU time is reported.")
+  List<Long> workerPids = new ArrayList<>();
+
+  MailrunClient createClient() throws IOException {
+    return MailrunClient.builder()
+        .addresses(addresses)
+        .accessToken(readToken())
+        .caFile(caFile)
+        .callbackExecutor(Runnable::run)
+        .build();
+  }
+
+  ConnectionOptions createHttpOptions() throws IOException {
+    List<String> targets =
+        httpAddresses.isEmpty()
+            ? addresses.stream().map(ClusterOptions::deriveHttpAddress).toList()
+            : httpAddresses;
+    return new ConnectionOptions(targets, readToken(), caFile);
+  }
+
+  private static String deriveHttpAddress(String clientAddress) {
+    int clientPort = Addresses.parse(clientAddress).getPort();
+    return clientAddress.substring(0, clientAddress.lastIndexOf(':') + 1) + (clientPort - 1);
+  }
+
+  private String readToken() throws IOException {
+    return tokenFile != null
+        ? Files.readString(tokenFile).strip()
+        : System.getenv().getOrDefault("MAILRUN_TOKEN", "").strip();
+  }
+}

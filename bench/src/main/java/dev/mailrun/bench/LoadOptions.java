@@ -1,0 +1,244 @@
+package dev.mailrun.bench;
+
+import dev.mailrun.bench.load.LoadPlan;
+import dev.mailrun.bench.model.PayloadSpec;
+import dev.mailrun.bench.model.Workload;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe the load. Runs and rates are totals over all shards. */
+final class LoadOptions {
+  private static final Duration MAX_PHASE = Duration.ofHours(5);
+  private static final int MAX_RUN_COUNT = 200_000_000;
+  private static final int MAX_RATE = 10_000_000;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "Live shipment runs (default: ${DEFAULT-VALUE}).")
+  int liveRunCount = 100_000;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Sends per second, including duplicates (default: ${DEFAULT-VALUE}).")
+  double rate = 10_000;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description = "The measured phase, in whole seconds (default: 30s).")
+  Duration duration = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "TIME",
+      description = "Unmeasured load before it (default: 10s).")
+  Duration warmup = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--duplicates",
+      paramLabel = "FRACTION",
+      description = "Sends that repeat one of the last 1,000 (default: ${DEFAULT-VALUE}).")
+  double duplicateFraction = 0.15;
+
+  @Option(
+      names = "--skew",
+      paramLabel = "FRACTION",
+      description = "Unique sends that go to the busy runs (default: ${DEFAULT-VALUE}).")
+  double skew = 0.02;
+
+  @Option(
+      names = "--busy-runs",
+      paramLabel = "N",
+      description = "Tracking runs that share the skewed sends (default: ${DEFAULT-VALUE}).")
+  int busyRunCount = 20;
+
+  @Option(
+      names = "--payload-size",
+      paramLabel = "BYTES",
+      description = "The mean payload size (default: ${DEFAULT-VALUE}).")
+  int payloadSize = 256;
+
+  @Option(
+      names = "--payload-spread",
+      paramLabel = "FRACTION",
+      description = "How far sizes vary around the mean (default: ${DEFAULT-VALUE}).")
+  double payloadSpread;
+
+  @Option(
+      names = "--compressibility",
+      paramLabel = "FRACTION",
+      description = "The part of a payload that is common text (default: ${DEFAULT-VALUE}).")
+  double compressibility;
+
+  @Option(names = "--json-payloads", description = "Send JSON objects instead of bytes.")
+  boolean jsonPayloads;
+
+  @Option(
+      names = "--wait-timeout",
+      paramLabel = "TIME",
+      description = "The timeout of each wait of a shipment (default: 1h).")
+  Duration waitTimeout = Duration.ofHours(1);
+
+  @Option(
+      names = "--steady-state",
+      description = "First spread the live runs evenly over their three waits.")
+  boolean steadyState;
+
+  @Option(names = "--no-replace", description = "Do not start a new run for each finished one.")
+  boolean noReplacement;
+
+  @Option(
+      names = "--hot-run-rate",
+      paramLabel = "N",
+      description = "Additional sends per second to one run (default: ${DEFAULT-VALUE}).")
+  double hotRunRate;
+
+  @Option(
+      names = "--storm-runs",
+      paramLabel = "N",
+      description = "Additional runs whose waits share one deadline (default: ${DEFAULT-VALUE}).")
+  int stormRunCount;
+
+  @Option(
+      names = "--storm-at",
+      paramLabel = "TIME",
+      description = "That deadline, from the start of the measured phase (default: 5s).")
+  Duration stormOffset = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--surge-rate",
+      paramLabel = "N",
+      description = "The rate during a surge (default: no surge).")
+  double surgeRate;
+
+  @Option(
+      names = "--surge-at",
+      paramLabel = "TIME",
+      description = "Its start, from the start of the measured phase (default: 5s).")
+  Duration surgeOffset = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--surge-duration",
+      paramLabel = "TIME",
+      description = "Its length (default: 10s).")
+  Duration surgeDuration = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--max-in-flight",
+      paramLabel = "N",
+      description = "Open requests above which sends are skipped (default: ${DEFAULT-VALUE}).")
+  int maxInFlight = 100_000;
+
+  @Option(
+      names = "--check-after",
+      paramLabel = "TIME",
+      description = "Check each finished run this long after its last send, not at the end.")
+  @Nullable Duration checkDelay;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects payloads and arrival times (default: new each time).")
+  long seed = System.nanoTime();
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description = "Starts every run ID (default: new each time).")
+  String prefix = "b" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Generator processes that divide runs and rates (default: ${DEFAULT-VALUE}).")
+  int shardCount = 1;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "INDEX",
+      description = "The index of this process, from 0 (default: ${DEFAULT-VALUE}).")
+  int shardIndex;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "EPOCH_MS",
+      description = "When the warm-up begins (default: once the runs are started).")
+  long startAtMillis;
+
+  void validate() {
+    requireRange("--shards", shardCount, 1, 10_000);
+    requireRange("--shard", shardIndex, 0, shardCount - 1);
+    requireRange("--runs", liveRunCount, shardCount, Integer.MAX_VALUE);
+    requireRange("--storm-runs", stormRunCount, 0, Integer.MAX_VALUE);
+    requireRange("--busy-runs", busyRunCount, 1, 10_000);
+    requireRange("--rate", rate, 0, MAX_RATE);
+    requireRange("--hot-run-rate", hotRunRate, 0, MAX_RATE);
+    requireRange("--surge-rate", surgeRate, 0, MAX_RATE);
+    requireRange("--duplicates", duplicateFraction, 0, 1);
+    requireRange("--skew", skew, 0, 1);
+    requireRange("--payload-spread", payloadSpread, 0, 1);
+    requireRange("--compressibility", compressibility, 0, 1);
+    requireRange("--max-in-flight", maxInFlight, 1, 10_000_000);
+    requireRange("--warmup in seconds", warmup.toSeconds(), 0, MAX_PHASE.toSeconds() - 1);
+    requireRange(
+        "--duration in seconds", duration.toSeconds(), 1, MAX_PHASE.minus(warmup).toSeconds());
+    if (stormRunCount > 0) {
+      requireRange("--storm-at in seconds", stormOffset.toSeconds(), 0, duration.toSeconds() - 1);
+    }
+    requireRange("The number of runs per shard", estimateRunCount(), 1, MAX_RUN_COUNT);
+    if (!prefix.matches("[\\w.-]{1,100}")) {
+      throw new IllegalArgumentException("--prefix must be 1 to 100 letters, digits, _, . or -");
+    }
+    if (shardCount > 1 && startAtMillis == 0) {
+      throw new IllegalArgumentException("--shards requires --start-at");
+    }
+  }
+
+  static void requireRange(String name, Number value, long minimum, long maximum) {
+    if (!(value.doubleValue() >= (double) minimum && value.doubleValue() <= (double) maximum)) {
+      throw new IllegalArgumentException(name + " must be between " + minimum + " and " + maximum);
+    }
+  }
+
+  /** Returns this process's part of {@code total}. */
+  int computeShare(int total) {
+    return total / shardCount + (shardIndex < total % shardCount ? 1 : 0);
+  }
+
+  /** Returns the runs of this process, with room for the replacements that it may start. */
+  long estimateRunCount() {
+    double sendCount = createPlan().estimateSendCount();
+    // A run finishes after three events, or after one refusal if its waits can time out.
+    double replacementCount =
+        waitTimeout.compareTo(warmup.plus(duration).multipliedBy(2)) > 0
+            ? sendCount / 2
+            : sendCount;
+    long initialCount = (long) computeShare(liveRunCount) + computeShare(stormRunCount);
+    return initialCount + (noReplacement ? 0 : (long) (1.1 * replacementCount) + 1_000);
+  }
+
+  Workload createWorkload() {
+    return new Workload(
+        prefix + "-" + shardIndex,
+        seed + shardIndex,
+        new PayloadSpec(payloadSize, payloadSpread, compressibility, jsonPayloads),
+        waitTimeout.toMillis());
+  }
+
+  LoadPlan createPlan() {
+    int surgeSeconds =
+        surgeRate > 0 ? (int) Math.min(surgeDuration.toSeconds(), duration.toSeconds()) : 0;
+    return new LoadPlan(
+        rate / shardCount,
+        (int) warmup.toSeconds(),
+        (int) duration.toSeconds(),
+        duplicateFraction,
+        skew,
+        shardIndex == 0 ? hotRunRate : 0,
+        new LoadPlan.Surge(surgeRate / shardCount, (int) surgeOffset.toSeconds(), surgeSeconds),
+        maxInFlight);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.mailrun.bench;
+
+import dev.mailrun.bench.check.ShipmentChecker;
+import dev.mailrun.bench.check.Verifier;
+import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.TrackingLedger;
+import dev.mailrun.bench.report.Summary;
+import dev.mailrun.bench.report.Timeline;
+import dev.mailrun.examples.Milestone;
+import dev.mailrun.examples.TrackingWorkflow;
+import java.util.List;
+
+/** Turns the times that handlers recorded into measurements. */
+final class OutcomeRecorder implements Verifier.Listener {
+  private final ShipmentLedger ledger;
+  private final PhaseClock clock;
+  private final int warmupSeconds;
+  private final Timeline timeline;
+  private final Summary summary;
+
+  OutcomeRecorder(
+      ShipmentLedger ledger,
+      PhaseClock clock,
+      int warmupSeconds,
+      Timeline timeline,
+      Summary summary) {
+    this.ledger = ledger;
+    this.clock = clock;
+    this.warmupSeconds = warmupSeconds;
+    this.timeline = timeline;
+    this.summary = summary;
+  }
+
+  @Override
+  public void onShipment(int runIndex, ShipmentChecker.Outcome outcome) {
+    summary.addCount("check.runs", 1);
+    summary.addCount("check.events", ledger.getEventCount(runIndex));
+    List<Milestone> milestones = outcome.milestones();
+    for (int index = 0; index < milestones.size(); index++) {
+      int sendTick = ledger.getSendTick(runIndex, index);
+      if (!milestones.get(index).timedOut() && sendTick != PhaseClock.UNTIMED) {
+        timeline.recordHandling(
+            PhaseClock.toElapsedMicros(sendTick),
+            milestones.get(index).handledAtMicros() - clock.originEpochMicros());
+      }
+    }
+    ShipmentChecker.Timeout timeout = outcome.timeout();
+    if (timeout != null) {
+      String group = ledger.hasFlag(runIndex, ShipmentLedger.Flag.STORM) ? "storm" : "timeout";
+      long deadlineMicros = timeout.deadlineMillis() * 1_000;
+      summary.addCount("check.timeouts", 1);
+      summary.addLatency(group + ".recorded", timeout.recordedAtMillis() * 1_000 - deadlineMicros);
+      summary.addLatency(
+          group + ".handled", milestones.getLast().handledAtMicros() - deadlineMicros);
+    }
+  }
+
+  @Override
+  public void onBatch(TrackingLedger run, TrackingWorkflow.Batch batch) {
+    long handledMicros = batch.handledAtMicros() - clock.originEpochMicros();
+    String name = run.isHot() ? "hot.sendToHandler" : "busy.sendToHandler";
+    for (int offset = 0; offset < batch.scanCount(); offset++) {
+      int sendTick = run.getSendTick((int) batch.firstSequence() + offset);
+      long scheduledMicros = PhaseClock.toElapsedMicros(sendTick);
+      if (scheduledMicros >= warmupSeconds * 1_000_000L) {
+        summary.addLatency(name, handledMicros - scheduledMicros);
+      }
+    }
+  }
+
+  @Override
+  public void onTrackingRun(TrackingLedger.Totals totals) {
+    summary.addCount("check.runs", 1);
+    summary.addCount("check.events", totals.scanCount());
+  }
+}

@@ -1,0 +1,170 @@
+package dev.mailrun.bench.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.bench.model.Findings;
+import dev.mailrun.sdk.ErrorCode;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.RequestRefusedException;
+import dev.mailrun.sdk.SendResult;
+import dev.mailrun.sdk.StartResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues sends and starts, and repeats those without a definite answer. All its callbacks run
+ * inside {@link #processAnswers}, so the generator's thread owns all state without locks.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // whenComplete receives every failure.
+public final class Dispatcher {
+  /** Receives the definite answer to a send, and the {@link System#nanoTime} of its arrival. */
+  interface AnswerListener {
+    void onAnswer(SendResult answer, long nanoTime);
+  }
+
+  private record Retry(long dueNanos, Runnable action) {}
+
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long POLL_INTERVAL_NANOS = 200_000;
+
+  private final MailrunClient client;
+  private final Sender sender;
+  private final Findings findings;
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+  private final Queue<Retry> retries = new ArrayDeque<>();
+  private int openCount;
+  private long unknownCount;
+  private String lastFailure = "";
+
+  /** Starts always use {@code client}, which must complete futures on its I/O thread. */
+  public Dispatcher(MailrunClient client, Sender sender, Findings findings) {
+    this.client = client;
+    this.sender = sender;
+    this.findings = findings;
+  }
+
+  /** Returns the number of sends and starts that have no definite answer yet. */
+  int getOpenCount() {
+    return openCount;
+  }
+
+  public long getUnknownCount() {
+    return unknownCount;
+  }
+
+  void send(Event event, AnswerListener listener) {
+    openCount++;
+    event.beginSend();
+    attemptSend(event, listener);
+  }
+
+  private void attemptSend(Event event, AnswerListener listener) {
+    boolean storedBefore = event.isStored();
+    sender
+        .send(event.content)
+        .whenComplete(
+            (answer, failure) -> {
+              long nanoTime = System.nanoTime();
+              answers.add(
+                  () -> {
+                    noteFailure(answer, failure);
+                    if (event.recordAnswer(answer, storedBefore)) {
+                      openCount--;
+                      listener.onAnswer(answer, nanoTime);
+                    } else {
+                      scheduleRetry(() -> attemptSend(event, listener));
+                    }
+                  });
+            });
+  }
+
+  private void noteFailure(@Nullable SendResult answer, @Nullable Throwable failure) {
+    if (failure != null) {
+      unknownCount++;
+      lastFailure = failure.toString();
+    } else if (answer instanceof SendResult.Refused refused) {
+      lastFailure = refused.message();
+      requireAccess(refused.code());
+    }
+  }
+
+  /** Starts a run, with retries until it exists. */
+  void start(String runId, String workflow, @Nullable Object input, Runnable onStarted) {
+    openCount++;
+    attemptStart(new Start(runId, workflow, input, onStarted), false);
+  }
+
+  private record Start(String runId, String workflow, @Nullable Object input, Runnable onStarted) {}
+
+  private void attemptStart(Start start, boolean inDoubt) {
+    client
+        .startAsync(start.runId, start.workflow, start.input)
+        .whenComplete(
+            (result, failure) -> answers.add(() -> finishStart(start, inDoubt, result, failure)));
+  }
+
+  private void finishStart(
+      Start start, boolean inDoubt, @Nullable StartResult result, @Nullable Throwable failure) {
+    if (failure != null) {
+      lastFailure = String.valueOf(failure.getMessage());
+      if (failure instanceof RequestRefusedException refusal) {
+        requireAccess(refusal.getCode());
+      }
+      scheduleRetry(
+          () -> attemptStart(start, inDoubt || !(failure instanceof RequestRefusedException)));
+      return;
+    }
+    if (result == StartResult.ALREADY_EXISTS && !inDoubt) {
+      findings.addWrongAnswer(start.runId, "existed before its start; was the prefix used before?");
+    }
+    openCount--;
+    start.onStarted.run();
+  }
+
+  private void requireAccess(ErrorCode code) {
+    if (code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.PERMISSION_DENIED) {
+      throw new BenchException("The cluster denied access: " + lastFailure);
+    }
+  }
+
+  private void scheduleRetry(Runnable action) {
+    retries.add(new Retry(System.nanoTime() + RETRY_DELAY_NANOS, action));
+  }
+
+  /** Runs the callbacks of the answers that have arrived, and the retries that are due. */
+  void processAnswers() {
+    for (Runnable answer = answers.poll(); answer != null; answer = answers.poll()) {
+      answer.run();
+    }
+    long nowNanos = System.nanoTime();
+    while (!retries.isEmpty() && nowNanos - retries.peek().dueNanos >= 0) {
+      retries.remove().action.run();
+    }
+  }
+
+  /** Waits until at most {@code count} requests are open. Returns false after the timeout. */
+  boolean awaitOpenCount(int count, Duration timeout) {
+    if (openCount <= count) {
+      return true;
+    }
+    long startNanos = System.nanoTime();
+    do {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      processAnswers();
+    } while (openCount > count && System.nanoTime() - startNanos < timeout.toNanos());
+    return openCount <= count;
+  }
+
+  /** Does the same as {@link #awaitOpenCount}, but throws after the timeout. */
+  void requireOpenCount(int count, Duration timeout) {
+    if (!awaitOpenCount(count, timeout)) {
+      throw new BenchException(
+          "%d requests had no answer for %d s. %s"
+              .formatted(openCount, timeout.toSeconds(), lastFailure));
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.mailrun.bench.load;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.mailrun.bench.load.HttpConnectionPool.Reply;
+import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.sdk.ErrorCode;
+import dev.mailrun.sdk.RunState;
+import dev.mailrun.sdk.SendResult;
+import dev.mailrun.transport.netty.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Sends each event as one HTTP request to a random node. Like a load balancer, it avoids a node for
+ * a second after it could not connect to it.
+ */
+public final class HttpSender implements Sender, AutoCloseable {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final long AVOIDANCE_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_NODE_CHOICES = 8;
+
+  private static final class Node {
+    final String address;
+    final List<HttpConnectionPool> pools = new ArrayList<>();
+    volatile long avoidedUntilNanos = System.nanoTime();
+
+    Node(String address) {
+      this.address = address;
+    }
+  }
+
+  private final List<NettyEventLoop> loops = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final String accessToken;
+  private final boolean json;
+
+  /** The addresses in {@code options} are HTTP ports. {@code maxConnections} is over all nodes. */
+  public HttpSender(ConnectionOptions options, int threadCount, int maxConnections, boolean json) {
+    this.accessToken = options.accessToken();
+    this.json = json;
+    SslContext sslContext = options.createSslContext();
+    options.addresses().forEach(address -> nodes.add(new Node(address)));
+    int poolSize = Math.max(1, maxConnections / (threadCount * nodes.size()));
+    for (int index = 0; index < threadCount; index++) {
+      var loop = new NettyEventLoop("bench-http", Throwable::printStackTrace);
+      loops.add(loop);
+      for (Node node : nodes) {
+        node.pools.add(new HttpConnectionPool(loop, node.address, sslContext, poolSize));
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<SendResult> send(Event.Content content) {
+    Node node = selectNode();
+    String path = "/v1/runs/" + content.runId() + "/events/" + content.key().name();
+    FullHttpRequest request =
+        createRequest(node, HttpMethod.POST, path, Unpooled.wrappedBuffer(content.payload()));
+    request
+        .headers()
+        .set("Idempotency-Key", content.referenceId())
+        .set(
+            HttpHeaderNames.CONTENT_TYPE,
+            json ? HttpHeaderValues.APPLICATION_JSON : HttpHeaderValues.APPLICATION_OCTET_STREAM);
+    return node.pools
+        .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
+        .execute(request)
+        .handle((reply, failure) -> failure == null ? parseReply(reply) : refuse(node, failure));
+  }
+
+  /** Requests {@code path} from every node, and returns the bodies in the order of the nodes. */
+  public List<CompletableFuture<String>> fetchFromAllNodes(String path) {
+    return nodes.stream()
+        .map(
+            node ->
+                node.pools
+                    .getFirst()
+                    .execute(createRequest(node, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER))
+                    .thenApply(Reply::body))
+        .toList();
+  }
+
+  private Node selectNode() {
+    Node node;
+    int choiceCount = 0;
+    do {
+      node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    } while (System.nanoTime() - node.avoidedUntilNanos < 0 && ++choiceCount < MAX_NODE_CHOICES);
+    return node;
+  }
+
+  private FullHttpRequest createRequest(Node node, HttpMethod method, String path, ByteBuf body) {
+    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, body);
+    request
+        .headers()
+        .set(HttpHeaderNames.HOST, node.address)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    if (!accessToken.isEmpty()) {
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + accessToken);
+    }
+    return request;
+  }
+
+  private static SendResult refuse(Node node, Throwable failure) {
+    if (!(failure instanceof ConnectException)) {
+      throw new CompletionException(failure);
+    }
+    node.avoidedUntilNanos = System.nanoTime() + AVOIDANCE_NANOS;
+    return new SendResult.Refused(ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()));
+  }
+
+  /** Throws for every reply that is neither an acknowledgement nor a known refusal. */
+  private static SendResult parseReply(Reply reply) {
+    JsonNode body;
+    try {
+      body = MAPPER.readTree(reply.body());
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+    long sequence = body.path("sequence").asLong();
+    return switch (reply.status()) {
+      case 202 -> new SendResult.Accepted(sequence);
+      case 200 ->
+          new SendResult.Duplicate(
+              sequence,
+              body.path("conflict").asBoolean(true),
+              RunState.valueOf(body.path("runStatus").asText().toUpperCase(Locale.ROOT)));
+      default ->
+          new SendResult.Refused(
+              ErrorCode.valueOf(body.path("code").asText().toUpperCase(Locale.ROOT)),
+              body.path("detail").asText());
+    };
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(NettyEventLoop::close);
+  }
+}

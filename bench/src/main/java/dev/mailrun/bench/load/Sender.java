@@ -1,0 +1,21 @@
+package dev.mailrun.bench.load;
+
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.ReferenceId;
+import dev.mailrun.sdk.SendResult;
+import java.util.concurrent.CompletableFuture;
+
+/** An interface of the cluster through which events are sent. */
+public interface Sender {
+  /** The future fails if the outcome is unknown. It completes on an I/O thread. */
+  CompletableFuture<SendResult> send(Event.Content content);
+
+  static Sender usingSdk(MailrunClient client) {
+    return content ->
+        client.sendAsync(
+            content.runId(),
+            content.key(),
+            content.payload(),
+            ReferenceId.of(content.referenceId()));
+  }
+}

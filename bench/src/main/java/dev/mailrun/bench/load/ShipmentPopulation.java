@@ -1,0 +1,172 @@
+package dev.mailrun.bench.load;
+
+import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.ShipmentLedger.Flag;
+import dev.mailrun.bench.model.Workload;
+import dev.mailrun.examples.ShipmentOrder;
+import dev.mailrun.examples.ShipmentWorkflow;
+import dev.mailrun.sdk.ErrorCode;
+import java.time.Duration;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live shipment runs. Each gets its three events in order, one at a time, and is then replaced
+ * by a new run as long as the ledger has room.
+ */
+public final class ShipmentPopulation {
+  private static final int PREPARATION_WINDOW = 8_192;
+  private static final int MAX_SELECTION_ATTEMPTS = 256;
+  private static final int NO_RUN = -1;
+
+  private final Workload workload;
+  private final ShipmentLedger ledger;
+  private final Dispatcher dispatcher;
+  private final Findings findings;
+  private final ShipmentOrder order;
+  private final int[] liveRunIndexes;
+  private IntConsumer finishListener = _ -> {};
+
+  public ShipmentPopulation(
+      Workload workload,
+      ShipmentLedger ledger,
+      int liveRunCount,
+      Dispatcher dispatcher,
+      Findings findings) {
+    this.workload = workload;
+    this.ledger = ledger;
+    this.dispatcher = dispatcher;
+    this.findings = findings;
+    this.liveRunIndexes = new int[liveRunCount];
+    long timeoutMillis = workload.waitTimeoutMillis();
+    this.order = new ShipmentOrder(timeoutMillis, null, timeoutMillis, timeoutMillis);
+  }
+
+  /** Sets who receives the index of each run that will get no further event. */
+  public void setFinishListener(IntConsumer finishListener) {
+    this.finishListener = finishListener;
+  }
+
+  /** Starts the live runs as fast as the cluster answers. */
+  public void startLiveRuns(Duration timeout, IntConsumer progress) {
+    runClosedLoop(
+        liveRunIndexes.length, timeout, progress, index -> liveRunIndexes[index] = startRun(order));
+  }
+
+  /** Starts runs that get no events, and whose first wait ends at {@code deadlineMillis}. */
+  public void startStormRuns(
+      int runCount, long deadlineMillis, Duration timeout, IntConsumer progress) {
+    var stormOrder = new ShipmentOrder(null, deadlineMillis, null, null);
+    runClosedLoop(
+        runCount, timeout, progress, _ -> ledger.setFlag(startRun(stormOrder), Flag.STORM, true));
+  }
+
+  /** Sends one more event to every live run whose index modulo 3 is at least {@code stage}. */
+  public void advanceRuns(int stage, Duration timeout, IntConsumer progress) {
+    runClosedLoop(
+        liveRunIndexes.length,
+        timeout,
+        progress,
+        index -> {
+          if (index % ShipmentLedger.EVENTS_PER_RUN >= stage && isAvailable(index)) {
+            dispatcher.send(createEvent(index, PhaseClock.UNTIMED), (_, _) -> {});
+          }
+        });
+  }
+
+  private void runClosedLoop(
+      int count, Duration timeout, IntConsumer progress, IntConsumer action) {
+    for (int index = 0; index < count; index++) {
+      dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
+      action.accept(index);
+      progress.accept(index);
+    }
+    dispatcher.requireOpenCount(0, timeout);
+  }
+
+  /** Returns the next event of a random run, or null if it finds no run that can take one. */
+  @Nullable Event createRandomEvent(RandomGenerator random, int sendTick) {
+    for (int attempt = 0; attempt < MAX_SELECTION_ATTEMPTS; attempt++) {
+      int liveIndex = random.nextInt(liveRunIndexes.length);
+      if (isAvailable(liveIndex)) {
+        return createEvent(liveIndex, sendTick);
+      }
+    }
+    return null;
+  }
+
+  private boolean isAvailable(int liveIndex) {
+    int runIndex = liveRunIndexes[liveIndex];
+    return runIndex != NO_RUN
+        && ledger.hasFlag(runIndex, Flag.STARTED)
+        && !ledger.hasFlag(runIndex, Flag.IN_FLIGHT);
+  }
+
+  private Event createEvent(int liveIndex, int sendTick) {
+    int runIndex = liveRunIndexes[liveIndex];
+    int eventIndex = ledger.getEventCount(runIndex);
+    ledger.setFlag(runIndex, Flag.IN_FLIGHT, true);
+    var content =
+        Event.Content.generate(
+            workload,
+            workload.formatShipmentId(runIndex),
+            Workload.SHIPMENT_EVENTS.get(eventIndex),
+            eventIndex);
+    return new Event(content, sendTick, new LiveRun(liveIndex, runIndex), findings);
+  }
+
+  private int startRun(ShipmentOrder input) {
+    int runIndex = ledger.addRun();
+    dispatcher.start(
+        workload.formatShipmentId(runIndex),
+        ShipmentWorkflow.NAME,
+        input,
+        () -> ledger.setFlag(runIndex, Flag.STARTED, true));
+    return runIndex;
+  }
+
+  private final class LiveRun implements Event.Owner {
+    private final int liveIndex;
+    private final int runIndex;
+
+    LiveRun(int liveIndex, int runIndex) {
+      this.liveIndex = liveIndex;
+      this.runIndex = runIndex;
+    }
+
+    @Override
+    public void onStored(Event event, long sequence) {
+      ledger.setFlag(runIndex, Flag.IN_FLIGHT, false);
+      ledger.addEvent(runIndex, event.sendTick);
+      int eventCount = ledger.getEventCount(runIndex);
+      if (sequence != eventCount) {
+        event.reportWrongAnswer("has sequence " + sequence + ", expected " + eventCount);
+      }
+      if (eventCount == ShipmentLedger.EVENTS_PER_RUN) {
+        replaceRun();
+      }
+    }
+
+    @Override
+    public void onRefused(Event event, ErrorCode code) {
+      ledger.setFlag(runIndex, Flag.IN_FLIGHT, false);
+      if (code.isRetryable()) {
+        return;
+      }
+      if (code == ErrorCode.RUN_CLOSED || code == ErrorCode.EVENT_CLOSED) {
+        ledger.setFlag(runIndex, Flag.REFUSED_AS_CLOSED, true);
+      } else {
+        event.reportWrongAnswer("was refused with " + code);
+      }
+      replaceRun();
+    }
+
+    private void replaceRun() {
+      finishListener.accept(runIndex);
+      liveRunIndexes[liveIndex] = ledger.isFull() ? NO_RUN : startRun(order);
+    }
+  }
+}

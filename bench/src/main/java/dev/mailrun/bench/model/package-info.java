@@ -1,0 +1,2 @@
+/** What the benchmark sends, and its record of the answers. */
+package dev.mailrun.bench.model;

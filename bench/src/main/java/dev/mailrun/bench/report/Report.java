@@ -1,0 +1,161 @@
+package dev.mailrun.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** Derives the figures from a {@link Summary}. The text and the JSON form show the same ones. */
+public final class Report {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final String DATA_FIELD = "data";
+
+  private final Summary summary;
+  private final Summary.Data data;
+  private final ObjectNode figures = MAPPER.createObjectNode();
+
+  public Report(Summary summary) {
+    this.summary = summary;
+    this.data = summary.exportData();
+    if (!data.seconds().isEmpty()) {
+      addCounts("setup", "liveRuns", "startsPerSecond");
+      addStream("", "sends");
+      addBacklog();
+      addCpu();
+      addStream("hot.", "hotRun");
+      addLatency("busyRuns.sendToHandlerMs", "busy.sendToHandler");
+      addStorm();
+      addLatency("timeouts.deadlineToHandlerMs", "timeout.handled");
+    }
+    addCounts("check", "runs", "events", "timeouts", "unchecked", "wrongAnswers");
+  }
+
+  /** Merges files that hold the output of {@link #printJson}. */
+  public static Summary mergeFiles(List<Path> files) throws IOException {
+    var summary = new Summary();
+    for (Path file : files) {
+      JsonNode fileData = MAPPER.readTree(Files.readAllBytes(file)).path(DATA_FIELD);
+      if (!fileData.isObject()) {
+        throw new IOException(file + " is not the output of bench --json");
+      }
+      summary.mergeData(MAPPER.treeToValue(fileData, Summary.Data.class));
+    }
+    return summary;
+  }
+
+  public void printJson(PrintWriter output) {
+    output.println(figures.deepCopy().<ObjectNode>set(DATA_FIELD, MAPPER.valueToTree(data)));
+  }
+
+  public void printText(PrintWriter output) {
+    for (Map.Entry<String, JsonNode> row : figures.properties()) {
+      output.printf("%-30s", row.getKey());
+      row.getValue()
+          .properties()
+          .forEach(figure -> output.print("  " + figure.getKey() + " " + figure.getValue()));
+      output.println();
+    }
+    data.findings().forEach(output::println);
+  }
+
+  private void addCounts(String row, String... names) {
+    for (String name : names) {
+      figures.withObjectProperty(row).put(name, summary.getCount(row + "." + name));
+    }
+  }
+
+  private void addStream(String prefix, String row) {
+    long ackedCount = summary.getHistogram(prefix + "ack").getTotalCount();
+    long refusedCount = summary.getHistogram(prefix + "refusal").getTotalCount();
+    long skippedCount = summary.getCount(prefix + "skipped");
+    if (ackedCount + refusedCount + skippedCount == 0) {
+      return;
+    }
+    ObjectNode counts =
+        figures
+            .putObject(row)
+            .put("ackedPerSecond", ackedCount / data.seconds().size())
+            .put("acked", ackedCount)
+            .put("duplicates", summary.getCount(prefix + "duplicates"))
+            .put("refused", refusedCount)
+            .put("skipped", skippedCount);
+    if (prefix.isEmpty()) {
+      counts.put("unknownAttempts", summary.getCount("unknownAttempts"));
+    }
+    String refusalPrefix = prefix + Summary.REFUSAL_PREFIX;
+    data.counts()
+        .forEach(
+            (name, count) -> {
+              if (name.startsWith(refusalPrefix)) {
+                String code = name.substring(refusalPrefix.length()).toLowerCase(Locale.ROOT);
+                figures.withObjectProperty(row + ".refusals").put(code, count);
+              }
+            });
+    addLatency(row + ".refusalMs", prefix + "refusal");
+    addLatency(row + ".ackMs", prefix + "ack");
+    addLatency(row + ".sendToHandlerMs", prefix + "sendToHandler");
+  }
+
+  private void addLatency(String row, String histogramName) {
+    Histogram histogram = summary.getHistogram(histogramName);
+    if (histogram.getTotalCount() > 0) {
+      figures
+          .putObject(row)
+          .put("p50", round(histogram.getValueAtPercentile(50) / 1e3))
+          .put("p99", round(histogram.getValueAtPercentile(99) / 1e3))
+          .put("p99.9", round(histogram.getValueAtPercentile(99.9) / 1e3))
+          .put("max", round(histogram.getMaxValue() / 1e3))
+          .put("samples", histogram.getTotalCount());
+    }
+  }
+
+  private void addBacklog() {
+    List<Summary.Second> seconds = data.seconds();
+    figures
+        .putObject("handlerBacklog")
+        .put("first", seconds.getFirst().backlog())
+        .put("last", seconds.getLast().backlog())
+        .put("max", seconds.stream().mapToLong(Summary.Second::backlog).max().orElse(0));
+  }
+
+  private void addCpu() {
+    long ackedCount =
+        summary.getHistogram("ack").getTotalCount()
+            + summary.getHistogram("hot.ack").getTotalCount();
+    for (String role : List.of("servers", "workers", "generator")) {
+      // Every process sees all servers and workers, but only its own generator.
+      long micros = summary.getMaximum("cpu." + role) + summary.getCount("cpu." + role);
+      if (micros > 0 && ackedCount > 0) {
+        figures
+            .putObject("cpu." + role)
+            .put("microsPerSend", round((double) micros / ackedCount))
+            .put("cores", round(micros / 1e6 / data.seconds().size()));
+      }
+    }
+  }
+
+  private void addStorm() {
+    if (summary.getCount("storm.waits") > 0) {
+      figures
+          .putObject("storm")
+          .put("waits", summary.getCount("storm.waits"))
+          .put("sampleDecidedMs", summary.getMaximum("storm.sampleDecidedMillis"))
+          .put("allRecordedMs", summary.getMaxLatencyMicros("storm.recorded") / 1_000)
+          .put("allHandledMs", summary.getMaxLatencyMicros("storm.handled") / 1_000);
+      addLatency("storm.deadlineToHandlerMs", "storm.handled");
+      addLatency("storm.liveAckMs", "storm.ack");
+      addLatency("storm.liveSendToHandlerMs", "storm.sendToHandler");
+    }
+  }
+
+  private static double round(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+}

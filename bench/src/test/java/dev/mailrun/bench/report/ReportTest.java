@@ -1,0 +1,67 @@
+package dev.mailrun.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest {
+  @TempDir Path directory;
+
+  private static Summary summarize(Timeline timeline, int warmupSeconds) {
+    var summary = new Summary();
+    timeline.addTotals(summary, "", warmupSeconds, Integer.MAX_VALUE);
+    timeline.addSeries(summary, warmupSeconds);
+    return summary;
+  }
+
+  private static String formatJson(Summary summary) {
+    var text = new StringWriter();
+    new Report(summary).printJson(new PrintWriter(text));
+    return text.toString();
+  }
+
+  private Path writeShard(int sendCount, long latencyMicros, int wrongAnswerCount)
+      throws IOException {
+    var timeline = new Timeline(1);
+    for (int index = 0; index < sendCount; index++) {
+      timeline.recordAck(0, false, latencyMicros);
+    }
+    Summary summary = summarize(timeline, 0);
+    summary.addCount("check.wrongAnswers", wrongAnswerCount);
+    return Files.writeString(directory.resolve(sendCount + ".json"), formatJson(summary));
+  }
+
+  @Test
+  void mergesHistogramsInsteadOfAveragingPercentiles() throws IOException {
+    Summary merged =
+        Report.mergeFiles(List.of(writeShard(995, 1_000, 0), writeShard(5, 900_000, 2)));
+    JsonNode report = new ObjectMapper().readTree(formatJson(merged));
+    assertThat(report.at("/sends/ackedPerSecond").asLong()).isEqualTo(1_000);
+    assertThat(report.at("/sends.ackMs/p99").asDouble()).isCloseTo(1, withinPercentage(1));
+    assertThat(report.at("/sends.ackMs/p99.9").asDouble()).isCloseTo(900, withinPercentage(1));
+    assertThat(report.at("/check/wrongAnswers").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void carriesBacklogButNoLatencyOutOfTheWarmup() {
+    var timeline = new Timeline(4);
+    timeline.recordHandling(500_000, 2_500_000);
+    timeline.recordHandling(1_100_000, 1_200_000);
+    timeline.recordHandling(3_900_000, 9_000_000);
+    Summary summary = summarize(timeline, 1);
+    assertThat(summary.exportData().seconds())
+        .extracting(Summary.Second::backlog)
+        .containsExactly(1L, 0L, 1L);
+    assertThat(summary.getHistogram("sendToHandler").getTotalCount()).isEqualTo(2);
+  }
+}
