@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.client.ClusterCommand;
 import dev.mailrun.cli.client.DeadLettersCommand;
 import dev.mailrun.cli.client.DescribeCommand;
@@ -13,6 +14,7 @@ import dev.mailrun.cli.client.StartCommand;
 import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ServerCommand;
+import dev.mailrun.cli.process.WorkerCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -33,22 +35,26 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "A durable workflow engine in which every run owns a durable mailbox.",
     mixinStandardHelpOptions = true)
 public final class Main {
-  private static final List<String> COMMAND_NAMES =
+  private record Subcommand(String name, Class<?> type) {}
+
+  private static final List<Subcommand> SUBCOMMANDS =
       List.of(
-          "server",
-          "dev",
-          "start",
-          "send",
-          "describe",
-          "events",
-          "history",
-          "cancel",
-          "terminate",
-          "resume",
-          "list",
-          "dead-letters",
-          "cluster",
-          "credentials");
+          new Subcommand("server", ServerCommand.class),
+          new Subcommand("worker", WorkerCommand.class),
+          new Subcommand("dev", DevCommand.class),
+          new Subcommand("start", StartCommand.class),
+          new Subcommand("send", SendCommand.class),
+          new Subcommand("describe", DescribeCommand.class),
+          new Subcommand("events", EventsCommand.class),
+          new Subcommand("history", HistoryCommand.class),
+          new Subcommand("cancel", RunActionCommand.Cancel.class),
+          new Subcommand("terminate", RunActionCommand.Terminate.class),
+          new Subcommand("resume", ResumeCommand.class),
+          new Subcommand("list", ListCommand.class),
+          new Subcommand("dead-letters", DeadLettersCommand.class),
+          new Subcommand("cluster", ClusterCommand.class),
+          new Subcommand("credentials", CredentialsCommand.class),
+          new Subcommand("bench", BenchCommand.class));
 
   private Main() {}
 
@@ -59,9 +65,12 @@ public final class Main {
   /** Returns the parser for {@code arguments}. */
   public static CommandLine createCommandLine(String... arguments) {
     var commandLine = new CommandLine(new Main());
-    boolean named = arguments.length > 0 && COMMAND_NAMES.contains(arguments[0]);
-    for (String name : named ? List.of(arguments[0]) : COMMAND_NAMES) {
-      commandLine.addSubcommand(name, createCommand(name));
+    List<Subcommand> named =
+        SUBCOMMANDS.stream()
+            .filter(subcommand -> arguments.length > 0 && subcommand.name().equals(arguments[0]))
+            .toList();
+    for (Subcommand subcommand : named.isEmpty() ? SUBCOMMANDS : named) {
+      commandLine.addSubcommand(subcommand.name(), subcommand.type());
     }
     addHelpOptions(commandLine);
     String version = Main.class.getPackage().getImplementationVersion();
@@ -77,26 +86,6 @@ public final class Main {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .registerConverter(Duration.class, Units::parseDuration);
-  }
-
-  private static Object createCommand(String name) {
-    return switch (name) {
-      case "server" -> new ServerCommand();
-      case "dev" -> new DevCommand();
-      case "start" -> new StartCommand();
-      case "send" -> new SendCommand();
-      case "describe" -> new DescribeCommand();
-      case "events" -> new EventsCommand();
-      case "history" -> new HistoryCommand();
-      case "cancel" -> new RunActionCommand.Cancel();
-      case "terminate" -> new RunActionCommand.Terminate();
-      case "resume" -> new ResumeCommand();
-      case "list" -> new ListCommand();
-      case "dead-letters" -> new DeadLettersCommand();
-      case "cluster" -> new ClusterCommand();
-      case "credentials" -> new CredentialsCommand();
-      default -> throw new IllegalArgumentException("Unknown command " + name);
-    };
   }
 
   private static void addHelpOptions(CommandLine commandLine) {
