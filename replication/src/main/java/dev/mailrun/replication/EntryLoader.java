@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.replication.proto.GroupRecord;
 import dev.mailrun.replication.proto.LogRecord;
+import dev.mailrun.storage.CorruptionException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads applied entries back from the write-ahead log for followers that lag, off the loop. It also
@@ -55,7 +57,7 @@ final class EntryLoader {
     List<Entry> entries = new ArrayList<>();
     long sizeBytes = 0;
     for (GroupLog.Location location : locations) {
-      ByteString data = context.wal.read(location.position());
+      ByteString data = readRecord(location.position());
       if (data == null) {
         break; // A concurrent truncation released the record.
       }
@@ -72,6 +74,18 @@ final class EntryLoader {
       }
     }
     return entries;
+  }
+
+  private @Nullable ByteString readRecord(long position) {
+    try {
+      return context.wal.read(position);
+    } catch (CorruptionException e) {
+      // As a cause, it would make the node replace its intact store. The next replay finds the
+      // damage.
+      IllegalStateException failure = new IllegalStateException("the log is damaged");
+      failure.addSuppressed(e);
+      throw failure;
+    }
   }
 
   /** Asks truncation to keep the entries from {@code index} on for one to two pin periods. */

@@ -76,10 +76,11 @@ final class GroupLifecycle {
     if (used || context.isOccupied(slots, groupId)) {
       return;
     }
-    Group group = existing != null ? existing : addGroup(new DurableGroupState(groupId, false));
+    boolean suspect = !context.peers.ledger.trustBootstrap();
+    Group group = existing != null ? existing : addGroup(new DurableGroupState(groupId, suspect));
     group.busy = true;
     group.slots = slots;
-    if (group.durable.isSuspect()) {
+    if (group.durable.isSuspect() && !suspect) {
       // A peer's message arrived first and created the member.
       group.durable.setSuspect(false);
       group.restartRaft();

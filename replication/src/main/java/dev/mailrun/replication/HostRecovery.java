@@ -65,7 +65,7 @@ final class HostRecovery {
     groups.values().forEach(this::reconcileStatelessGroup);
 
     var ledger = new IncarnationLedger(nodeRecord, replay.getEndPosition(), environment.random());
-    if (!findings.isEmpty() || nodeRecord == null) {
+    if (!findings.isEmpty()) {
       findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
       ledger.recordLoss(0);
       groups.values().forEach(group -> group.setSuspect(true));
@@ -127,8 +127,9 @@ final class HostRecovery {
     }
     boolean missing = replay.getStatus() == WalRecovery.Status.MISSING && !records.isEmpty();
     if (missing || replay.getStatus() == WalRecovery.Status.CORRUPT) {
-      records.forEach((groupId, record) -> requireOtherVoter(groupId, record, replay));
-      findings.add("the log is damaged: " + replay.getDetail());
+      String finding = "the log is damaged: " + replay.getDetail();
+      records.forEach((groupId, record) -> requireOtherVoter(groupId, record, finding));
+      findings.add(finding);
       directory.write(DAMAGE_FILE, ByteString.EMPTY);
     }
   }
@@ -142,12 +143,11 @@ final class HostRecovery {
   }
 
   /** Leaves the files untouched if no peer could restore what the repair would discard. */
-  private void requireOtherVoter(int groupId, ReplicaRecord record, WalRecovery replay) {
+  private void requireOtherVoter(int groupId, ReplicaRecord record, String finding) {
     if (record.hasState()
         && Membership.decode(record.getState().getMembership()).voters().equals(List.of(nodeId))) {
       throw new IllegalStateException(
-          "the log is damaged (%s) and group %d has no other voter; restore a backup"
-              .formatted(replay.getDetail(), groupId));
+          "%s, and group %d has no other voter; restore a backup".formatted(finding, groupId));
     }
   }
 
@@ -160,8 +160,10 @@ final class HostRecovery {
     }
     AppliedState state = record.getState();
     if (!group.log.continues(state) && (!record.getStartsLog() || group.log.isAheadOf(state))) {
-      findings.add(
-          "the log of group %d lacks stored index %d".formatted(groupId, state.getIndex()));
+      String finding =
+          "the log of group %d lacks stored index %d".formatted(groupId, state.getIndex());
+      requireOtherVoter(groupId, record, finding);
+      findings.add(finding);
     }
     group.alignWith(state);
     findPendingSplits(group, state.getIndex());
@@ -190,7 +192,11 @@ final class HostRecovery {
     }
     long lastIndex = group.log.getLastIndex();
     if (lastIndex > record.getDiscardedIndex()) {
-      findings.add("the store lacks the state of group " + group.groupId);
+      String finding = "the store lacks the state of group " + group.groupId;
+      if (nodeRecord != null && nodeRecord.getPeersCount() == 0) {
+        throw new IllegalStateException(finding + ", and the node has no peers; restore a backup");
+      }
+      findings.add(finding);
       group.resetLog(0, 0);
     } else {
       group.log.compact(lastIndex);

@@ -28,13 +28,18 @@ final class IncarnationLedger {
   private final List<SyncMark> earlierIncarnations = new ArrayList<>();
   private final Map<Integer, SyncMark> peerMarks = new TreeMap<>();
   private SyncMark current;
-  private boolean lossRecorded;
+  private boolean dataLost;
+
+  /** Whether every replica has been suspect in this process, so that no evidence adds anything. */
+  private boolean allSuspected;
+
   private boolean peerMarksChanged;
   private boolean dirty = true;
 
   /** Starts an incarnation after those of {@code stored}, whose log ends at {@code endPosition}. */
   IncarnationLedger(@Nullable NodeRecord stored, long endPosition, RandomGenerator random) {
     long generation = 1;
+    allSuspected = stored == null;
     if (stored != null) {
       if (stored.getFormatVersion() != FORMAT_VERSION) {
         throw new IllegalStateException(
@@ -42,6 +47,7 @@ final class IncarnationLedger {
                 .formatted(stored.getFormatVersion(), FORMAT_VERSION));
       }
       stored.getPeersList().forEach(peer -> peerMarks.put(peer.getNodeId(), peer.getMark()));
+      dataLost = stored.getDataLost();
       List<SyncMark> marks = stored.getIncarnationsList();
       int firstRetained = Math.max(0, marks.size() - MAX_INCARNATIONS);
       earlierIncarnations.addAll(marks.subList(firstRetained, marks.size() - 1));
@@ -90,9 +96,18 @@ final class IncarnationLedger {
     long generation = Math.max(current.getGeneration(), lostGeneration + 1);
     current = current.toBuilder().setGeneration(generation).build();
     dirty = true;
-    boolean first = !lossRecorded;
-    lossRecorded = true;
+    dataLost = true;
+    boolean first = !allSuspected;
+    allSuspected = true;
     return first;
+  }
+
+  /** Returns whether a bootstrapped replica may vote at once. Later evidence can revoke that. */
+  boolean trustBootstrap() {
+    if (!dataLost) {
+      allSuspected = false;
+    }
+    return !dataLost;
   }
 
   /** Records the sender's mark. Returns false unless it is of the sender's accepted incarnation. */
@@ -129,7 +144,8 @@ final class IncarnationLedger {
         NodeRecord.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .addAllIncarnations(earlierIncarnations)
-            .addIncarnations(current);
+            .addIncarnations(current)
+            .setDataLost(dataLost);
     peerMarks.forEach(
         (nodeId, mark) -> record.addPeers(PeerMark.newBuilder().setNodeId(nodeId).setMark(mark)));
     batch.add(LogRecord.newBuilder().setNode(record).build());

@@ -20,7 +20,8 @@ public interface Replica {
    * applied, but not within this call.
    *
    * @param data a non-empty command
-   * @return the index of the entry, or 0 if the replica does not accept proposals now
+   * @return the index of the entry, or 0 if the replica does not lead, is splitting or handing
+   *     over, or has too many unapplied entries; a turn follows when it accepts again
    */
   long propose(ByteString data);
 

@@ -55,7 +55,7 @@ public final class ReplicaHost implements ReplicaManager {
   /**
    * Replays the write-ahead log, which the host owns from then on. It blocks.
    *
-   * @throws IllegalStateException if the log is damaged and holds the only copy of a group
+   * @throws IllegalStateException if the only copy of a group is damaged
    */
   public static ReplicaHost open(
       int nodeId,

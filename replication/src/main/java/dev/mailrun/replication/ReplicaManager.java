@@ -19,7 +19,8 @@ public interface ReplicaManager {
   /**
    * Creates the local replica of a new group, unless it exists or has existed on this disk. Call it
    * with equal arguments on at least a majority of {@code voters}, and never on a node whose disk
-   * was replaced after the group was planned: the replica votes at once.
+   * was replaced after the group was planned: the replica votes at once, unless the node knows that
+   * it has lost data. The replica appears after a flush of the store.
    *
    * @param voters node IDs; the first one campaigns first
    */

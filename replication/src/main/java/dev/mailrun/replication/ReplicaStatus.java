@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param leaderNodeId the leader, or 0 if it is unknown
  * @param voters the voters of the last applied, and therefore committed, configuration
- * @param configurationVersion the log index of the last applied membership change or split
+ * @param configurationVersion increases with each applied membership change or split
  * @param changePending whether the log holds a membership change or split that is not yet applied
  * @param suspect whether the replica may have lost synced data, and so neither votes nor leads
  * @param sizeBytes an estimate that is refreshed every few seconds

@@ -13,7 +13,8 @@ public interface StateMachine {
    * Announces an entry that may be applied later, so that its data can be prefetched. Calls come in
    * index order, a bounded distance ahead of {@link #apply}. A call with an index that is not above
    * the previous one replaces the announced entries from that index on. Entries that belong to Raft
-   * itself are neither announced nor applied, so indexes have gaps.
+   * itself are neither announced nor applied, so indexes have gaps, and an announced entry below an
+   * applied one was replaced.
    */
   void onAppend(long index, long term, ByteString data);
 
@@ -25,7 +26,10 @@ public interface StateMachine {
    */
   boolean apply(long index, long term, ByteString data);
 
-  /** The replica leads in {@code term}, and has applied every entry of earlier terms. */
+  /**
+   * The replica leads in {@code term}, and has applied every entry of earlier terms. After a split,
+   * the new instance of the parent starts in the same term as its predecessor.
+   */
   void onLeadershipStart(long term);
 
   /** Ends the leadership. Entries that were proposed may still be applied, or be replaced. */

@@ -93,7 +93,7 @@ final class KeySetMachine implements StateMachine {
   public boolean apply(long index, long term, ByteString data) {
     assertThat(closed).isFalse();
     assertThat(announced.get(index)).isEqualTo(data);
-    if (cluster.scheduler.random.nextInt(50) == 0) {
+    if (node.applyPaused || cluster.scheduler.random.nextInt(50) == 0) {
       node.process.schedule(2_000_000, replica::resumeApply);
       return false;
     }

@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.raft.DivergenceException;
@@ -219,6 +220,42 @@ class RecoveryRuleTest {
     node.corruptLog(); // Flips the same bit back.
     node.start();
     single.waitForConvergence();
+  }
+
+  @Test
+  void nodeWithoutPeersDoesNotStartWithoutItsStore() {
+    TestCluster single = new TestCluster(1, 1);
+    TestNode node = single.getNode(1);
+    single.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    single.write(10);
+    node.kill();
+    node.store = new MemoryStateStore();
+
+    assertThatThrownBy(node::start).hasMessageContaining("the store lacks the state of group 1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EMPTY_DISK", "RESTORED_FILES", "RESTORED_BLOCKS"})
+  void bootstrapThatIsRepeatedAfterALossDoesNotVote(Damage damage) {
+    TestCluster fresh = new TestCluster(1, 3);
+    TestNode node = fresh.getNode(2);
+    TestNode.Backup backup = damage == Damage.RESTORED_FILES ? node.copyFiles() : node.copyBlocks();
+    List<Integer> voters = List.of(1, 2, 3);
+    fresh.bootstrap(GROUP_ID, SlotRange.ALL, voters);
+    fresh.waitForConvergence();
+    fresh.block(1, 3);
+    fresh.write(100);
+    fresh.getNode(1).kill();
+    node.kill();
+    if (damage == Damage.EMPTY_DISK) {
+      node.emptyDisk();
+    } else {
+      node.restore(backup);
+    }
+    node.start();
+    node.host.bootstrapGroup(GROUP_ID, SlotRange.ALL, voters, ByteString.EMPTY);
+
+    assertThat(fresh.tryWrite(5_000)).isFalse();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.storage.MemoryStateStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,9 +58,7 @@ class SplitTest {
     cluster.writeToSlot(SPLIT_SLOT, 20);
     cluster.waitForConvergence();
     ReplicaStatus before = follower.host.getStatus(CHILD_ID);
-    MemoryStateStore flushed = follower.store.copyFlushed();
-    follower.losePower();
-    follower.store = flushed;
+    follower.loseUnflushedWrites();
     cluster.isolate(follower.id);
     follower.start();
     assertThat(follower.host.getStatus(CHILD_ID)).isNull();
@@ -72,6 +69,25 @@ class SplitTest {
     assertThat(after.term()).isEqualTo(before.term());
     assertThat(after.lastIndex()).isEqualTo(before.lastIndex());
     assertThat(after.suspect()).isFalse();
+  }
+
+  @Test
+  void parentKeepsItsStateUntilItHasAppliedACommittedSplit() {
+    follower.flushDelayMicros = 100_000_000;
+    startSplit();
+    cluster.writeToSlot(SPLIT_SLOT, 5);
+    follower.loseUnflushedWrites();
+    follower.flushDelayMicros = 50_000;
+    cluster.writeToSlot(0, 1_500);
+    follower.applyPaused = true;
+    follower.start();
+
+    cluster.scheduler.runFor(3_000);
+
+    assertThat(follower.host.getStatus(PARENT_ID).slots()).isEqualTo(SlotRange.ALL);
+    assertThat(follower.host.destroyReplica(PARENT_ID, Long.MAX_VALUE)).isFalse();
+    follower.applyPaused = false;
+    cluster.waitForConvergence();
   }
 
   @ParameterizedTest

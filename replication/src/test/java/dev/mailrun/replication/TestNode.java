@@ -27,6 +27,7 @@ final class TestNode {
   ReplicaHost host;
   Throwable fatalError;
   boolean diskFaultInjected;
+  boolean applyPaused;
   int walDelayMicros = 1_000;
   int flushDelayMicros = 50_000;
 
@@ -99,6 +100,13 @@ final class TestNode {
     diskFaultInjected = false;
     machines.clear();
     store = store.copyAfterCrash(cluster.scheduler.random);
+  }
+
+  /** Loses power, and with it every store write since the last flush. */
+  void loseUnflushedWrites() {
+    MemoryStateStore flushed = store.copyFlushed();
+    losePower();
+    store = flushed;
   }
 
   void emptyDisk() {

@@ -16,6 +16,7 @@ final class TestProcess implements EventLoop, PeerMessenger {
   private final int nodeId;
   private Receiver receiver;
   private boolean alive = true;
+  private long postDelayNanos;
 
   TestProcess(TestCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -27,15 +28,24 @@ final class TestProcess implements EventLoop, PeerMessenger {
     alive = false;
   }
 
-  /** Returns an executor that runs tasks in order, each after a delay in microseconds. */
+  /**
+   * Returns an executor that runs tasks in order. Each takes effect at a random instant of its
+   * duration, and what it posts to the loop arrives at the end.
+   */
   Executor createExecutor(Supplier<Integer> maxDelayMicros) {
     long[] busyUntilNanos = {0};
     return task -> {
       long delayNanos = 1000L * maxDelayMicros.get();
-      busyUntilNanos[0] =
-          Math.max(busyUntilNanos[0], getNanoTime())
-              + scheduler.random.nextLong(delayNanos / 2, delayNanos);
-      schedule(busyUntilNanos[0] - getNanoTime(), task);
+      long durationNanos = scheduler.random.nextLong(delayNanos / 2, delayNanos);
+      long remainingNanos = scheduler.random.nextLong(durationNanos);
+      busyUntilNanos[0] = Math.max(busyUntilNanos[0], getNanoTime()) + durationNanos;
+      schedule(
+          busyUntilNanos[0] - remainingNanos - getNanoTime(),
+          () -> {
+            postDelayNanos = remainingNanos;
+            task.run();
+            postDelayNanos = 0;
+          });
     };
   }
 
@@ -71,7 +81,7 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   @Override
   public void execute(Runnable task) {
-    schedule(10_000, task);
+    schedule(postDelayNanos + 10_000, task);
   }
 
   @Override

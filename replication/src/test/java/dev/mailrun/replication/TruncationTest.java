@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.storage.MemoryStateStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,17 +51,20 @@ class TruncationTest {
   }
 
   @Test
-  void logIsKeptUntilTheStoreIsFlushed() {
+  void entriesThatWereStoredDuringAFlushStayInTheLog() {
     TestCluster cluster = TestCluster.createWithGroup(1, 3);
-    cluster.nodes.forEach(node -> node.flushDelayMicros = 100_000_000);
-    cluster.write(1_000);
-    for (TestNode node : cluster.nodes) {
-      MemoryStateStore flushed = node.store.copyFlushed();
-      node.losePower();
-      node.store = flushed;
+    TestNode node = cluster.getNode(3);
+    node.flushDelayMicros = 10_000_000;
+    for (int round = 0; round < 5; round++) {
+      long flushCount = node.host.getStatistics().storeFlushCount();
+      while (node.host.getStatistics().storeFlushCount() == flushCount) {
+        cluster.write(1);
+      }
+      cluster.write(5);
+      node.loseUnflushedWrites();
       node.start();
+      assertThat(node.hasSuspectReplica()).isFalse();
     }
-    assertThat(cluster.nodes).noneMatch(TestNode::hasSuspectReplica);
     cluster.waitForConvergence();
   }
 
@@ -81,6 +83,33 @@ class TruncationTest {
     follower.start();
 
     assertThat(cluster.tryWrite(5_000)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void snapshotThatOverlapsALocalReplicaIsDeclined() {
+    TestCluster cluster = new TestCluster(1, 3);
+    cluster.bootstrap(1, new SlotRange(0, 200), List.of(1));
+    cluster.bootstrap(2, new SlotRange(100, 300), List.of(2));
+    cluster.scheduler.runFor(1_000);
+
+    assertThat(cluster.getNode(1).host.addLearner(1, 3)).isTrue();
+    assertThat(cluster.getNode(2).host.addLearner(2, 3)).isTrue();
+    cluster.scheduler.runFor(5_000);
+
+    assertThat(cluster.getNode(3).host.listReplicas()).hasSize(1);
+  }
+
+  @Test
+  void slowFollowerBoundsItsBacklogAndCatchesUp() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    TestNode follower = cluster.getNode(3);
+    follower.applyPaused = true;
+    cluster.write(2_000);
+
+    ReplicaStatus status = follower.host.getStatus(GROUP_ID);
+    assertThat(status.lastIndex() - status.appliedIndex()).isLessThan(800);
+    follower.applyPaused = false;
     cluster.waitForConvergence();
   }
 
