@@ -101,6 +101,11 @@ public final class Node {
     return client;
   }
 
+  /** Returns the number of commands that all replicas have applied since the node started. */
+  public long getAppliedCommandCount() {
+    return partitions.getCommandCount();
+  }
+
   public ClusterMember getClusterMember() {
     return member;
   }

@@ -1,0 +1,116 @@
+package dev.mailrun.simulator;
+
+import dev.mailrun.simulator.cluster.ClusterShape;
+import dev.mailrun.simulator.cluster.SimulatedCluster;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.fault.FaultSchedule;
+import dev.mailrun.simulator.history.History;
+import dev.mailrun.simulator.history.HistoryChecker;
+import dev.mailrun.simulator.history.Outcome;
+import dev.mailrun.simulator.history.Timeliness;
+import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.workload.Auditor;
+import dev.mailrun.simulator.workload.Clients;
+import dev.mailrun.simulator.workload.ScriptedWorkflow;
+import dev.mailrun.simulator.workload.Workloads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a {@link Scenario} on one thread: it forms a cluster, runs the scenario, ends
+ * all faults, demands that every run closes, and checks the history. It is a function of its seed.
+ */
+final class Simulation {
+  private static final Duration WARM_UP = Duration.ofMillis(400);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The trace hash identifies the execution, and the counters say what it exercised. */
+  record Result(long traceHash, Map<String, Long> counters) {}
+
+  final SplittableRandom random;
+  final Scheduler scheduler;
+  final History history;
+  final SimulatedCluster cluster;
+  final Clients clients;
+  final FaultSchedule faults;
+
+  private final List<Runnable> finalChecks = new ArrayList<>();
+  private Timeliness timeliness = Timeliness.withoutFaults();
+
+  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+    random = new SplittableRandom(seed);
+    scheduler = new Scheduler(traceOutput);
+    history = new History(scheduler);
+    ClusterShape shape = ClusterShape.draw(random);
+    scheduler.trace(shape);
+    cluster =
+        new SimulatedCluster(
+            scheduler, shape, ScriptedWorkflow.createDefinitions(history), random.split());
+    clients = new Clients(scheduler, cluster, random.split());
+    faults = new FaultSchedule(scheduler, cluster, clients, random.split());
+  }
+
+  /** Throws a {@link dev.mailrun.simulator.history.Violation} if the system breaks a promise. */
+  static Result run(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
+    Simulation simulation = new Simulation(seed, traceOutput);
+    simulation.cluster.form();
+    simulation.faults.takeOldBackups();
+    simulation.scheduler.runFor(WARM_UP);
+    scenario.run(simulation);
+    simulation.finish();
+    return new Result(simulation.scheduler.getTraceHash(), simulation.collectCounters());
+  }
+
+  Workloads createWorkloads() {
+    return new Workloads(scheduler, history, cluster, clients, random.split());
+  }
+
+  /** Ends all faults. From now on, a timeout may be at most 5 s late. */
+  void heal() {
+    faults.heal(random.nextInt(3) == 0);
+    timeliness = Timeliness.afterFaults(scheduler.getNowNanos());
+  }
+
+  /** Adds a check that runs once every run has closed. */
+  void addFinalCheck(Runnable check) {
+    finalChecks.add(check);
+  }
+
+  private void finish() {
+    cluster.waitUntil("every command is answered", clients::isIdle, PROGRESS_TIMEOUT);
+    Auditor auditor = new Auditor(cluster, history);
+    auditor.waitUntilRunsClose();
+    finalChecks.forEach(Runnable::run);
+    faults.restartNodes();
+    cluster.waitUntil("damaged nodes are refilled", faults::hasRecovered, PROGRESS_TIMEOUT);
+    auditor.waitUntilPlacementSettles();
+    if (random.nextInt(4) == 0) {
+      cluster
+          .getNodes()
+          .forEach(node -> node.getMachine().getClock().setWallError(Duration.ZERO, 0));
+      cluster.getNodes().forEach(SimulatedNode::losePower);
+      faults.restartNodes();
+    }
+    new HistoryChecker(history, auditor.readFinalStates(), timeliness).check();
+  }
+
+  private Map<String, Long> collectCounters() {
+    Map<String, Long> counters = new TreeMap<>();
+    counters.put("runs", (long) history.getRuns().size());
+    counters.put("sends", history.countSends());
+    counters.put("waits.received", history.countOutcomes(Outcome.Events.class));
+    counters.put("waits.timed_out", history.countOutcomes(Outcome.Timeout.class));
+    counters.put("waits.cancelled", history.countOutcomes(Outcome.Cancelled.class));
+    counters.put("map_changes", cluster.getMapVersion() - 1);
+    counters.put("scheduler.events", scheduler.getEventCount());
+    counters.put("scheduler.millis", scheduler.getElapsedMillis());
+    faults.getInjectedCounts().forEach((kind, count) -> counters.put("faults." + kind, count));
+    return counters;
+  }
+}

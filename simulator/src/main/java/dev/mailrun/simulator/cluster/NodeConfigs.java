@@ -1,0 +1,82 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.replication.ReplicationSettings;
+import dev.mailrun.server.NodeConfig;
+import dev.mailrun.simulator.runtime.SimulatedNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The configuration of simulated nodes. Election, clock and worker timeouts are the production
+ * defaults, because P7 depends on them. Sizes and the controller's timeouts are scaled down.
+ */
+final class NodeConfigs {
+  private static final String CLIENT_PORT_SUFFIX = ":7421";
+  private static final long MIN_FREE_DISK_BYTES = 1 << 20;
+  private static final ClusterTimeouts TIMEOUTS =
+      new ClusterTimeouts(Duration.ofMillis(400), Duration.ofSeconds(2), Duration.ofSeconds(1));
+
+  private NodeConfigs() {}
+
+  static String getNodeName(int index) {
+    return "node" + (index + 1);
+  }
+
+  static List<String> listClientSeeds(ClusterShape shape) {
+    return listSeeds(shape, CLIENT_PORT_SUFFIX);
+  }
+
+  private static List<String> listSeeds(ClusterShape shape, String portSuffix) {
+    return IntStream.range(0, shape.nodeCount())
+        .mapToObj(i -> getNodeName(i) + portSuffix)
+        .toList();
+  }
+
+  static NodeConfig create(String name, ClusterShape shape) {
+    String peerAddress = name + SimulatedNetwork.PEER_PORT_SUFFIX;
+    String clientAddress = name + CLIENT_PORT_SUFFIX;
+    var member =
+        new MemberSettings(
+            name,
+            "",
+            peerAddress,
+            peerAddress,
+            clientAddress,
+            name + ":7420",
+            listSeeds(shape, SimulatedNetwork.PEER_PORT_SUFFIX),
+            TIMEOUTS);
+    var resources =
+        new NodeConfig.Resources(
+            shape.smallBuffers() ? 8 << 10 : 64 << 20,
+            MIN_FREE_DISK_BYTES,
+            NodeConfig.Resources.DEFAULT.maxLinger());
+    return new NodeConfig(
+        member,
+        clientAddress,
+        PartitionEngine.DEFAULT_POLICY,
+        createReplicationSettings(shape.smallBuffers()),
+        resources);
+  }
+
+  private static ReplicationSettings createReplicationSettings(boolean smallBuffers) {
+    ReplicationSettings tiny = ReplicationSettings.TINY;
+    ReplicationSettings defaults = ReplicationSettings.DEFAULT;
+    if (smallBuffers) {
+      return tiny;
+    }
+    // Zero-filling production segments would dominate the cost of a seed.
+    var log =
+        new ReplicationSettings.Log(
+            tiny.log().files(),
+            defaults.log().flushIntervalBytes(),
+            defaults.log().retainedBytes(),
+            defaults.log().maxRetainedBytes(),
+            defaults.log().cachedBytes());
+    return new ReplicationSettings(
+        defaults.tickInterval(), defaults.raft(), log, defaults.apply(), defaults.snapshots());
+  }
+}

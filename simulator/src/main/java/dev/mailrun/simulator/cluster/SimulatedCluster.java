@@ -1,0 +1,191 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.InitRequest;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.runtime.SimulatedNetwork;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.transport.client.ClusterClient;
+import dev.mailrun.transport.client.FrameBatcher;
+import dev.mailrun.transport.client.NodeConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** The machines of one simulation: nodes, spare nodes, workers and SDK clients. */
+public final class SimulatedCluster {
+  private static final int CLIENT_COUNT = 2;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Scheduler scheduler;
+  private final ClusterShape shape;
+  private final SimulatedNetwork network;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedNode> spareNodes = new ArrayList<>();
+  private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final List<Gateway> clients = new ArrayList<>();
+
+  public SimulatedCluster(
+      Scheduler scheduler,
+      ClusterShape shape,
+      List<WorkflowDefinition<?>> workflows,
+      SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.shape = shape;
+    network = new SimulatedNetwork(scheduler, random.split(), shape.networkLatency());
+    for (int i = 0; i < shape.nodeCount() + shape.spareCount(); i++) {
+      Machine machine = network.addMachine(NodeConfigs.getNodeName(i));
+      (i < shape.nodeCount() ? nodes : spareNodes)
+          .add(new SimulatedNode(scheduler, machine, shape, random.split()));
+    }
+    List<String> seeds = NodeConfigs.listClientSeeds(shape);
+    for (int i = 1; i <= shape.workerCount(); i++) {
+      workers.add(new SimulatedWorker(network.addMachine("worker" + i), seeds, workflows));
+    }
+    for (int i = 1; i <= CLIENT_COUNT; i++) {
+      clients.add(createClient(network.addMachine("client" + i), seeds));
+    }
+  }
+
+  private static Gateway createClient(Machine machine, List<String> seeds) {
+    SimulatedProcess loop =
+        machine.startProcess(
+            failure -> {
+              throw new Violation("crash", machine + " stopped", failure);
+            });
+    var client =
+        new ClusterClient(
+            new NodeConnection.Context(loop, loop, FrameBatcher.createAdaptive(loop)),
+            loop.createRandom(),
+            new ClusterClient.Settings(seeds, ""));
+    return task -> loop.execute(() -> task.accept(client));
+  }
+
+  /** Starts the nodes, initializes the cluster as an operator does, and starts the workers. */
+  public void form() {
+    nodes.forEach(SimulatedNode::start);
+    scheduler.runFor(POLL_INTERVAL);
+    var init =
+        InitRequest.newBuilder()
+            .setReplicationFactor(shape.replicationFactor())
+            .setPartitionCount(shape.partitionCount())
+            .setExpectedNodeCount(shape.nodeCount());
+    executeAdminRequest(nodes.getFirst(), AdminRequest.newBuilder().setInit(init).build(), _ -> {});
+    waitUntil(
+        "the cluster forms",
+        () -> nodes.stream().allMatch(SimulatedNode::isReady),
+        FORMATION_TIMEOUT);
+    workers.forEach(SimulatedWorker::start);
+  }
+
+  /** Runs the simulation until {@code condition} holds, and fails it after {@code timeout}. */
+  public void waitUntil(String description, BooleanSupplier condition, Duration timeout) {
+    long endNanos = scheduler.getNowNanos() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (scheduler.getNowNanos() >= endNanos) {
+        nodes.forEach(node -> node.listReplicas().forEach(status -> scheduler.trace(node, status)));
+        throw new Violation("progress", "timed out after " + timeout + " until " + description);
+      }
+      scheduler.runFor(POLL_INTERVAL);
+    }
+  }
+
+  public void executeAdminRequest(
+      SimulatedNode node, AdminRequest request, Consumer<AdminResponse> onResponse) {
+    node.execute(target -> target.getClusterMember().getAdmin().execute(request, onResponse));
+  }
+
+  public ClusterShape getShape() {
+    return shape;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  /** Returns the nodes that have ever been started. */
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<SimulatedWorker> getWorkers() {
+    return List.copyOf(workers);
+  }
+
+  public List<Gateway> getClients() {
+    return List.copyOf(clients);
+  }
+
+  public List<Gateway> getNodeGateways() {
+    return nodes.stream()
+        .<Gateway>map(node -> task -> node.execute(target -> task.accept(target.getClient())))
+        .toList();
+  }
+
+  /** Starts a spare node, if one is left. It joins through the seeds. */
+  public void addNode() {
+    if (!spareNodes.isEmpty()) {
+      nodes.add(spareNodes.removeFirst());
+      nodes.getLast().start();
+    }
+  }
+
+  /** Returns the running node that leads the run's partition in the highest term. */
+  public Optional<SimulatedNode> findLeader(String runId) {
+    int slot = Slots.computeSlot(runId);
+    return nodes.stream()
+        .filter(node -> getLeaderTerm(node, slot) > 0)
+        .max(Comparator.comparingLong(node -> getLeaderTerm(node, slot)));
+  }
+
+  private static long getLeaderTerm(SimulatedNode node, int slot) {
+    return node.listReplicas().stream()
+        .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+        .filter(status -> status.slots().contains(slot))
+        .mapToLong(ReplicaStatus::term)
+        .sum();
+  }
+
+  /** Returns whether every group has a leader that knows {@code nodeId} to be in sync or absent. */
+  public boolean isInSyncOrRemoved(int nodeId) {
+    List<ReplicaStatus> leaders =
+        nodes.stream()
+            .flatMap(node -> node.listReplicas().stream())
+            .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+            .toList();
+    // The controller group has one slot of its own.
+    int slotCount =
+        leaders.stream().mapToInt(s -> s.slots().endSlot() - s.slots().firstSlot()).sum();
+    return slotCount == Slots.COUNT + 1
+        && leaders.stream().map(ReplicaStatus::groupId).distinct().count() == leaders.size()
+        && leaders.stream().noneMatch(ReplicaStatus::changePending)
+        && leaders.stream()
+            .flatMap(status -> status.followers().stream())
+            .allMatch(follower -> follower.nodeId() != nodeId || follower.caughtUp());
+  }
+
+  /** Returns the highest map version that a running node knows. */
+  public long getMapVersion() {
+    long version = 0;
+    for (SimulatedNode node : nodes) {
+      ClusterMember member = node.getMember();
+      if (member != null && member.getMap() != null) {
+        version = Math.max(version, member.getMap().getVersion());
+      }
+    }
+    return version;
+  }
+}

@@ -1,0 +1,226 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.server.Node;
+import dev.mailrun.server.NodeConfig;
+import dev.mailrun.server.NodeEnvironment;
+import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.storage.DataDirectory;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine that runs the production {@link Node}. A fatal error of the node fails the simulation,
+ * unless it is an I/O error that was injected.
+ */
+public final class SimulatedNode {
+  private static final Latency READ_LATENCY = Latency.ofMicros(20, 500);
+  private static final Latency FLUSH_LATENCY = Latency.ofMillis(2, 50);
+  private static final Duration MAX_POWER_LOSS_DELAY = Duration.ofMillis(300);
+
+  private final Scheduler scheduler;
+  private final Machine machine;
+  private final NodeConfig config;
+  private final SplittableRandom random;
+  private final Latency healthyDiskLatency;
+  private NodeStorage storage = NodeStorage.createEmpty();
+  private @Nullable Latency slowDiskLatency;
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+  private boolean ioErrorsExpected;
+  private boolean powerLossPending;
+  private boolean shuttingDown;
+  private long startNanos;
+
+  SimulatedNode(Scheduler scheduler, Machine machine, ClusterShape shape, SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.machine = machine;
+    this.config = NodeConfigs.create(machine.toString(), shape);
+    this.random = random;
+    this.healthyDiskLatency = shape.diskLatency();
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  /** Returns null while the node is down. */
+  public @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns null while the node is down or starting. */
+  public @Nullable ClusterMember getMember() {
+    return node == null ? null : node.getClusterMember();
+  }
+
+  public boolean isReady() {
+    return node != null && node.getClusterMember().isReady();
+  }
+
+  public List<ReplicaStatus> listReplicas() {
+    return node == null ? List.of() : node.getClusterMember().listReplicas();
+  }
+
+  public long getAppliedCommandCount() {
+    return node == null ? 0 : node.getAppliedCommandCount();
+  }
+
+  public Duration getUptime() {
+    return Duration.ofNanos(process == null ? 0 : scheduler.getNowNanos() - startNanos);
+  }
+
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  /** Kills the node first if it is running. */
+  public void replaceStorage(NodeStorage newStorage) {
+    kill();
+    storage = newStorage;
+  }
+
+  /** Delays every write; null restores the healthy latency. */
+  public void setSlowDiskLatency(@Nullable Latency latency) {
+    slowDiskLatency = latency;
+  }
+
+  public boolean hasSlowDisk() {
+    return slowDiskLatency != null;
+  }
+
+  /** Lets the node stop at an I/O error, until it is next started. */
+  public void expectIoErrors() {
+    ioErrorsExpected = true;
+  }
+
+  /** Runs {@code task} on the node's loop, or drops it if the node is down. */
+  public void execute(Consumer<Node> task) {
+    Node target = node;
+    if (process != null && target != null) {
+      process.execute(() -> task.accept(target));
+    }
+  }
+
+  /** Does nothing if the node is running. */
+  public void start() {
+    if (process != null) {
+      return;
+    }
+    scheduler.trace(this, "starts");
+    ioErrorsExpected = false;
+    storage.disk().setCapacityBytes(1L << 40);
+    startNanos = scheduler.getNowNanos();
+    SimulatedProcess started = machine.startProcess(this::onFatalError);
+    process = started;
+    started.execute(() -> startNode(started));
+  }
+
+  private void startNode(SimulatedProcess loop) {
+    var environment =
+        new NodeEnvironment(
+            loop,
+            machine.getClock()::getWallMillis,
+            loop.createRandom(),
+            new NodeEnvironment.Networks(loop, loop, Authorizer.OPEN, ""),
+            new NodeEnvironment.Storage(
+                DataDirectory.open(storage.disk()),
+                storage.store(),
+                loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
+                loop.createThread(() -> READ_LATENCY),
+                loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),
+                loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
+                loop.createThread(() -> READ_LATENCY),
+                loop.createThread(() -> READ_LATENCY)),
+            new CompositeMeterRegistry(),
+            failure -> {
+              // Production halts here, so the rest of the current task must not run.
+              throw new IllegalStateException("fatal error", failure);
+            });
+    Node started = new Node(config, environment);
+    try {
+      started.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    node = started;
+  }
+
+  private Latency getWriteLatency(Latency healthyLatency) {
+    return slowDiskLatency == null ? healthyLatency : slowDiskLatency;
+  }
+
+  private void onFatalError(Throwable failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    if (!ioErrorsExpected || !(cause instanceof IOException)) {
+      throw new Violation("crash", this + " stopped", failure);
+    }
+    scheduler.trace(this, "stops after", cause);
+    stop(powerLossPending);
+  }
+
+  public void kill() {
+    stop(false);
+  }
+
+  /** Also loses the unsynced writes of a process that was killed earlier. */
+  public void losePower() {
+    stop(true);
+  }
+
+  /** Cuts the power between two disk operations of a blocking call, or else after a delay. */
+  public void losePowerDuringIo() {
+    SimulatedProcess target = process;
+    if (target == null) {
+      return;
+    }
+    expectIoErrors();
+    powerLossPending = true;
+    storage.disk().failAfter(random.nextInt(8));
+    target.schedule(MAX_POWER_LOSS_DELAY.toNanos(), this::losePower);
+  }
+
+  /** Hands over the leaderships and exits. */
+  public void shutDown() {
+    if (!shuttingDown) {
+      shuttingDown = true;
+      execute(target -> target.getClusterMember().shutDown(this::kill));
+    }
+  }
+
+  private void stop(boolean powerLost) {
+    if (process != null) {
+      scheduler.trace(this, powerLost ? "loses power" : "exits");
+      if (powerLost) {
+        process.losePower();
+      } else {
+        process.kill();
+      }
+    }
+    process = null;
+    node = null;
+    powerLossPending = false;
+    shuttingDown = false;
+    storage = storage.afterCrash(powerLost, random);
+  }
+
+  @Override
+  public String toString() {
+    return machine.toString();
+  }
+}

@@ -1,0 +1,2 @@
+/** The production nodes, workers and clients, on simulated machines. */
+package dev.mailrun.simulator.cluster;

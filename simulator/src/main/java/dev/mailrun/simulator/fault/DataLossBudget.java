@@ -1,0 +1,56 @@
+package dev.mailrun.simulator.fault;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.cluster.SimulatedCluster;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Keeps the nodes that have lost synced data, and have not yet been refilled or replaced, to a
+ * minority of the replication factor. Beyond that, the only copies of a committed entry could be
+ * gone. All other faults combine freely.
+ */
+final class DataLossBudget {
+  /** After this long, no leader still reports a previous process of the node as in sync. */
+  private static final Duration MIN_UPTIME = Duration.ofSeconds(1);
+
+  private final SimulatedCluster cluster;
+  private final Map<SimulatedNode, Integer> damagedNodeIds = new LinkedHashMap<>();
+
+  DataLossBudget(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns whether the running {@code node} may lose its data now, and if so charges for it. */
+  boolean tryCharge(SimulatedNode node) {
+    ClusterMember member = node.getMember();
+    if (member == null || member.getNodeId() == 0) {
+      return false;
+    }
+    releaseRecoveredNodes();
+    if (!damagedNodeIds.containsKey(node)
+        && damagedNodeIds.size() >= cluster.getShape().replicationFactor() / 2) {
+      return false;
+    }
+    damagedNodeIds.put(node, member.getNodeId());
+    return true;
+  }
+
+  boolean isUnused() {
+    releaseRecoveredNodes();
+    return damagedNodeIds.isEmpty();
+  }
+
+  private void releaseRecoveredNodes() {
+    damagedNodeIds
+        .entrySet()
+        .removeIf(
+            damaged ->
+                damaged.getKey().getUptime().compareTo(MIN_UPTIME) >= 0
+                    && damaged.getKey().listReplicas().stream().noneMatch(ReplicaStatus::suspect)
+                    && cluster.isInSyncOrRemoved(damaged.getValue()));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.mailrun.simulator.fault;
+
+/** The kinds of faults and operator actions. Each seed draws from a random subset of them. */
+public enum FaultKind {
+  KILL_NODE,
+  POWER_LOSS,
+  POWER_LOSS_DURING_IO,
+  CLUSTER_POWER_LOSS,
+  GRACEFUL_RESTART,
+  PAUSE_NODE,
+  SUSPEND_MACHINE,
+  ISOLATE_NODE,
+  ONE_WAY_PARTITION,
+  PARTIAL_PARTITION,
+  RANDOM_PARTITION,
+  RESET_CONNECTIONS,
+  SLOW_NETWORK,
+  DROP_AND_REPEAT_FRAMES,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILED_SYNC,
+  EMPTY_DISK,
+  RESTORED_FILES,
+  /** Rolls back to a volume snapshot from before anything that the peers remember. */
+  RESTORED_OLD_VOLUME,
+  /** Rolls back to a volume snapshot of any age. */
+  RESTORED_VOLUME,
+  CORRUPT_FILE,
+  LOST_STORE,
+  DESTROY_NODE,
+  CLOCK_JUMP,
+  CLOCK_DRIFT,
+  KILL_WORKER,
+  PAUSE_WORKER,
+  WORKER_CLOCK_JUMP,
+  ADD_NODE,
+  DRAIN_NODE,
+  REMOVE_NODE;
+
+  /** Returns whether a node can lose synced data without any trace on its own disk. */
+  boolean isLocallyInvisible() {
+    return this == RESTORED_VOLUME || this == CORRUPT_FILE;
+  }
+}

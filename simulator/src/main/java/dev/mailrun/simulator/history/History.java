@@ -1,0 +1,48 @@
+package dev.mailrun.simulator.history;
+
+import dev.mailrun.simulator.runtime.Scheduler;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The scripts and the observations of all runs of a simulation. */
+public final class History {
+  private final Scheduler scheduler;
+  private final Map<String, RunHistory> runs = new LinkedHashMap<>();
+  private long stepExecutionCount;
+
+  public History(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public RunHistory addRun(List<Operation> script) {
+    RunHistory run = new RunHistory("run-" + runs.size(), script, scheduler);
+    runs.put(run.getRunId(), run);
+    return run;
+  }
+
+  public RunHistory getRun(String runId) {
+    return Objects.requireNonNull(runs.get(runId), runId);
+  }
+
+  public Collection<RunHistory> getRuns() {
+    return runs.values();
+  }
+
+  public long createStepResult() {
+    return ++stepExecutionCount;
+  }
+
+  public long countOutcomes(Class<? extends Outcome> type) {
+    return runs.values().stream()
+        .flatMap(run -> run.operations.stream())
+        .filter(record -> type.isInstance(record.outcome))
+        .count();
+  }
+
+  public long countSends() {
+    return runs.values().stream().mapToLong(run -> run.sends.size()).sum();
+  }
+}

@@ -1,0 +1,20 @@
+package dev.mailrun.simulator.history;
+
+import java.time.Duration;
+
+/**
+ * The limits on lateness in one simulation.
+ *
+ * @param healthyNanos the true time from which a majority and the workers stayed healthy
+ * @param maxTimeoutDelay how long after that, or after its deadline, a timeout may reach a handler
+ * @param maxClockLag how long after a deadline an event may be sent and still win
+ */
+public record Timeliness(long healthyNanos, Duration maxTimeoutDelay, Duration maxClockLag) {
+  public static Timeliness withoutFaults() {
+    return new Timeliness(0, Duration.ofMillis(250), Duration.ofMillis(10));
+  }
+
+  public static Timeliness afterFaults(long healthyNanos) {
+    return new Timeliness(healthyNanos, Duration.ofSeconds(5), Duration.ofSeconds(5));
+  }
+}

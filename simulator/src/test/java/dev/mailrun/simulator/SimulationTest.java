@@ -1,0 +1,69 @@
+package dev.mailrun.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.simulator.fault.FaultKind;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
+
+class SimulationTest {
+  @Test
+  void fixedSeedsPassAndExerciseEveryFault() {
+    Map<String, Long> counters = runSeeds(Scenario::getDefault, 300);
+
+    for (FaultKind kind : FaultKind.values()) {
+      assertThat(counters).containsKey("faults." + kind);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "HELD_BACK_APPEND", to = "EXTREME_TIMEOUTS")
+  void reportedFaultHasExpectedOutcomes(Scenario scenario) {
+    runSeeds(_ -> scenario, 10);
+  }
+
+  @Test
+  void sustainedRaceHasBothOutcomes() {
+    Map<String, Long> counters = runSeeds(_ -> Scenario.SUSTAINED_RACE, 2);
+
+    assertThat(counters.get("waits.received")).isGreaterThan(1_000);
+    assertThat(counters.get("waits.timed_out")).isGreaterThan(1_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "RACE", to = "RECONFIGURATION")
+  void seedDeterminesExecution(Scenario scenario) {
+    Simulation.Result result = Simulation.run(scenario, 7, null);
+
+    assertThat(Simulation.run(scenario, 7, _ -> {})).isEqualTo(result);
+    assertThat(Simulation.run(scenario, 8, null).traceHash()).isNotEqualTo(result.traceHash());
+  }
+
+  @Test
+  void failureNamesCommandThatRepeatsItsSeed() {
+    String description = new SeedRunner.Failure(Scenario.WORKER_KILLS, 9, new Error()).describe();
+    String[] arguments = description.split("mailrun simulate ", -1)[1].split(" ", -1);
+    StringWriter output = new StringWriter();
+
+    int exitCode =
+        new CommandLine(new SimulateCommand()).setOut(new PrintWriter(output)).execute(arguments);
+
+    assertThat(exitCode).isZero();
+    assertThat(output.toString())
+        .contains("%016x".formatted(Simulation.run(Scenario.WORKER_KILLS, 9, null).traceHash()));
+  }
+
+  private static Map<String, Long> runSeeds(LongFunction<Scenario> getScenario, int seedCount) {
+    SeedRunner.Summary summary = new SeedRunner(getScenario, 3, _ -> {}).run(1, seedCount, 2);
+
+    assertThat(summary.failures()).map(SeedRunner.Failure::describe).isEmpty();
+    assertThat(summary.passedCount()).isEqualTo(seedCount);
+    return summary.counters();
+  }
+}
