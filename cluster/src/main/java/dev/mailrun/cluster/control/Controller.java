@@ -8,12 +8,14 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.placement.Observations;
 import dev.mailrun.cluster.placement.Planner;
 import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.MapUpdate;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.ReportBatch;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -37,6 +39,8 @@ final class Controller {
   private final MapStateMachine machine;
   private final MapHistory history;
   private final FailureDetector failureDetector;
+  private final MoveTimer moveTimer;
+  private final LoadTracker loads = new LoadTracker();
   private final ReportTable reports = new ReportTable();
   private final Map<String, NodeInfo> applicantsByName = new TreeMap<>();
 
@@ -55,6 +59,7 @@ final class Controller {
     this.timeouts = timeouts;
     this.machine = machine;
     this.history = history;
+    this.moveTimer = new MoveTimer(timeouts);
     this.failureDetector = new FailureDetector(timeouts, history.getTopology().getMap());
   }
 
@@ -125,6 +130,7 @@ final class Controller {
       return;
     }
     reports.tick();
+    loads.tick(getTopology(), reports.indexLeaderReports());
     failureDetector.tick(machine.getMap());
     if (!machine.isProposalPending() && !planning && isWarmedUp()) {
       if (canPropose()) {
@@ -138,7 +144,7 @@ final class Controller {
 
   private void runRound() {
     ClusterMap map = machine.getMap();
-    Observations observations = reports.createObservations(failureDetector.findLostNodeIds(map));
+    Observations observations = collectObservations();
     ClusterMap next = MapEdits.completeChanges(map, observations.reportsByGroupId());
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values());
@@ -153,17 +159,31 @@ final class Controller {
     ClusterMap input = next;
     planning = true;
     environment.runBlocking(
-        () -> Planner.plan(new Topology(input), observations), plan -> finishRound(map, plan));
+        () -> Planner.plan(new Topology(input), observations),
+        plan -> finishRound(map, plan, observations.loadSteady()));
   }
 
-  private void finishRound(ClusterMap base, ClusterMap plan) {
+  private Observations collectObservations() {
+    Map<Integer, LeaderReport> leaders = reports.indexLeaderReports();
+    Map<Integer, GroupReport> groups = new HashMap<>();
+    leaders.forEach((groupId, leader) -> groups.put(groupId, loads.smoothLoad(leader.report())));
+    return new Observations(
+        groups,
+        reports.indexFreeDiskBytes(),
+        failureDetector.findLostNodeIds(machine.getMap()),
+        moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),
+        loads.isSteady(),
+        reports.getTickCount());
+  }
+
+  private void finishRound(ClusterMap base, ClusterMap plan, boolean loadSteady) {
     planning = false;
     if (stopped || !canPropose() || history.getVersion() != base.getVersion()) {
       return;
     }
     if (!plan.equals(base)) {
       proposeMap(plan, () -> {});
-    } else if (reports.listReports().size() >= countLiveNodes(base)) {
+    } else if (loadSteady && reports.countReports() >= countLiveNodes(base)) {
       settledVersion = base.getVersion();
     }
   }

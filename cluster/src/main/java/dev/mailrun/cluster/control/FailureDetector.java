@@ -28,6 +28,7 @@ final class FailureDetector {
   private final long repairDelayTicks;
   private final Map<Integer, Long> deathTicksByNodeId = new HashMap<>();
   private long tickCount;
+  private long massFailureEndTick;
 
   FailureDetector(ClusterTimeouts timeouts, ClusterMap map) {
     this.timeoutTicks = timeouts.countIntervals(timeouts.nodeTimeout());
@@ -60,10 +61,13 @@ final class FailureDetector {
     Set<Integer> deadHolderIds = new HashSet<>(map.getControllerNodeIdsList());
     map.getPartitionsList().forEach(p -> deadHolderIds.addAll(p.getReplicaNodeIdsList()));
     deadHolderIds.removeIf(nodeId -> !isDead(nodeId));
-    boolean massFailure =
-        deadHolderIds.size()
-            >= Math.max(MASS_FAILURE_NODE_COUNT, MASS_FAILURE_FRACTION * map.getNodesCount());
-    long delayTicks = repairDelayTicks * (massFailure ? MASS_FAILURE_DELAY_FACTOR : 1);
+    if (deadHolderIds.size()
+        >= Math.max(MASS_FAILURE_NODE_COUNT, MASS_FAILURE_FRACTION * map.getNodesCount())) {
+      // When the fault ends, the last nodes report some seconds after the first.
+      massFailureEndTick = tickCount + 2 * timeoutTicks;
+    }
+    long delayTicks =
+        repairDelayTicks * (tickCount < massFailureEndTick ? MASS_FAILURE_DELAY_FACTOR : 1);
     deadHolderIds.removeIf(id -> tickCount - deathTicksByNodeId.getOrDefault(id, 0L) < delayTicks);
     return deadHolderIds;
   }

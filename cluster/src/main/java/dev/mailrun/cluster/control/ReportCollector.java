@@ -9,18 +9,13 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.ReplicaStatus;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** Builds this node's report. Followers measure load too, so a new leader has a history. */
+/** Builds this node's report. */
 final class ReportCollector {
-  /** The number of reports over which load is smoothed. */
-  private static final int SMOOTHING_SAMPLES = 20;
-
-  private record LoadEstimate(
-      SlotRange slots, long commandCount, long nanoTime, int sampleCount, double perSecond) {}
+  private record CommandCount(long term, SlotRange slots, long count, long nanoTime) {}
 
   private final ControlContext context;
-  private Map<Integer, LoadEstimate> estimatesByGroupId = new HashMap<>();
+  private Map<Integer, CommandCount> countsByGroupId = new HashMap<>();
   private long freeDiskBytes;
   private boolean measuringDisk;
 
@@ -40,49 +35,45 @@ final class ReportCollector {
         && !listed.toBuilder().clearState().clearIntent().build().equals(context.self())) {
       report.setChangedInfo(context.self());
     }
-    Map<Integer, LoadEstimate> estimates = new HashMap<>();
+    Map<Integer, CommandCount> counts = new HashMap<>();
     for (ReplicaStatus replica : context.replicas().listReplicas()) {
-      LoadEstimate estimate = estimateLoad(replica, estimatesByGroupId.get(replica.groupId()));
-      estimates.put(replica.groupId(), estimate);
       if (replica.role() == ReplicaStatus.Role.LEADER) {
-        report.addGroups(describeGroup(replica, Math.round(estimate.perSecond())));
+        GroupReport.Builder group = describeGroup(replica);
+        if (replica.groupId() != Topology.CONTROLLER_GROUP_ID) {
+          counts.put(replica.groupId(), measureLoad(replica, group));
+        }
+        report.addGroups(group);
       }
     }
-    estimatesByGroupId = estimates;
+    countsByGroupId = counts;
     return report.build();
   }
 
-  private LoadEstimate estimateLoad(ReplicaStatus replica, @Nullable LoadEstimate previous) {
-    long count =
-        replica.groupId() == Topology.CONTROLLER_GROUP_ID
-            ? 0
-            : context.commandCounter().applyAsLong(replica.groupId());
+  private CommandCount measureLoad(ReplicaStatus leader, GroupReport.Builder group) {
+    long count = context.commandCounter().applyAsLong(leader.groupId());
     long now = context.environment().loop().getNanoTime();
-    if (previous == null || !previous.slots().equals(replica.slots())) {
-      return new LoadEstimate(replica.slots(), count, now, 0, 0);
+    CommandCount previous = countsByGroupId.get(leader.groupId());
+    if (previous != null
+        && previous.term() == leader.term()
+        && previous.slots().equals(leader.slots())
+        && previous.count() <= count) {
+      group.setLoad(Math.round((count - previous.count()) * 1e9 / (now - previous.nanoTime())));
     }
-    boolean counterRestarted = count < previous.commandCount();
-    double sample =
-        counterRestarted
-            ? previous.perSecond()
-            : (count - previous.commandCount()) * 1e9 / Math.max(1, now - previous.nanoTime());
-    int sampleCount = Math.min(previous.sampleCount() + 1, SMOOTHING_SAMPLES);
-    double perSecond = previous.perSecond() + (sample - previous.perSecond()) / sampleCount;
-    return new LoadEstimate(replica.slots(), count, now, sampleCount, perSecond);
+    return new CommandCount(leader.term(), leader.slots(), count, now);
   }
 
-  private GroupReport describeGroup(ReplicaStatus leader, long load) {
+  private GroupReport.Builder describeGroup(ReplicaStatus leader) {
     GroupReport.Builder group =
         GroupReport.newBuilder()
             .setGroupId(leader.groupId())
             .setTerm(leader.term())
+            .setEndSlot(leader.slots().endSlot())
             .addAllInSyncNodeIds(Reconfiguration.listInSyncVoters(leader, context.getNodeId()))
-            .setLoad(load)
             .setSizeBytes(leader.sizeBytes());
     if (leader.learners().isEmpty() && !leader.changePending()) {
       group.addAllStableVoterIds(leader.voters());
     }
-    return group.build();
+    return group;
   }
 
   /** Refreshes the value for the next report, off the loop. */

@@ -22,7 +22,7 @@ final class ReportRoute {
   /** Outlasts an election, so that one does not send every node to the controller directly. */
   private static final int REJECTION_TIMEOUT_TICKS = 6;
 
-  private static final int RELAY_RETRY_TICKS = 30;
+  private static final int RELAY_RETRY_TICKS = 10;
 
   private final ControlContext context;
   private int failedRelayCount;

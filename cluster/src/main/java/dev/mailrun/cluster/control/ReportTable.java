@@ -1,12 +1,9 @@
 package dev.mailrun.cluster.control;
 
-import dev.mailrun.cluster.placement.Observations;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.NodeReport;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +34,8 @@ final class ReportTable {
     return reportsByNodeId.get(nodeId);
   }
 
-  Collection<NodeReport> listReports() {
-    return reportsByNodeId.values();
+  int countReports() {
+    return reportsByNodeId.size();
   }
 
   /** Returns, for each group, the report of the leader with the highest term. */
@@ -55,11 +52,9 @@ final class ReportTable {
     return leaders;
   }
 
-  Observations createObservations(Set<Integer> lostNodeIds) {
-    Map<Integer, GroupReport> groups = new HashMap<>();
-    indexLeaderReports().forEach((groupId, leader) -> groups.put(groupId, leader.report()));
+  Map<Integer, Long> indexFreeDiskBytes() {
     Map<Integer, Long> freeBytes = new HashMap<>();
     reportsByNodeId.forEach((nodeId, report) -> freeBytes.put(nodeId, report.getFreeDiskBytes()));
-    return new Observations(groups, freeBytes, lostNodeIds, tickCount);
+    return freeBytes;
   }
 }

@@ -21,9 +21,8 @@ final class Layout {
    */
   private static final double ASSUMED_LOAD_RATIO = 0.1;
 
-  private static final double ASSUMED_LOAD_PER_PARTITION = 100;
-
   private final Topology topology;
+  private final Observations observations;
   private final Map<Integer, PlannedNode> nodesById = new LinkedHashMap<>();
   private final Map<Integer, PlannedGroup> groupsById = new LinkedHashMap<>();
   private final Map<Integer, PartitionInfo> childrenByParentId = new LinkedHashMap<>();
@@ -34,6 +33,7 @@ final class Layout {
 
   Layout(Topology topology, Observations observations) {
     this.topology = topology;
+    this.observations = observations;
     this.lastPartitionId = topology.getLastPartitionId();
     topology
         .getMap()
@@ -41,7 +41,7 @@ final class Layout {
         .forEach(node -> nodesById.put(node.getId(), new PlannedNode(node, observations)));
     this.servingNodes = nodesById.values().stream().filter(PlannedNode::isServing).toList();
     this.zoneCount = (int) Math.max(1, servingNodes.stream().map(n -> n.zone).distinct().count());
-    addGroups(observations);
+    addGroups();
   }
 
   List<PlannedNode> listServingNodes() {
@@ -140,12 +140,12 @@ final class Layout {
     return map.build();
   }
 
-  private void addGroups(Observations observations) {
+  private void addGroups() {
     double measuredLoad = 0;
     int measuredSlots = 0;
     for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
       GroupReport report = observations.reportsByGroupId().get(partition.getId());
-      if (report != null) {
+      if (report != null && report.hasLoad()) {
         measuredLoad += (double) report.getLoad();
         measuredSlots += Topology.getSlots(partition).size();
       }
@@ -153,12 +153,15 @@ final class Layout {
     double meanSlotLoad = measuredLoad / Math.max(1, measuredSlots);
     double assumedSlotLoad =
         ASSUMED_LOAD_RATIO * meanSlotLoad
-            + ASSUMED_LOAD_PER_PARTITION * topology.getMap().getPartitionsCount() / Slots.COUNT;
+            + PlacementRules.NEGLIGIBLE_PARTITION_LOAD
+                * topology.getMap().getPartitionsCount()
+                / Slots.COUNT;
     double totalLoad = (meanSlotLoad + assumedSlotLoad) * Slots.COUNT;
     for (PartitionInfo info : topology.listGroups()) {
       GroupReport report = observations.reportsByGroupId().get(info.getId());
       int slotCount = Topology.getSlots(info).size();
-      double load = report == null ? meanSlotLoad * slotCount : (double) report.getLoad();
+      double load =
+          report != null && report.hasLoad() ? (double) report.getLoad() : meanSlotLoad * slotCount;
       addGroup(info, (load + assumedSlotLoad * slotCount) / totalLoad, report);
     }
   }
@@ -167,6 +170,7 @@ final class Layout {
     List<PlannedNode> members =
         Topology.getDesiredNodeIds(info).stream().map(this::getNode).toList();
     var group = new PlannedGroup(info, members, weight, report);
+    group.stalled = observations.stalledGroupIds().contains(info.getId());
     groupsById.put(info.getId(), group);
     // A parent precedes its child in slot order.
     PlannedGroup parent = info.getParentId() == 0 ? null : groupsById.get(info.getParentId());
@@ -178,7 +182,10 @@ final class Layout {
       members.forEach(member -> member.addPartition(group));
     }
     // A move that cannot progress must not use up the budget.
-    if (group.isMoving() && group.hasLeader() && members.stream().allMatch(m -> m.alive)) {
+    if (group.isMoving()
+        && group.hasLeader()
+        && !group.stalled
+        && members.stream().allMatch(m -> m.alive)) {
       moveCount++;
       members.stream().filter(group::isNewMember).forEach(member -> countSnapshot(group, member));
     }

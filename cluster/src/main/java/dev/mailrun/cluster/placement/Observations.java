@@ -10,10 +10,14 @@ import java.util.Set;
  * @param reportsByGroupId the groups that have a leader
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
+ * @param stalledGroupIds the groups whose move has timed out
+ * @param loadSteady false while the total load changes, which nodes report at different times
  * @param round a counter that rotates bounded searches through a large cluster
  */
 public record Observations(
     Map<Integer, GroupReport> reportsByGroupId,
     Map<Integer, Long> freeBytesByNodeId,
     Set<Integer> lostNodeIds,
+    Set<Integer> stalledGroupIds,
+    boolean loadSteady,
     long round) {}

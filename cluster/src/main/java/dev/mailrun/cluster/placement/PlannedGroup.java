@@ -19,6 +19,9 @@ final class PlannedGroup {
   /** Whether the group is the parent or the child of an unfinished split. */
   boolean splitting;
 
+  /** Whether its move has taken far longer than its size explains. */
+  boolean stalled;
+
   private final @Nullable GroupReport report;
 
   PlannedGroup(

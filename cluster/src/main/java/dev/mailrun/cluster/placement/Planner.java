@@ -13,7 +13,9 @@ public final class Planner {
     LeaderBalancer.replaceUnavailableLeaders(layout);
     new RepairPlanner(layout).plan();
     // Each step changes the weights that the next would balance.
-    if (!SplitPlanner.plan(layout) && !new ReplicaBalancer(layout).plan(observations.round())) {
+    if (observations.loadSteady()
+        && !SplitPlanner.plan(layout)
+        && !new ReplicaBalancer(layout).plan(observations.round())) {
       LeaderBalancer.balanceLeaders(layout);
     }
     return layout.buildMap();

@@ -42,7 +42,8 @@ final class RepairPlanner {
   /** Replaces the members on which the move would wait forever. */
   private void retargetMove(PlannedGroup group) {
     for (PlannedNode member : group.members) {
-      if (!member.alive && (member.lost || member.leaving || group.isNewMember(member))) {
+      boolean blocked = !member.alive || (group.stalled && !group.isInSync(member));
+      if (blocked && (member.lost || member.leaving || group.isNewMember(member))) {
         startMove(findBestMove(group, member));
       }
     }

@@ -28,6 +28,7 @@ final class ClusterModel {
   final double[] slotLoads = new double[Slots.COUNT + 1];
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
+  final Set<Integer> stalledGroupIds = new HashSet<>();
   ClusterMap map;
   int moveCount;
   int roundCount;
@@ -63,18 +64,13 @@ final class ClusterModel {
     for (int idleRounds = 0; idleRounds <= map.getNodesCount() / 32; ) {
       assertThat(roundCount).as("rounds until settled").isLessThan(MAX_ROUNDS);
       ClusterMap planned = planRound();
+      checkPlan(planned);
       idleRounds = planned.equals(map) ? idleRounds + 1 : 0;
       map = completeChanges(planned);
     }
   }
 
   ClusterMap planRound() {
-    ClusterMap planned = planRoundUnchecked();
-    checkPlan(planned);
-    return planned;
-  }
-
-  ClusterMap planRoundUnchecked() {
     var topology = new Topology(map);
     Map<Integer, GroupReport> reports = new HashMap<>();
     for (PartitionInfo group : topology.listGroups()) {
@@ -92,7 +88,9 @@ final class ClusterModel {
     Map<Integer, Long> freeBytes = new HashMap<>();
     map.getNodesList()
         .forEach(n -> freeBytes.put(n.getId(), fullNodeIds.contains(n.getId()) ? 0 : 1L << 40));
-    return Planner.plan(topology, new Observations(reports, freeBytes, lostNodeIds, roundCount++));
+    return Planner.plan(
+        topology,
+        new Observations(reports, freeBytes, lostNodeIds, stalledGroupIds, true, roundCount++));
   }
 
   List<Integer> listServingNodeIds() {

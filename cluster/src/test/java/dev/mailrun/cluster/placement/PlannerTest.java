@@ -123,8 +123,8 @@ class PlannerTest {
     assertBalanced(cluster, true);
   }
 
-  @Example
-  void aMoveToANodeThatDiesGetsAnotherTarget() {
+  @Property
+  void aMoveThatCannotFinishGetsAnotherTarget(@ForAll boolean receiverDies) {
     var cluster = new ClusterModel(6, 1, 3);
     cluster.drain(1);
     cluster.map = cluster.planRound();
@@ -139,8 +139,12 @@ class PlannerTest {
             .findFirst()
             .orElseThrow();
 
-    cluster.setDead(receiverId, true);
-    ClusterMap planned = cluster.planRoundUnchecked();
+    if (receiverDies) {
+      cluster.setDead(receiverId, true);
+    } else {
+      cluster.stalledGroupIds.add(moving.getId());
+    }
+    ClusterMap planned = cluster.planRound();
 
     assertThat(new Topology(planned).findGroup(moving.getId()).getTargetNodeIdsList())
         .hasSize(3)

@@ -1,0 +1,170 @@
+package dev.mailrun.simulator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.PeerListener;
+import dev.mailrun.cluster.wire.Hello;
+import dev.mailrun.cluster.wire.SeedRequest;
+import dev.mailrun.cluster.wire.SeedResponse;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.runtime.SimulatedNetwork;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ConnectionMessengerTest {
+  private final Scheduler scheduler = new Scheduler(null);
+  private final SimulatedNetwork network =
+      new SimulatedNetwork(scheduler, new SplittableRandom(1), Latency.ofMicros(100, 1_000));
+  private final Endpoint first = new Endpoint(network.addMachine("node1"), 1);
+  private final Endpoint second = new Endpoint(network.addMachine("node2"), 2);
+
+  @Test
+  void simultaneousConnectsLoseNothing() {
+    first.send(2, "a");
+    second.send(1, "b");
+    first.send(2, "c");
+    runMillis(3_000);
+
+    assertThat(second.received).containsExactly("a", "c");
+    assertThat(first.received).containsExactly("b");
+    assertThat(first.disconnectCount + second.disconnectCount).isZero();
+  }
+
+  @Test
+  void oneWayTrafficKeepsAConnectionOpenAndIdlenessClosesIt() {
+    for (int count = 0; count < 40; count++) {
+      first.send(2, "a");
+      runMillis(1_000);
+    }
+    assertThat(first.disconnectCount).isZero();
+
+    runMillis(31_000);
+
+    assertThat(first.messenger.getConnectionCount()).isZero();
+    assertThat(second.messenger.getConnectionCount()).isZero();
+  }
+
+  @Test
+  void replacesAConnectionThatIsSilentlyDead() {
+    first.send(2, "a");
+    runMillis(1_000);
+    second.process.losePower();
+
+    first.send(2, "lost");
+    runMillis(2_200);
+    assertThat(first.disconnectCount).isOne();
+    var restarted = new Endpoint(second.machine, 2);
+    first.send(2, "b");
+    runMillis(100);
+
+    assertThat(restarted.received).containsExactly("b");
+  }
+
+  @Test
+  void aPauseOfTheSenderDoesNotCloseTheConnection() {
+    first.send(2, "a");
+    runMillis(100);
+
+    first.process.pause(false);
+    runMillis(10_000);
+    first.process.resume();
+    runMillis(3_000);
+
+    assertThat(first.disconnectCount).isZero();
+  }
+
+  @Test
+  void refusesAProcessWithAnotherNodeId() {
+    second.process.kill();
+    var other = new Endpoint(second.machine, 3);
+
+    first.send(2, "a");
+    runMillis(1_000);
+
+    assertThat(other.received).isEmpty();
+    assertThat(first.disconnectCount).isOne();
+  }
+
+  @Test
+  void boundsTheQueueOfAPeer() {
+    String megabyte = "x".repeat(1 << 20);
+
+    for (int count = 0; count < 50; count++) {
+      first.send(2, megabyte);
+    }
+    assertThat(first.messenger.isWritable(2)).isFalse();
+    runMillis(1_000);
+
+    assertThat(second.received.size()).isEqualTo(32);
+    assertThat(first.messenger.isWritable(2)).isTrue();
+  }
+
+  private void runMillis(long millis) {
+    scheduler.runFor(Duration.ofMillis(millis));
+  }
+
+  private static final class Endpoint implements PeerMessenger.Receiver, PeerListener.SeedHandler {
+    final Machine machine;
+    final SimulatedProcess process;
+    final ConnectionMessenger messenger;
+    final List<String> received = new ArrayList<>();
+    int disconnectCount;
+
+    Endpoint(Machine machine, int nodeId) {
+      this.machine = machine;
+      this.process =
+          machine.startProcess(
+              failure -> {
+                throw new AssertionError(failure);
+              });
+      this.messenger =
+          new ConnectionMessenger(
+              process,
+              new TurnScheduler(process),
+              process,
+              id -> NodeInfo.newBuilder().setPeerAddress("node" + id + ":7422").build());
+      messenger.register(PeerChannel.CONTROL, this);
+      messenger.start(new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422"));
+      process.listen(machine + ":7422", new PeerListener(process, messenger, this)::createHandler);
+    }
+
+    void send(int nodeId, String text) {
+      messenger.send(nodeId, PeerChannel.CONTROL, BytesValue.of(ByteString.copyFromUtf8(text)));
+    }
+
+    @Override
+    public void onMessage(int nodeId, ByteString message) throws InvalidProtocolBufferException {
+      received.add(BytesValue.parseFrom(message).getValue().toStringUtf8());
+    }
+
+    @Override
+    public void onDisconnect(int nodeId) {
+      disconnectCount++;
+    }
+
+    @Override
+    public void onSeedRequest(SeedRequest request, Consumer<SeedResponse> onResponse) {
+      throw new AssertionError("unexpected " + request);
+    }
+
+    @Override
+    public void onUnexpectedHello(Hello hello) {
+      throw new AssertionError("unexpected " + hello);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.mailrun.simulator.membership;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.ReplicaManagerFactory;
+import dev.mailrun.replication.HostEnvironment;
+import dev.mailrun.replication.HostExecutors;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.replication.ReplicaHost;
+import dev.mailrun.replication.ReplicationSettings;
+import dev.mailrun.replication.StateMachine;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.MemoryDisk;
+import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.transport.TurnScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** A machine that runs a {@link ClusterMember} and its replicas, without the rest of the server. */
+final class MemberNode {
+  final Machine machine;
+  final Map<Integer, KeyWriter> partitions = new TreeMap<>();
+  String name;
+  String zone;
+  List<String> seedAddresses;
+  int stateMachineVersion = 1;
+  MemoryDisk disk = new MemoryDisk();
+  MemoryStateStore store = new MemoryStateStore();
+  SimulatedProcess process;
+  ClusterMember member;
+
+  private final MemberCluster cluster;
+
+  MemberNode(MemberCluster cluster, Machine machine, String zone, List<String> seedAddresses) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.name = machine.toString();
+    this.zone = zone;
+    this.seedAddresses = seedAddresses;
+  }
+
+  boolean isUp() {
+    return member != null;
+  }
+
+  String getPeerAddress() {
+    return machine + ":7422";
+  }
+
+  void start() {
+    process = machine.startProcess(this::fail);
+    var environment =
+        new MemberEnvironment(
+            process,
+            new TurnScheduler(process),
+            process,
+            process.createRandom(),
+            machine.getClock()::getWallMillis,
+            DataDirectory.open(disk),
+            createThread(),
+            this::fail);
+    var settings =
+        new MemberSettings(
+            name,
+            zone,
+            getPeerAddress(),
+            getPeerAddress(),
+            machine + ":7421",
+            machine + ":7420",
+            seedAddresses,
+            MemberCluster.TIMEOUTS);
+    member =
+        new ClusterMember(
+            settings,
+            environment,
+            createHostFactory(environment),
+            stateMachineVersion,
+            this::createPartition);
+    try {
+      member.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void losePower() {
+    process.losePower();
+    disk.losePower(cluster.random);
+    forgetProcess();
+  }
+
+  void shutDown() {
+    member.shutDown(
+        () -> {
+          process.kill();
+          disk.killProcess();
+          forgetProcess();
+        });
+    cluster.waitUntil(name + " stops", () -> !isUp());
+  }
+
+  void emptyDisk() {
+    disk = new MemoryDisk();
+    store = new MemoryStateStore();
+  }
+
+  private void forgetProcess() {
+    member = null;
+    partitions.clear();
+    store = store.copyAfterCrash(cluster.random);
+  }
+
+  private ReplicaManagerFactory createHostFactory(MemberEnvironment environment) {
+    return (nodeId, messenger, stateMachines) -> {
+      var executors =
+          new HostExecutors(
+              createThread(), createThread(), createThread(), createThread(), createThread());
+      var hostEnvironment =
+          new HostEnvironment(
+              process,
+              environment.turns(),
+              messenger,
+              environment.directory(),
+              store,
+              executors,
+              environment.random(),
+              this::fail);
+      var host = ReplicaHost.open(nodeId, ReplicationSettings.TINY, hostEnvironment, stateMachines);
+      host.start();
+      return host;
+    };
+  }
+
+  private StateMachine createPartition(Replica replica, ByteString metadata) {
+    var partition = new KeyWriter(replica, cluster.committedKeys);
+    partitions.put(replica.getGroupId(), partition);
+    return partition;
+  }
+
+  private Executor createThread() {
+    return process.createThread(() -> Latency.ofMicros(200, 3_000));
+  }
+
+  private void fail(Throwable failure) {
+    throw new AssertionError(name + " stopped", failure);
+  }
+}
