@@ -71,6 +71,7 @@ public final class CommandValidator {
     SendEvent send = command.getSend();
     return send.getTargetInstanceId() != 0
         || send.getRemainingForwardCount() != 0
+        || send.getCommittedAt() != 0
         || !send.getStart().getParentRunId().isEmpty()
         || !command.getStart().getParentRunId().isEmpty();
   }
@@ -129,7 +130,9 @@ public final class CommandValidator {
   private static void checkSend(SendEvent send) {
     checkName("referenceId", send.getReferenceId());
     if (send.hasStart()) {
-      check(send.getTargetInstanceId() == 0, "A send with targetInstanceId cannot start a run");
+      check(
+          send.getTargetInstanceId() == 0 && send.getCommittedAt() == 0,
+          "A send with targetInstanceId or committedAt cannot start a run");
       checkStart(send.getStart());
     }
     if (send.getTargetInstanceId() != 0 && Mailbox.isChildOutcomeName(send.getName())) {

@@ -56,8 +56,8 @@ final class History {
     record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
   }
 
-  void openDelivery(HistoryEntry entry) {
-    record.setOpenDelivery(toStoredEntry(entry));
+  void openDelivery(HistoryEntry entry, long committedAt) {
+    record.setOpenDelivery(toStoredEntry(entry)).setDeliveryCommittedAt(committedAt);
   }
 
   HistoryEntry getOpenDelivery() {
@@ -66,7 +66,7 @@ final class History {
 
   void resolveDelivery(HistoryEntry.Builder resolved, long now) {
     release(record.getOpenDelivery());
-    record.clearOpenDelivery();
+    record.clearOpenDelivery().clearDeliveryCommittedAt();
     append(resolved, List.of(), now);
   }
 

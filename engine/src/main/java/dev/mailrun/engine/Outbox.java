@@ -123,7 +123,9 @@ final class Outbox {
   private static Command.Builder buildSend(Run run, SendEventEntry entry) {
     return Command.newBuilder()
         .setRunId(entry.getRunId())
-        .setSend(createSend(run, entry.getName(), entry.getPayload()));
+        .setSend(
+            createSend(run, entry.getName(), entry.getPayload())
+                .setCommittedAt(run.record.getDeliveryCommittedAt()));
   }
 
   private static Command.Builder buildParentNotification(Run run) {

@@ -3,6 +3,7 @@ package dev.mailrun.engine;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
@@ -186,7 +187,9 @@ public final class PartitionEngine {
   private CommandResult applyToAbsentRun(RunHandle handle, Command command) {
     SendEvent send = command.getSend();
     if (!command.hasStart() && !send.hasStart()) {
-      return command.hasCommit() || command.hasFailTask() ? Tasks.TASK_LOST : Results.RUN_NOT_FOUND;
+      return command.hasCommit() || command.hasFailTask()
+          ? Tasks.TASK_LOST
+          : Sends.refuseForAbsentRun(send, context.now());
     }
     if (handle.getRun() != null) {
       return Results.createRefusal(
@@ -219,16 +222,22 @@ public final class PartitionEngine {
       listener.onTimeout(latenessMillis);
     }
     CommandResult result = executeCommand(run, command);
-    boolean changed =
-        result.getCode() == RESULT_CODE_ACCEPTED
-            || (result.getCode() == RESULT_CODE_OK && !command.hasExpire());
-    if (changed || latenessMillis >= 0) {
+    if (modifiesRun(command, result) || latenessMillis >= 0) {
       commitChange(handle, run);
     }
     return result;
   }
 
-  /** Executes a command, which modifies {@code run} only if the result is OK or ACCEPTED. */
+  private static boolean modifiesRun(Command command, CommandResult result) {
+    return switch (result.getCode()) {
+      case RESULT_CODE_ACCEPTED -> true;
+      case RESULT_CODE_OK -> !command.hasExpire();
+      case RESULT_CODE_QUOTA_EXCEEDED -> Sends.isRunToRun(command.getSend());
+      default -> false;
+    };
+  }
+
+  /** Executes a command, which may modify {@code run} only as {@link #modifiesRun} states. */
   private CommandResult executeCommand(Run run, Command command) {
     long now = context.now();
     return switch (command.getKindCase()) {

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
 import dev.mailrun.engine.format.RunRecord;
@@ -15,13 +16,36 @@ import dev.mailrun.protocol.SendEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts, deduplicates or refuses an event. */
+/**
+ * Accepts, deduplicates or refuses an event.
+ *
+ * <p>An outbox records the answer to one attempt while an earlier attempt may still be in flight,
+ * so a refusal of a run-to-run send must also hold for every other attempt. Closing is permanent
+ * anyway; {@link SendEvent#getCommittedAt} makes "not found" and "quota exceeded" permanent too.
+ */
 final class Sends {
+  private static final CommandResult ABSENCE_NOT_FINAL =
+      Results.createRefusal(
+          RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");
+
   private Sends() {}
+
+  static CommandResult refuseForAbsentRun(SendEvent send, long now) {
+    return now > send.getCommittedAt() || !isRunToRun(send)
+        ? Results.RUN_NOT_FOUND
+        : ABSENCE_NOT_FINAL;
+  }
+
+  static boolean isRunToRun(SendEvent send) {
+    return send.getCommittedAt() != 0;
+  }
 
   static CommandResult applySend(Run run, SendEvent send, LogContext context) {
     long targetInstanceId = send.getTargetInstanceId();
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
+      return Results.RUN_NOT_FOUND;
+    }
+    if (isRunToRun(send) && run.record.getStartedAt() > send.getCommittedAt()) {
       return Results.RUN_NOT_FOUND;
     }
     long originalSequence = run.mailbox.findSequence(send.getReferenceId());
@@ -76,8 +100,19 @@ final class Sends {
           ? Results.createRefusal(RESULT_CODE_RUN_CLOSED, "The mailbox of the run is closed", run)
           : Results.createRefusal(RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
     }
-    return checkQuota(
-        record.getUnreadBytes() + record.getReadBytes() + record.getHistoryBytes(), send, policy);
+    if (isRunToRun(send) && send.getCommittedAt() <= record.getQuotaRefusedUntil()) {
+      return Results.createRefusal(
+          RESULT_CODE_QUOTA_EXCEEDED, "The run was at its quota when the event was sent");
+    }
+    CommandResult refusal =
+        checkQuota(
+            record.getUnreadBytes() + record.getReadBytes() + record.getHistoryBytes(),
+            send,
+            policy);
+    if (refusal != null && isRunToRun(send)) {
+      record.setQuotaRefusedUntil(send.getCommittedAt());
+    }
+    return refusal;
   }
 
   private static long acceptEvent(Run run, SendEvent send, long now) {

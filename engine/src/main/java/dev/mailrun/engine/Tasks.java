@@ -115,7 +115,7 @@ final class Tasks {
         Waits.closeMailbox(run, context.now());
         return true;
       }
-      case START_CHILD, SEND_EVENT -> run.history.openDelivery(entry);
+      case START_CHILD, SEND_EVENT -> run.history.openDelivery(entry, context.latest());
       default -> run.history.append(entry.toBuilder(), List.of(), context.now());
     }
     return false;

@@ -9,9 +9,11 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -20,6 +22,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.CloseMailboxEntry;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Task;
@@ -107,6 +110,37 @@ class OutboxTest extends EngineTestBase {
             tuple(RESULT_CODE_ACCEPTED, 2L),
             tuple(RESULT_CODE_RUN_NOT_FOUND, 0L));
     assertThat(receiver.listEvents()).hasSize(2);
+  }
+
+  @Test
+  void sendRefusedAsNotFoundIsNeverAcceptedByALaterRun() {
+    partition.uncertaintyMillis = 5;
+    run.sendToRun("receiver", "a");
+    Command attempt = run.getNextDelivery().command();
+
+    partition.now += 5;
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    partition.now += 1;
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    partition.startRun("receiver");
+
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  void sendRefusedForTheQuotaIsNeverAcceptedLater() {
+    TestRun receiver = partition.startRun("receiver");
+    run.sendToRun("receiver", "a");
+    Command attempt = run.getNextDelivery().command();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1));
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
+    run.deliverNext();
+    run.sendToRun("receiver", "b");
+    run.deliverNext();
+    assertThat(receiver.listEvents()).extracting(MailboxEvent::getName).containsExactly("b");
   }
 
   @Test

@@ -178,6 +178,7 @@ record TestRun(TestPartition partition, String runId) {
   void deliverNext() {
     Delivery delivery = getNextDelivery();
     partition.apply(delivery.command());
+    partition.now++;
     assertThat(completeDelivery(delivery, partition.apply(delivery.command())).getCode())
         .isEqualTo(RESULT_CODE_OK);
   }
