@@ -1,0 +1,121 @@
+package dev.mailrun.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.sdk.ErrorCode;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.RequestRefusedException;
+import dev.mailrun.server.security.CredentialsDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code mailrun bench} and the SDK client against a node process, with TLS and tokens. */
+class BenchTest {
+  @TempDir static Path directory;
+  private static CredentialsDirectory credentials;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    credentials = createCredentials("credentials");
+    cluster = TestCluster.start(directory, 1, 1, credentials, List.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static CredentialsDirectory createCredentials(String name) throws Exception {
+    var created = new CredentialsDirectory(directory.resolve(name));
+    created.generate(List.of("127.0.0.1"), CredentialsDirectory.DEFAULT_VALIDITY);
+    return created;
+  }
+
+  private static TestInstallation.Result runBench(String... options) {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "bench",
+                "--json",
+                "--runs=100",
+                "--rate=100",
+                "--warmup=0s",
+                "--duration=2s",
+                "--addresses=" + cluster.getClientAddresses().getFirst(),
+                "--ca-file=" + credentials.getCaFile(),
+                "--token-file=" + credentials.getTokenFile("admin")));
+    arguments.addAll(List.of(options));
+    return TestCluster.runInProcess(arguments.toArray(String[]::new));
+  }
+
+  private static MailrunClient.Builder createClientBuilder() throws Exception {
+    return MailrunClient.builder()
+        .addresses(cluster.getClientAddresses())
+        .caFile(credentials.getCaFile())
+        .accessToken(Files.readString(credentials.getTokenFile("admin")).strip());
+  }
+
+  @Test
+  void passesOverHttpWithTimeoutsAndAHotRun() throws Exception {
+    var result =
+        runBench("--interface=http", "--json-payloads", "--wait-timeout=1s", "--hot-run-rate=100");
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    JsonNode report = result.json();
+    assertThat(report.at("/check/runs").asLong()).isGreaterThan(100);
+    assertThat(report.at("/check/timeouts").asLong()).isPositive();
+    assertThat(report.at("/hotRun/acked").asLong()).isPositive();
+  }
+
+  @Test
+  void failsWhenARunHasAnEventThatItDidNotSend() throws Exception {
+    String stateOption = "--state-file=" + directory.resolve("state.json");
+    var first = runBench(stateOption, "--prefix=changed", "--no-replace", "--duplicates=0.9");
+    assertThat(first.exitCode()).as(first.output()).isZero();
+    assertThat(runBench(stateOption, "--verify-only").exitCode()).isZero();
+    try (MailrunClient client = createClientBuilder().build()) {
+      for (int index = 0; index < 10; index++) {
+        client.send("changed-0-" + index, EventKey.of("foreign", String.class), "text");
+      }
+    }
+    var second = runBench(stateOption, "--verify-only");
+    assertThat(second.exitCode()).isEqualTo(1);
+    assertThat(second.output()).contains("WRONG changed-0-", "eventCount");
+  }
+
+  @Test
+  void rejectsAnOptionOutOfRange() {
+    var result = runBench("--duplicates=1.5");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(result.error()).contains("--duplicates must be between 0 and 1");
+  }
+
+  @Test
+  void clientReportsAWrongToken() throws Exception {
+    try (MailrunClient client = createClientBuilder().accessToken("wrong").build()) {
+      assertThatThrownBy(() -> client.describe("run"))
+          .isInstanceOfSatisfying(
+              RequestRefusedException.class,
+              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+    }
+  }
+
+  @Test
+  void clientDoesNotTrustANodeOfAnotherAuthority() throws Exception {
+    Path otherCaFile = createCredentials("other").getCaFile();
+    try (MailrunClient client =
+        createClientBuilder().caFile(otherCaFile).requestTimeout(Duration.ofSeconds(2)).build()) {
+      assertThatThrownBy(() -> client.describe("run")).hasMessageStartingWith("UNAVAILABLE");
+    }
+  }
+}
