@@ -79,3 +79,7 @@ once. Three survived: accepting an overlapping snapshot, accepting one over a co
 truncating behind stored instead of flushed state. The last survived because a simulated task took
 effect at the instant that it reported completion, so no write could fall inside a flush. Tasks now
 take effect at a random point of their duration, and each of the three has a test that fails.
+
+One real bug needed about 700 random seeds. Entries that truncation was writing again were applied
+and evicted during that write, and a read for a lagging follower then used their new position, which
+did not exist yet. The node stopped. Such a read now returns nothing and is repeated after the sync.

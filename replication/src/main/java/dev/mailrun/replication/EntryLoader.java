@@ -59,7 +59,7 @@ final class EntryLoader {
     for (GroupLog.Location location : locations) {
       ByteString data = readRecord(location.position());
       if (data == null) {
-        break; // A concurrent truncation released the record.
+        break;
       }
       GroupRecord record = Records.parse(LogRecord.parser(), data).getGroup();
       List<Entry> stored =
@@ -76,9 +76,10 @@ final class EntryLoader {
     return entries;
   }
 
+  /** Returns null if a truncation has released the record, or is still writing it again. */
   private @Nullable ByteString readRecord(long position) {
     try {
-      return context.wal.read(position);
+      return position < context.wal.getEndPosition() ? context.wal.read(position) : null;
     } catch (CorruptionException e) {
       // As a cause, it would make the node replace its intact store. The next replay finds the
       // damage.

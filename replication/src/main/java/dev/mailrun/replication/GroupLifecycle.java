@@ -25,7 +25,7 @@ final class GroupLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLifecycle.class);
 
   /** The index, term and configuration version of a new group's state. */
-  private static final long INITIAL_VERSION = 1;
+  static final long INITIAL_VERSION = 1;
 
   private final HostContext context;
   private final LogTruncator truncator;

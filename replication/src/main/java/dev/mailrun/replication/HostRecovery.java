@@ -193,7 +193,8 @@ final class HostRecovery {
     long lastIndex = group.log.getLastIndex();
     if (lastIndex > record.getDiscardedIndex()) {
       String finding = "the store lacks the state of group " + group.groupId;
-      if (nodeRecord != null && nodeRecord.getPeersCount() == 0) {
+      boolean hasPeers = nodeRecord == null || nodeRecord.getPeersCount() > 0;
+      if (!hasPeers && !group.isSuspect() && lastIndex > GroupLifecycle.INITIAL_VERSION) {
         throw new IllegalStateException(finding + ", and the node has no peers; restore a backup");
       }
       findings.add(finding);

@@ -123,6 +123,8 @@ final class IncarnationLedger {
     }
     peerMarks.put(nodeId, mark);
     peerMarksChanged = true;
+    // Recovery takes a log with entries but no peers for the only copy.
+    dirty |= known == null;
     return true;
   }
 
