@@ -9,7 +9,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client or a worker reaches a cluster. It is public for the SDK's other packages.
+ * How a client or a worker reaches a cluster.
  *
  * @param addresses client ports of some nodes, each as {@code host:port}
  * @param accessToken empty if the cluster requires none

@@ -38,7 +38,7 @@ public final class Dispatcher {
   private final Queue<Retry> retries = new ArrayDeque<>();
   private int openCount;
   private long unknownCount;
-  private String lastFailure = "";
+  private String lastFailure = "Check --addresses, and that the cluster is formed.";
 
   /** Starts always use {@code client}, which must complete futures on its I/O thread. */
   public Dispatcher(MailrunClient client, Sender sender, Findings findings) {
