@@ -67,7 +67,7 @@ class ListingsTest {
     partition.store.readCount = 0;
 
     assertThat(partition.listRunIds(ListRuns.newBuilder().setStatus(RUN_STATUS_PARKED))).isEmpty();
-    assertThat(partition.store.readCount).isLessThan(5);
+    assertThat(partition.store.readCount).isZero();
   }
 
   @ParameterizedTest

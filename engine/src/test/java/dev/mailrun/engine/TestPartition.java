@@ -35,7 +35,7 @@ final class TestPartition implements RunListener {
 
   record Notification(Table index, String runId, long dueTime) {}
 
-  final SortedMapStore store = new SortedMapStore();
+  final CountingStore store = new CountingStore();
   final List<Notification> notifications = new ArrayList<>();
   final List<String> closedRunIds = new ArrayList<>();
   PartitionEngine engine;

@@ -5,6 +5,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.sdk.internal.client.RequestSession;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
@@ -23,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes a {@link ClusterClient} on its own I/O thread callable from any thread. */
-final class ClusterSession {
+final class ClusterSession implements RequestSession {
   private static final Logger logger = LoggerFactory.getLogger(ClusterSession.class);
   private static final int MAX_QUEUED_SUBMISSIONS = 100_000;
   private static final String QUEUE_FULL_MESSAGE = "The client's I/O thread is behind";
@@ -59,7 +60,8 @@ final class ClusterSession {
   }
 
   /** Calls {@code callback} once: on the I/O thread, or in this frame if the queue is full. */
-  void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
+  @Override
+  public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
     if (!enqueue(() -> cluster.submit(command, timeoutNanos, callback))) {
       callback.accept(
           CommandResult.newBuilder()
@@ -70,7 +72,8 @@ final class ClusterSession {
   }
 
   /** Calls {@code callback} as {@link #submit} does. */
-  void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
+  @Override
+  public void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
     if (!enqueue(() -> cluster.query(query, timeoutNanos, callback))) {
       callback.accept(
           QueryResult.newBuilder()
@@ -81,7 +84,8 @@ final class ClusterSession {
   }
 
   /** Starts a request and waits for its result. The request's timeout bounds the wait. */
-  <T> T await(Consumer<Consumer<T>> request) throws InterruptedException {
+  @Override
+  public <T> T await(Consumer<Consumer<T>> request) throws InterruptedException {
     if (loop.isCurrentThread()) {
       throw new IllegalStateException("A blocking call on the client's I/O thread would deadlock");
     }
@@ -114,7 +118,8 @@ final class ClusterSession {
   }
 
   /** Answers every open request, then stops the I/O thread. */
-  void close() {
+  @Override
+  public void close() {
     synchronized (this) {
       closed = true;
     }

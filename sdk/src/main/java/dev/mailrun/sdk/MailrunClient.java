@@ -11,6 +11,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.sdk.internal.client.RequestSession;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,15 +45,13 @@ import org.jspecify.annotations.Nullable;
  * not a snapshot.
  */
 public final class MailrunClient implements AutoCloseable {
-  private final ClusterSession session;
+  private final RequestSession session;
   private final RunReader reader;
   private final long timeoutNanos;
   private final Executor callbackExecutor;
 
-  private MailrunClient(Builder builder) {
-    session =
-        new ClusterSession(
-            new ConnectionOptions(builder.addresses, builder.accessToken, builder.caFile));
+  private MailrunClient(Builder builder, RequestSession session) {
+    this.session = session;
     timeoutNanos = builder.requestTimeout.toNanos();
     reader = new RunReader(session, timeoutNanos);
     callbackExecutor = builder.callbackExecutor;
@@ -296,7 +295,13 @@ public final class MailrunClient implements AutoCloseable {
 
     /** Creates the client. It connects at its first request. */
     public MailrunClient build() {
-      return new MailrunClient(this);
+      return buildWithSession(
+          new ClusterSession(new ConnectionOptions(addresses, accessToken, caFile)));
+    }
+
+    /** Creates a client without a connection. It is public for the test kit. */
+    public MailrunClient buildWithSession(RequestSession session) {
+      return new MailrunClient(this, session);
     }
   }
 }

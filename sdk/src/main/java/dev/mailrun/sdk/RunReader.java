@@ -11,6 +11,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -29,10 +30,10 @@ final class RunReader {
   private static final int PAGE_SIZE = 1_000;
   private static final long MAX_POLL_MILLIS = 20_000;
 
-  private final ClusterSession session;
+  private final RequestSession session;
   private final long timeoutNanos;
 
-  RunReader(ClusterSession session, long timeoutNanos) {
+  RunReader(RequestSession session, long timeoutNanos) {
     this.session = session;
     this.timeoutNanos = timeoutNanos;
   }

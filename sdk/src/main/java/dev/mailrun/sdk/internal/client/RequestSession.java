@@ -1,0 +1,21 @@
+package dev.mailrun.sdk.internal.client;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import java.util.function.Consumer;
+
+/** Executes the requests of a client, in a cluster or in the test kit. It is thread-safe. */
+public interface RequestSession {
+  /** Calls {@code callback} once, on any thread. */
+  void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback);
+
+  /** Calls {@code callback} once, on any thread. */
+  void query(Query query, long timeoutNanos, Consumer<QueryResult> callback);
+
+  /** Starts a request with a callback, and returns the value that the callback receives. */
+  <T> T await(Consumer<Consumer<T>> request) throws InterruptedException;
+
+  void close();
+}

@@ -1,0 +1,108 @@
+package dev.mailrun.testkit;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.replay.Decision;
+import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.internal.replay.HistorySlice;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Checks that workflow code can take over a run that other code began, by replaying the output of
+ * {@code mailrun history --export}. No step is executed.
+ *
+ * <pre>{@code
+ * new HistoryReplayer(SHIPMENT).replay(Path.of("src/test/resources/order-17.json"));
+ * }</pre>
+ */
+public final class HistoryReplayer {
+  private final Map<String, WorkflowDefinition<?>> workflows = new HashMap<>();
+
+  public HistoryReplayer(WorkflowDefinition<?>... workflows) {
+    for (WorkflowDefinition<?> workflow : workflows) {
+      this.workflows.put(workflow.name(), workflow);
+    }
+  }
+
+  /** Does the same as {@link #replayJson} for the contents of {@code exportFile}. */
+  public void replay(Path exportFile) throws IOException {
+    replayJson(Files.readString(exportFile));
+  }
+
+  /**
+   * Replays one exported history.
+   *
+   * @throws AssertionError if the code departs from the history or crashes, either of which would
+   *     park the run
+   * @throws IllegalArgumentException if the export is incomplete or of another workflow
+   */
+  public void replayJson(String exportJson) {
+    RunHistory history = RunHistory.parseJson(exportJson);
+    RunDescription run = history.run();
+    WorkflowDefinition<?> workflow = workflows.get(run.getWorkflow());
+    if (workflow == null) {
+      throw new IllegalArgumentException(
+          "The replayer has no workflow \"" + run.getWorkflow() + "\"");
+    }
+    if (run.getHistoryPurged()) {
+      throw new IllegalArgumentException(
+          "The history of run \"" + run.getRunId() + "\" was past its retention");
+    }
+    List<HistoryEntry> entries = new ArrayList<>(history.entries());
+    boolean endsOpen = !entries.isEmpty() && entries.getLast().getRecordedAt() == 0;
+    if (endsOpen) {
+      entries.add(addPlaceholderOutcome(entries.removeLast()));
+    }
+    Decision decision = runHandler(workflow, run, entries);
+    // No handler ever saw such a last outcome, so what follows it says nothing about the run.
+    boolean passedUnseenOutcome =
+        (endsOpen || run.getTerminated()) && decision.resumePosition() >= entries.size();
+    for (Command command : decision.commands()) {
+      if (command.hasFailTask() && !passedUnseenOutcome) {
+        throw InlineExecution.createFailureError(command);
+      }
+    }
+  }
+
+  private static Decision runHandler(
+      WorkflowDefinition<?> workflow, RunDescription run, List<HistoryEntry> entries) {
+    Task task =
+        Task.newBuilder()
+            .setRunId(run.getRunId())
+            .setWorkflow(run.getWorkflow())
+            .setInstanceId(run.getInstanceId())
+            .setGeneration(run.getGeneration())
+            .setStartedAt(run.getStartedAt())
+            .setInput(run.getInput())
+            .setHistoryLength(entries.size())
+            .build();
+    var environment = HandlerEnvironment.createInline(run::getStartedAt, new SplittableRandom(0));
+    return InlineExecution.runHandler(
+        workflow, environment, task, new HistorySlice(entries, entries.size(), false), false);
+  }
+
+  /** Closes an open entry, so that the replay compares the handler's call with it. */
+  private static HistoryEntry addPlaceholderOutcome(HistoryEntry openEntry) {
+    HistoryEntry.Builder entry = openEntry.toBuilder();
+    switch (openEntry.getKindCase()) {
+      case START_CHILD -> entry.getStartChildBuilder().setResult(RESULT_CODE_STARTED);
+      case SEND_EVENT -> entry.getSendEventBuilder().setResult(RESULT_CODE_ACCEPTED);
+      default -> entry.getWaitBuilder().setResolution(WAIT_RESOLUTION_CANCELLED);
+    }
+    return entry.build();
+  }
+}

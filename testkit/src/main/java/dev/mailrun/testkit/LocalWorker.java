@@ -1,0 +1,110 @@
+package dev.mailrun.testkit;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.replay.Decision;
+import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.internal.replay.HistorySlice;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Executes tasks on the calling thread, and replays the handler from the top after each commit. */
+final class LocalWorker {
+  static final int MAX_EXECUTIONS_PER_INSTANT = 5_000;
+
+  private final LocalPartition partition;
+  private final HandlerEnvironment environment;
+  private final Map<String, WorkflowDefinition<?>> workflows = new HashMap<>();
+  private final Map<String, Integer> executionCounts = new HashMap<>();
+  private boolean paused;
+  private boolean allowsTaskFailures;
+
+  LocalWorker(LocalPartition partition) {
+    this.partition = partition;
+    this.environment = HandlerEnvironment.createInline(partition::getTime, new SplittableRandom(0));
+  }
+
+  void register(WorkflowDefinition<?> workflow) {
+    workflows.put(workflow.name(), workflow);
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+  }
+
+  void allowTaskFailures() {
+    allowsTaskFailures = true;
+  }
+
+  boolean canExecute(String workflow) {
+    return !paused && workflows.containsKey(workflow);
+  }
+
+  /** Starts a new period of {@link #MAX_EXECUTIONS_PER_INSTANT} for every run. */
+  void resetExecutionCounts() {
+    executionCounts.clear();
+  }
+
+  /** Runs the handler until the run suspends, closes, continues as new or fails its task. */
+  void executeTask(String runId) {
+    Task task = partition.buildTask(runId);
+    WorkflowDefinition<?> workflow = requireNonNull(workflows.get(task.getWorkflow()));
+    List<HistoryEntry> history = new ArrayList<>(partition.readHistory(runId).entries());
+    boolean reachedStep = false;
+    CommandResult result;
+    do {
+      countExecution(runId);
+      var slice = new HistorySlice(history, history.size(), reachedStep);
+      Decision decision = InlineExecution.runHandler(workflow, environment, task, slice, true);
+      result = applyCommands(decision.commands(), history);
+      reachedStep = !result.hasResolvedEntry();
+    } while (result.getTaskContinues());
+  }
+
+  private void countExecution(String runId) {
+    if (executionCounts.merge(runId, 1, Integer::sum) > MAX_EXECUTIONS_PER_INSTANT) {
+      throw new AssertionError(
+          "Run \"%s\" committed %d times without waiting for the clock or the test; its handler may be in an endless loop"
+              .formatted(runId, MAX_EXECUTIONS_PER_INSTANT));
+    }
+  }
+
+  /** Adds the committed entries to {@code history}, and returns the result of the last command. */
+  private CommandResult applyCommands(List<Command> commands, List<HistoryEntry> history) {
+    CommandResult result = CommandResult.getDefaultInstance();
+    for (Command command : commands) {
+      result = partition.apply(command);
+      checkSuccess(command, result);
+      if (!result.getTaskContinues()) {
+        break;
+      }
+      history.addAll(command.getCommit().getEntriesList());
+      if (result.hasResolvedEntry()) {
+        history.set(history.size() - 1, result.getResolvedEntry());
+      }
+    }
+    return result;
+  }
+
+  private void checkSuccess(Command command, CommandResult result) {
+    if (command.hasFailTask() && !allowsTaskFailures) {
+      throw InlineExecution.createFailureError(command);
+    }
+    // A task is lost if one of its own steps terminates the run.
+    if (result.getCode() != RESULT_CODE_OK && result.getCode() != RESULT_CODE_TASK_LOST) {
+      throw new AssertionError(
+          "A commit of run \"%s\" was refused: %s"
+              .formatted(command.getRunId(), result.getMessage()));
+    }
+  }
+}

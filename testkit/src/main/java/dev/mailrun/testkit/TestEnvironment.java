@@ -1,0 +1,116 @@
+package dev.mailrun.testkit;
+
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.RunFilter;
+import dev.mailrun.sdk.RunState;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Runs workflows in the test's thread, on the production state machine and replay code. The clock
+ * moves only in {@link #advanceTime}, so a 24-hour timeout takes milliseconds to test.
+ *
+ * <pre>{@code
+ * var environment = new TestEnvironment().register(SHIPMENT);
+ * MailrunClient client = environment.getClient();
+ * client.start("order-17", "shipment", order);
+ * environment.advanceTime(Duration.ofHours(24));
+ * ShipmentResult result = client.awaitResult("order-17", ShipmentResult.class, Duration.ZERO);
+ * }</pre>
+ *
+ * <p>Every call returns after all handlers and run-to-run messages that it caused have run. A
+ * handler is replayed from the top after each commit, so nondeterministic code fails early. A
+ * handler that crashes or departs from its history throws {@link AssertionError} from the call that
+ * ran it, unless {@link #allowTaskFailures} was called. Parallel steps run in order, and step
+ * timeouts have no effect. The environment holds no thread or file, and needs no closing.
+ */
+public final class TestEnvironment {
+  public static final Instant DEFAULT_START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
+  private final LocalPartition partition;
+  private final LocalWorker worker;
+  private final LocalNode node;
+  private final MailrunClient client;
+
+  public TestEnvironment() {
+    this(DEFAULT_START_TIME);
+  }
+
+  /** Creates an environment whose clock shows {@code startTime}, which must be after the epoch. */
+  public TestEnvironment(Instant startTime) {
+    if (startTime.toEpochMilli() <= 0) {
+      throw new IllegalArgumentException("startTime must be after the epoch, but is " + startTime);
+    }
+    partition = new LocalPartition(startTime.toEpochMilli());
+    worker = new LocalWorker(partition);
+    node = new LocalNode(partition, worker);
+    client = MailrunClient.builder().callbackExecutor(Runnable::run).buildWithSession(node);
+  }
+
+  /**
+   * Returns a client of this environment. Its {@code awaitResult} does not wait: for an open run it
+   * throws {@link IllegalStateException}, because only the test could make the run close.
+   */
+  public MailrunClient getClient() {
+    return client;
+  }
+
+  /**
+   * Deploys {@code workflows}, replacing the code of those with the same names under their live
+   * runs. As on a cluster, new code makes parked runs try again.
+   */
+  public TestEnvironment register(WorkflowDefinition<?>... workflows) {
+    node.execute(
+        () -> {
+          for (WorkflowDefinition<?> workflow : workflows) {
+            worker.register(workflow);
+            client
+                .listRuns(RunFilter.ALL.withState(RunState.PARKED).withWorkflow(workflow.name()))
+                .forEach(run -> client.resume(run.runId()));
+          }
+          node.retryDeferredTasks();
+        });
+    return this;
+  }
+
+  /** Lets failed tasks be retried and parked as on a cluster, instead of failing the test. */
+  public TestEnvironment allowTaskFailures() {
+    node.execute(worker::allowTaskFailures);
+    return this;
+  }
+
+  /** Stops running handlers, as in a worker outage. Sends and timeouts still take effect. */
+  public void pauseHandlers() {
+    node.execute(() -> worker.setPaused(true));
+  }
+
+  /** Ends {@link #pauseHandlers}, and runs the handlers that have work. */
+  public void resumeHandlers() {
+    node.execute(
+        () -> {
+          worker.setPaused(false);
+          node.retryDeferredTasks();
+        });
+  }
+
+  public Instant getTime() {
+    return Instant.ofEpochMilli(partition.getTime());
+  }
+
+  /**
+   * Moves the clock by {@code duration} in whole milliseconds. It stops at each deadline, retry and
+   * end of retention on the way, so that handlers see them in order and at their own times.
+   */
+  public void advanceTime(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("duration must not be negative, but is " + duration);
+    }
+    node.advanceTime(duration.toMillis());
+  }
+
+  /** Returns the history of a run as the JSON that {@link HistoryReplayer} reads. */
+  public String exportHistory(String runId) {
+    return node.readHistory(runId).toJson();
+  }
+}
