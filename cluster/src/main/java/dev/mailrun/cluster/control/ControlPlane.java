@@ -31,6 +31,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
   private final LeaderPreference leaderPreference;
   private final AdminService admin;
   private long passCount;
+  private boolean removed;
   private boolean stopped;
 
   public ControlPlane(ControlContext context, ControllerHost controllerHost) {
@@ -112,7 +113,8 @@ public final class ControlPlane implements PeerMessenger.Receiver {
 
   private void onTopology(Topology topology) {
     publisher.publish();
-    if (isRemoved()) {
+    if (!removed && topology.findNode(context.getNodeId()) == null) {
+      removed = true;
       LOG.warn(
           "Map version {} no longer lists this node. Stop it; to add it again, empty its data"
               + " directory first",
@@ -139,13 +141,9 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     route.tick();
     publisher.tick();
     reconciler.checkUnlistedReplicas();
-    if (!isRemoved()) {
+    if (!removed) {
       reporter.sendReport();
       leaderPreference.tick();
     }
-  }
-
-  private boolean isRemoved() {
-    return context.getTopology().findNode(context.getNodeId()) == null;
   }
 }
