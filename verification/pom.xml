@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>
-      <artifactId>mailrun-examples</artifactId>
+      <artifactId>mailrun-sdk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -23,4 +23,12 @@
       <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -15,6 +15,7 @@ import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
+import dev.mailrun.verification.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -54,7 +55,8 @@ public final class Main {
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
-          new Subcommand("bench", BenchCommand.class));
+          new Subcommand("bench", BenchCommand.class),
+          new Subcommand("verify", VerifyCommand.class));
 
   private Main() {}
 

@@ -19,7 +19,11 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
 
   /** A wait for events, or a sleep if it has no names. {@code events} holds what it read. */
   public record Wait(
-      List<String> names, Optional<Instant> deadline, WaitState state, List<EventInfo> events)
+      List<String> names,
+      Instant openedAt,
+      Optional<Instant> deadline,
+      WaitState state,
+      List<EventInfo> events)
       implements Operation {
     static Wait fromProto(WaitEntry wait) {
       WaitState state =
@@ -31,6 +35,7 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
           };
       return new Wait(
           List.copyOf(wait.getNamesList()),
+          Instant.ofEpochMilli(wait.getOpenedAt()),
           wait.hasDeadline()
               ? Optional.of(Instant.ofEpochMilli(wait.getDeadline()))
               : Optional.empty(),

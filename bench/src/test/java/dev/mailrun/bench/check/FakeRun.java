@@ -31,6 +31,7 @@ final class FakeRun implements RunSource {
     var wait =
         new HistoryItem.Wait(
             List.of(),
+            Instant.EPOCH,
             Optional.of(Instant.ofEpochMilli(deadlineMillis)),
             HistoryItem.WaitState.TIMED_OUT,
             List.of());
@@ -44,7 +45,11 @@ final class FakeRun implements RunSource {
             .map(
                 name ->
                     new HistoryItem.Wait(
-                        List.of(name), Optional.empty(), HistoryItem.WaitState.OPEN, List.of()));
+                        List.of(name),
+                        Instant.EPOCH,
+                        Optional.empty(),
+                        HistoryItem.WaitState.OPEN,
+                        List.of()));
     var run =
         new RunInfo(
             runId,

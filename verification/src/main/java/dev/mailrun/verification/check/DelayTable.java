@@ -1,0 +1,93 @@
+package dev.mailrun.verification.check;
+
+import dev.mailrun.verification.trace.Fault;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** The distribution of each delay outside faults, and its maximum in each fault, in ms. */
+final class DelayTable {
+  private record Sample(long delayMillis, long startMillis, String runId) {}
+
+  private record Cell(Delay delay, int faultIndex) {}
+
+  private final FaultSchedule schedule;
+  private final Map<Delay, Histogram> healthyHistograms = new EnumMap<>(Delay.class);
+  private final Map<Delay, Sample> longestSamples = new EnumMap<>(Delay.class);
+  private final Map<Cell, Long> faultMaxima = new HashMap<>();
+
+  DelayTable(FaultSchedule schedule) {
+    this.schedule = schedule;
+  }
+
+  void addSample(Delay delay, long startMillis, long endMillis, String runId) {
+    long delayMillis = Math.max(0, endMillis - startMillis);
+    longestSamples.merge(
+        delay, new Sample(delayMillis, startMillis, runId), DelayTable::pickLonger);
+    int faultIndex = schedule.findFault(startMillis, endMillis);
+    if (faultIndex == FaultSchedule.NO_FAULT) {
+      getHealthyHistogram(delay).recordValue(delayMillis);
+    } else {
+      faultMaxima.merge(new Cell(delay, faultIndex), delayMillis, Math::max);
+    }
+  }
+
+  Histogram getHealthyHistogram(Delay delay) {
+    return healthyHistograms.computeIfAbsent(delay, _ -> new Histogram(3));
+  }
+
+  void addAll(DelayTable other) {
+    other.healthyHistograms.forEach((delay, added) -> getHealthyHistogram(delay).add(added));
+    other.longestSamples.forEach(
+        (d, added) -> longestSamples.merge(d, added, DelayTable::pickLonger));
+    other.faultMaxima.forEach((cell, added) -> faultMaxima.merge(cell, added, Math::max));
+  }
+
+  void printDelays(PrintWriter output) {
+    output.printf(
+        "%-12s%14s%7s%7s%7s   %s%n", "Delay, ms", "Without fault", "p50", "p99", "max", "Longest");
+    longestSamples.forEach(
+        (delay, longest) -> {
+          Histogram healthy = getHealthyHistogram(delay);
+          output.printf(
+              "%-12s%,14d%7d%7d%7d   %d from %s (%s)%n",
+              delay.getLabel(),
+              healthy.getTotalCount(),
+              healthy.getValueAtPercentile(50),
+              healthy.getValueAtPercentile(99),
+              healthy.getMaxValue(),
+              longest.delayMillis(),
+              Instant.ofEpochMilli(longest.startMillis()),
+              longest.runId());
+        });
+    if (!schedule.faults().isEmpty()) {
+      printFaults(output);
+    }
+  }
+
+  private void printFaults(PrintWriter output) {
+    output.printf("%n%-26s%9s", "Maxima per fault, ms", "duration");
+    for (Delay delay : Delay.values()) {
+      output.printf("%11s", delay.getLabel());
+    }
+    for (int index = 0; index < schedule.faults().size(); index++) {
+      Fault fault = schedule.faults().get(index);
+      output.printf(
+          "%n%-26s%9d",
+          Instant.ofEpochMilli(fault.startMillis()), fault.endMillis() - fault.startMillis());
+      for (Delay delay : Delay.values()) {
+        Long maximum = faultMaxima.get(new Cell(delay, index));
+        output.printf("%11s", maximum == null ? "-" : maximum);
+      }
+      output.print("  " + fault.description());
+    }
+    output.println();
+  }
+
+  private static Sample pickLonger(Sample first, Sample second) {
+    return first.delayMillis() >= second.delayMillis() ? first : second;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.mailrun.verification.check;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Counts the checks and violations of each promise, and how often interesting cases occurred. The
+ * counts make a pass that checked nothing visible. Not thread-safe.
+ */
+public final class Findings {
+  private static final int MAX_EXAMPLES_PER_PROMISE = 8;
+
+  private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
+  private final Map<String, Long> caseCounts = new TreeMap<>();
+
+  private static final class Tally {
+    long checkCount;
+    long violationCount;
+    final List<String> examples = new ArrayList<>();
+
+    void addExample(String example) {
+      if (examples.size() < MAX_EXAMPLES_PER_PROMISE) {
+        examples.add(example);
+      }
+    }
+  }
+
+  public long getCheckCount(Promise promise) {
+    return getTally(promise).checkCount;
+  }
+
+  public long getViolationCount(Promise promise) {
+    return getTally(promise).violationCount;
+  }
+
+  public boolean hasViolations() {
+    return tallies.values().stream().anyMatch(tally -> tally.violationCount > 0);
+  }
+
+  /** Counts one check of {@code promise}, and returns {@code holds}. */
+  boolean expect(Promise promise, boolean holds, String runId, Supplier<String> violation) {
+    Tally tally = getTally(promise);
+    tally.checkCount++;
+    if (!holds) {
+      tally.violationCount++;
+      tally.addExample(runId + ": " + violation.get());
+    }
+    return holds;
+  }
+
+  void countCase(String description) {
+    caseCounts.merge(description, 1L, Long::sum);
+  }
+
+  void addAll(Findings other) {
+    other.tallies.forEach(
+        (promise, added) -> {
+          Tally tally = getTally(promise);
+          tally.checkCount += added.checkCount;
+          tally.violationCount += added.violationCount;
+          added.examples.forEach(tally::addExample);
+        });
+    other.caseCounts.forEach((name, count) -> caseCounts.merge(name, count, Long::sum));
+  }
+
+  void printCases(PrintWriter output) {
+    caseCounts.forEach((name, count) -> output.printf("%,12d  %s%n", count, name));
+  }
+
+  void printPromises(PrintWriter output) {
+    output.printf("%-17s%13s%12s%n", "Promise", "Checks", "Violations");
+    for (Promise promise : Promise.values()) {
+      Tally tally = getTally(promise);
+      output.printf(
+          "%-17s%,13d%,12d  %s%n",
+          promise, tally.checkCount, tally.violationCount, promise.getSummary());
+    }
+    tallies.forEach(
+        (promise, tally) ->
+            tally.examples.forEach(
+                example -> output.println("VIOLATION " + promise + " " + example)));
+  }
+
+  private Tally getTally(Promise promise) {
+    return tallies.computeIfAbsent(promise, _ -> new Tally());
+  }
+}

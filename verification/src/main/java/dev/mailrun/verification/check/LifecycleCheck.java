@@ -1,0 +1,134 @@
+package dev.mailrun.verification.check;
+
+import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Conventions;
+import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.Outcome;
+import dev.mailrun.verification.trace.Status;
+import dev.mailrun.verification.trace.TraceRecord;
+import dev.mailrun.verification.trace.TraceRecord.KindCase;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks how a run started and ended, and what became of each of its events. */
+final class LifecycleCheck extends RunCheck {
+  private final Status status;
+
+  LifecycleCheck(RunTrace run, Findings findings) {
+    super(run, findings);
+    status = run.getFinalView().getStatus();
+  }
+
+  @Override
+  void checkRun() {
+    findings.countCase("runs: " + status);
+    checkStarts();
+    if (expect(Promise.PROGRESS, Conventions.isClosed(status), "not closed", run.getFinalView())) {
+      checkFinalStatus();
+      checkEventStates();
+    }
+  }
+
+  private void checkStarts() {
+    int startedCount = 0;
+    for (TraceRecord start : run.getRecords(KindCase.START)) {
+      startedCount += start.getAnswer() == Answer.ANSWER_ACCEPTED ? 1 : 0;
+      if (RunTrace.isAcknowledged(start)) {
+        expect(Promise.P1, run.existsAtReadBack(), "started run is lost");
+      }
+      expect(Promise.ANSWERS, start.getAnswer() != Answer.ANSWER_UNEXPECTED, "start refused");
+    }
+    expect(Promise.LIFECYCLE, startedCount <= 1, "run was started twice");
+  }
+
+  private void checkFinalStatus() {
+    boolean cancellationRecorded =
+        run.getHistory().stream().anyMatch(e -> e.getKind() == Outcome.Kind.KIND_CANCELLED);
+    boolean terminated =
+        run.getRecords(KindCase.STOP).stream()
+            .anyMatch(stop -> stop.getStop().getTerminate() && RunTrace.isAcknowledged(stop));
+    int operationCount = run.getScript().getOperationsCount();
+    boolean justified =
+        status == Status.STATUS_CANCELLED
+            ? run.wasStopRequested(true) || (run.wasStopRequested(false) && cancellationRecorded)
+            : !terminated
+                && !cancellationRecorded
+                && run.getHistory().size() == operationCount
+                && run.getFirstObservationMicros(operationCount) != RunTrace.NEVER
+                && run.getScript().getFails() == (status == Status.STATUS_FAILED);
+    expect(Promise.LIFECYCLE, justified, "no request or handler explains the status", status);
+  }
+
+  private void checkEventStates() {
+    Set<Long> deadLetters =
+        run.getRecords(KindCase.LISTED_DEAD_LETTER).stream()
+            .map(TraceRecord::getListedDeadLetter)
+            .collect(Collectors.toSet());
+    for (Event event : run.getEvents()) {
+      findings.countCase("events: " + event.getState());
+      Event.State state = event.getState();
+      expect(Promise.UNREAD_EVENTS, isStateJustified(event), "wrong state", event);
+      expect(
+          Promise.UNREAD_EVENTS,
+          deadLetters.contains(event.getSequence()) == (state == Event.State.STATE_DEAD_LETTER),
+          "the listing of dead letters disagrees with the state",
+          event);
+    }
+    checkForwarding();
+  }
+
+  /** An event that a handler saw counts as unread only if a termination preceded its commit. */
+  private boolean isStateJustified(Event event) {
+    boolean observed =
+        run.findObservedEvent(event.getSequence()) != null
+            || Conventions.isChildOutcome(event.getName());
+    if (event.getState() == Event.State.STATE_READ) {
+      return observed;
+    }
+    if (observed && !run.wasStopRequested(true)) {
+      return false;
+    }
+    boolean discarded = event.getName().equals(Conventions.DISCARDED_NAME);
+    boolean forwarded = run.getScript().getForwardsUnread();
+    // No handler declares the run's policy if the run is terminated before its first commit.
+    boolean mayLackPolicy = run.wasStopRequested(true);
+    return switch (event.getState()) {
+      case STATE_DISCARDED -> discarded;
+      case STATE_FORWARDED -> forwarded && !discarded;
+      case STATE_DEAD_LETTER -> mayLackPolicy || (!forwarded && !discarded);
+      default -> false;
+    };
+  }
+
+  /** Replays of the follow-up run record the same events again, which {@code distinct} removes. */
+  private void checkForwarding() {
+    List<Event> forwarded =
+        run.getEvents().stream().filter(e -> e.getState() == Event.State.STATE_FORWARDED).toList();
+    List<Event> received =
+        run.getRecords(KindCase.FORWARDED).stream()
+            .map(TraceRecord::getForwarded)
+            .distinct()
+            .toList();
+    if (forwarded.isEmpty() && received.isEmpty()) {
+      return;
+    }
+    boolean complete =
+        forwarded.size() == received.size()
+            && forwarded.stream()
+                .allMatch(event -> received.stream().anyMatch(r -> isCopy(r, event)));
+    expect(
+        Promise.UNREAD_EVENTS,
+        complete,
+        "follow-up run did not read each forwarded event once",
+        forwarded.size(),
+        received.size());
+  }
+
+  private boolean isCopy(Event copy, Event original) {
+    return copy.getName().equals(original.getName())
+        && run.getSends(original).stream()
+            .anyMatch(
+                s -> s.getSend().getEvent().getPayloadChecksum() == copy.getPayloadChecksum());
+  }
+}

@@ -1,0 +1,34 @@
+package dev.mailrun.verification.check;
+
+/** What the checker counts separately. {@code docs/guarantees.md} states each in full. */
+public enum Promise {
+  P1("an acknowledged send or start is durable"),
+  P2("a repeated reference ID adds nothing"),
+  P3("a closed run refuses sends"),
+  P4("every replay sees the one recorded outcome"),
+  P5("waits read events in mailbox order"),
+  P6("no early timeout; an earlier event wins"),
+  P7("timeouts are at most 5 s late"),
+  P8("no node gives a stale answer to a send"),
+  ANSWERS("a refusal is justified and stores nothing"),
+  SEQUENCES("sequences are consecutive, in real-time order"),
+  CLOSE_ON_TIMEOUT("an event is read or refused"),
+  UNREAD_EVENTS("no accepted event is dropped silently"),
+  LIFECYCLE("a run starts once and ends as requested"),
+  STEPS("a step has one key and one recorded result"),
+  READS("reads are linearizable"),
+  CLUSTER_TIME("cluster time is not ahead of true time"),
+  PROGRESS("every run closes once faults have ended"),
+  FAILOVER("sends resume within 2 s of a crash"),
+  TIMER_LATENESS("healthy: decided in 100 ms at p99, 1 s at most");
+
+  private final String summary;
+
+  Promise(String summary) {
+    this.summary = summary;
+  }
+
+  String getSummary() {
+    return summary;
+  }
+}

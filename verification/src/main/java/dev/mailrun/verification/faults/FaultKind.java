@@ -1,0 +1,26 @@
+package dev.mailrun.verification.faults;
+
+import java.util.Locale;
+
+/** The faults that the runner injects. {@code docs/testing.md} describes each. */
+public enum FaultKind {
+  KILL_NODE,
+  KILL_LEADER,
+  KILL_IN_STORM,
+  KILL_TWO,
+  KILL_ALL,
+  PAUSE_LEADER,
+  PAUSE_FOLLOWERS,
+  EMPTY_DISK,
+  RESTORED_DISK,
+  ROLLED_BACK_DISK,
+  CORRUPT_DISK,
+  KILL_WORKERS,
+  PAUSE_WORKER,
+  STOP_ALL_WORKERS;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,233 @@
+package dev.mailrun.verification.faults;
+
+import static dev.mailrun.verification.trace.Fault.Scope.CRASH;
+import static dev.mailrun.verification.trace.Fault.Scope.MAJORITY;
+import static dev.mailrun.verification.trace.Fault.Scope.MINORITY;
+import static dev.mailrun.verification.trace.Fault.Scope.WORKERS;
+
+import dev.mailrun.verification.trace.TrueTime;
+import dev.mailrun.verification.workload.ManagedProcess;
+import dev.mailrun.verification.workload.Task;
+import dev.mailrun.verification.workload.WorkerPool;
+import dev.mailrun.verification.workload.WorkloadSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Injects one fault at a time, in rounds that contain each kind once in a seeded order. The cluster
+ * must become healthy by itself after each.
+ */
+public final class FaultRunner {
+  /** Longer than the 5 s limit, so that the return of a node cannot hide a missed failover. */
+  private static final Duration DOWN_TIME = Duration.ofSeconds(6);
+
+  private static final Duration WORKER_OUTAGE = Duration.ofSeconds(30);
+  private static final Duration WORKER_KILL_INTERVAL = Duration.ofSeconds(3);
+  private static final int WORKER_KILL_COUNT = 4;
+
+  private final LocalCluster cluster;
+  private final WorkerPool workers;
+  private final WorkloadSettings workload;
+  private final FaultLog log;
+  private final Random random;
+  private volatile boolean recovered = true;
+
+  public FaultRunner(
+      LocalCluster cluster,
+      WorkerPool workers,
+      WorkloadSettings workload,
+      FaultLog log,
+      long seed) {
+    this.cluster = cluster;
+    this.workers = workers;
+    this.workload = workload;
+    this.log = log;
+    random = new Random(seed);
+  }
+
+  /** Injects faults for the duration of the workload, or until the cluster fails to recover. */
+  public void injectFaults(List<FaultKind> kinds, Duration interval)
+      throws IOException, InterruptedException {
+    long endMillis = TrueTime.getMillis() + workload.duration().toMillis();
+    var round = new ArrayList<FaultKind>();
+    try {
+      while (TrueTime.getMillis() + interval.toMillis() < endMillis) {
+        if (round.isEmpty()) {
+          round.addAll(kinds);
+          Collections.shuffle(round, random);
+        }
+        Thread.sleep(interval.plusMillis(random.nextInt(1_000)));
+        cluster.waitUntilHealthy();
+        injectFault(round.removeLast());
+        cluster.waitUntilHealthy();
+      }
+    } catch (LocalCluster.NoRecoveryException e) {
+      recovered = false;
+      log.printProgress("FAILED: " + e.getMessage());
+    }
+  }
+
+  public boolean hasRecovered() {
+    return recovered;
+  }
+
+  private void injectFault(FaultKind kind) throws IOException, InterruptedException {
+    var nodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(nodes, random);
+    LocalNode node = nodes.getFirst();
+    switch (kind) {
+      case KILL_NODE -> crashNode(kind, node, () -> Thread.sleep(random.nextInt(2_000)));
+      case KILL_LEADER ->
+          crashNode(kind, cluster.findBusiestLeader(), () -> Thread.sleep(DOWN_TIME));
+      case KILL_IN_STORM -> killLeaderInStorm();
+      case KILL_TWO -> killTwoAndReturnOne(node, nodes.getLast());
+      case KILL_ALL -> killAndRestart(kind.toString(), nodes, nodes);
+      case PAUSE_LEADER -> pauseLeader();
+      case PAUSE_FOLLOWERS -> pauseFollowers();
+      case EMPTY_DISK ->
+          crashNode(kind, node, () -> DiskFaults.deleteFiles(node.dataDirectory(), false));
+      case RESTORED_DISK, ROLLED_BACK_DISK -> rollBackDisk(kind, node);
+      case CORRUPT_DISK -> corruptDisk(node);
+      case KILL_WORKERS -> killWorkersRepeatedly();
+      case PAUSE_WORKER -> pauseWorker();
+      case STOP_ALL_WORKERS -> stopAllWorkers();
+    }
+  }
+
+  private void crashNode(Object description, LocalNode node, Task whileDown)
+      throws IOException, InterruptedException {
+    log.recordFault(
+        CRASH,
+        description + " " + node,
+        () -> {
+          node.process().kill();
+          whileDown.run();
+          cluster.startNodes(List.of(node));
+        });
+  }
+
+  private void killLeaderInStorm() throws IOException, InterruptedException {
+    LocalNode leader = cluster.findBusiestLeader();
+    long stormMillis = workload.getNextStormMillis(TrueTime.getMillis());
+    TrueTime.sleepUntilMicros((stormMillis + random.nextInt(10, 60)) * 1_000);
+    crashNode(FaultKind.KILL_IN_STORM, leader, () -> Thread.sleep(DOWN_TIME));
+  }
+
+  private void killTwoAndReturnOne(LocalNode returning, LocalNode absent)
+      throws IOException, InterruptedException {
+    killAndRestart(
+        "kill-two: " + returning + " returns", List.of(returning, absent), List.of(returning));
+    Thread.sleep(DOWN_TIME);
+    crashNode("kill-two: return of", absent, () -> {});
+  }
+
+  private void killAndRestart(String description, List<LocalNode> killed, List<LocalNode> restarted)
+      throws IOException, InterruptedException {
+    log.recordFault(
+        MAJORITY,
+        description,
+        () -> {
+          cluster.killNodes(killed);
+          Thread.sleep(random.nextInt(2_000));
+          cluster.startNodes(restarted);
+        });
+  }
+
+  /** The leader wakes with appends and requests from before its successor started to serve. */
+  private void pauseLeader() throws IOException, InterruptedException {
+    LocalNode leader = cluster.findBusiestLeader();
+    Duration duration = Duration.ofMillis(random.nextInt(1_000, 7_000));
+    log.recordFault(
+        MINORITY,
+        "pause-leader " + leader,
+        () -> pauseProcesses(List.of(leader.process()), duration));
+  }
+
+  /** The leader proposes expiries that cannot commit, steps down, and is often elected again. */
+  private void pauseFollowers() throws IOException, InterruptedException {
+    LocalNode leader = cluster.findBusiestLeader();
+    List<ManagedProcess> others =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader))
+            .map(LocalNode::process)
+            .toList();
+    Duration duration = Duration.ofMillis(random.nextInt(1_000, 4_000));
+    log.recordFault(
+        MAJORITY, "pause-followers of " + leader, () -> pauseProcesses(others, duration));
+  }
+
+  /** A restored directory consists of new files. A rolled-back one keeps its identity. */
+  private void rollBackDisk(FaultKind kind, LocalNode node)
+      throws IOException, InterruptedException {
+    Path directory = node.dataDirectory();
+    Path backup = directory.resolveSibling("backup");
+    crashNode("back up", node, () -> DiskFaults.copyFiles(directory, backup));
+    cluster.waitUntilHealthy();
+    Thread.sleep(random.nextInt(3_000));
+    crashNode(
+        kind,
+        node,
+        () -> {
+          DiskFaults.deleteFiles(directory, kind == FaultKind.ROLLED_BACK_DISK);
+          DiskFaults.copyFiles(backup, directory);
+        });
+    DiskFaults.deleteFiles(backup, false);
+  }
+
+  /** The file count is not seeded, so the offsets have a generator of their own. */
+  private void corruptDisk(LocalNode node) throws IOException, InterruptedException {
+    List<Path> parts = DiskFaults.listParts(node.dataDirectory());
+    Path part = parts.get(random.nextInt(parts.size()));
+    var offsets = new Random(random.nextLong());
+    crashNode(
+        "corrupt-disk: " + part.getFileName() + " of",
+        node,
+        () -> DiskFaults.corruptFiles(part, offsets));
+  }
+
+  /** With a second worker alive, this extends no time limit, so it is not in the fault log. */
+  private void killWorkersRepeatedly() throws IOException, InterruptedException {
+    log.printProgress("kill-workers");
+    for (int count = 0; count < WORKER_KILL_COUNT; count++) {
+      workers.pickWorker(random).restart();
+      Thread.sleep(WORKER_KILL_INTERVAL);
+    }
+  }
+
+  private void pauseWorker() throws IOException, InterruptedException {
+    ManagedProcess worker = workers.pickWorker(random);
+    log.recordFault(
+        MINORITY,
+        "pause-worker " + worker.getName(),
+        () -> pauseProcesses(List.of(worker), DOWN_TIME));
+  }
+
+  private void stopAllWorkers() throws IOException, InterruptedException {
+    log.recordFault(
+        WORKERS,
+        "stop-all-workers",
+        () -> {
+          workers.getWorkers().forEach(ManagedProcess::kill);
+          Thread.sleep(WORKER_OUTAGE);
+          for (ManagedProcess worker : workers.getWorkers()) {
+            worker.restart();
+          }
+        });
+  }
+
+  private static void pauseProcesses(List<ManagedProcess> processes, Duration duration)
+      throws IOException, InterruptedException {
+    for (ManagedProcess process : processes) {
+      process.pause();
+    }
+    Thread.sleep(duration);
+    for (ManagedProcess process : processes) {
+      process.resume();
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.mailrun.verification.faults;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.mailrun.verification.workload.ClusterAccess;
+import dev.mailrun.verification.workload.Launcher;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Server processes on loopback, controlled only through signals, files and the HTTP API. */
+public final class LocalCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final int PORTS_PER_NODE = 10;
+  private static final int PEER_PORT_OFFSET = 2;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<LocalNode> nodes;
+
+  /**
+   * Where the nodes are.
+   *
+   * @param serverOptions extra arguments; those that start with -J go to the JVM
+   */
+  public record Layout(Path directory, int nodeCount, int basePort, List<String> serverOptions) {
+    public Layout {
+      if (nodeCount < 3) {
+        throw new IllegalArgumentException("nodeCount must be at least 3, but is " + nodeCount);
+      }
+    }
+
+    int getHttpPort(int index) {
+      return basePort + PORTS_PER_NODE * index;
+    }
+  }
+
+  /** A node exited by itself, or the cluster did not reach a state within the timeout. */
+  static final class NoRecoveryException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NoRecoveryException(String message) {
+      super(message);
+    }
+  }
+
+  private interface Condition {
+    boolean isMet() throws IOException, InterruptedException;
+  }
+
+  public LocalCluster(Launcher launcher, Layout layout) {
+    nodes =
+        IntStream.range(0, layout.nodeCount())
+            .mapToObj(index -> createNode(launcher, layout, index))
+            .toList();
+  }
+
+  public ClusterAccess getAccess() {
+    return new ClusterAccess(nodes.stream().map(LocalNode::httpAddress).toList(), null, null);
+  }
+
+  /** Starts the nodes, initializes the cluster and waits until it is healthy. */
+  public void formCluster() throws IOException, InterruptedException {
+    startNodes(nodes);
+    HttpRequest.Builder init =
+        createRequest(nodes.getFirst(), "/v1/cluster/init")
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"nodeCount\":" + nodes.size() + "}"));
+    waitUntil("the cluster is initialized", () -> !fetchJson(init).isMissingNode() || isHealthy());
+    waitUntilHealthy();
+  }
+
+  @Override
+  public void close() {
+    killNodes(nodes);
+    http.shutdownNow();
+  }
+
+  List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns when each node's own process answers on its HTTP port. */
+  void startNodes(List<LocalNode> started) throws IOException, InterruptedException {
+    for (LocalNode node : started) {
+      node.process().restart();
+    }
+    for (LocalNode node : started) {
+      HttpRequest.Builder request = createRequest(node, "/health/live");
+      waitUntil(
+          node + " is live", () -> node.process().hasPid(fetchJson(request).path("pid").asLong()));
+    }
+  }
+
+  void killNodes(List<LocalNode> killed) {
+    killed.parallelStream().forEach(node -> node.process().kill());
+  }
+
+  /** Waits until every node is ready and every replica is in sync. */
+  void waitUntilHealthy() throws IOException, InterruptedException {
+    waitUntil("the cluster is healthy", this::isHealthy);
+  }
+
+  /** Returns the node that leads the most partitions. */
+  LocalNode findBusiestLeader() throws InterruptedException {
+    JsonNode status = fetchJson(createRequest(nodes.getFirst(), "/v1/cluster"));
+    String name =
+        status
+            .path("nodes")
+            .valueStream()
+            .max(Comparator.comparingInt(node -> node.path("leaderCount").asInt()))
+            .map(node -> node.path("name").asText())
+            .orElse("");
+    return nodes.stream().filter(n -> n.toString().equals(name)).findAny().orElse(nodes.getFirst());
+  }
+
+  private boolean isHealthy() throws InterruptedException {
+    for (LocalNode node : nodes) {
+      if (fetchJson(createRequest(node, "/health/ready")).isMissingNode()) {
+        return false;
+      }
+    }
+    return fetchJson(createRequest(nodes.getFirst(), "/v1/cluster")).path("settled").asBoolean();
+  }
+
+  private void waitUntil(String description, Condition condition)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.isMet()) {
+      for (LocalNode node : nodes) {
+        if (node.process().hasCrashed()) {
+          throw new NoRecoveryException(node + " exited before " + description);
+        }
+      }
+      if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {
+        throw new NoRecoveryException("timeout of " + RECOVERY_TIMEOUT + " before " + description);
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns a missing node unless the request succeeds. */
+  private JsonNode fetchJson(HttpRequest.Builder request) throws InterruptedException {
+    try {
+      var response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      return response.statusCode() < 300
+          ? MAPPER.readTree(response.body())
+          : MissingNode.getInstance();
+    } catch (IOException e) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static HttpRequest.Builder createRequest(LocalNode node, String path) {
+    return HttpRequest.newBuilder(URI.create("http://" + node.httpAddress() + path))
+        .timeout(REQUEST_TIMEOUT);
+  }
+
+  private static LocalNode createNode(Launcher launcher, Layout layout, int index) {
+    String name = "node" + (index + 1);
+    Path dataDirectory = layout.directory().resolve(name);
+    String seeds =
+        IntStream.range(0, layout.nodeCount())
+            .mapToObj(seed -> HOST + ":" + (layout.getHttpPort(seed) + PEER_PORT_OFFSET))
+            .collect(joining(","));
+    var arguments = new ArrayList<String>();
+    layout.serverOptions().stream().filter(o -> o.startsWith("-J")).forEach(arguments::add);
+    arguments.addAll(
+        List.of(
+            "server",
+            "--name=" + name,
+            "--data-dir=" + dataDirectory,
+            "--port=" + layout.getHttpPort(index),
+            "--seeds=" + seeds));
+    layout.serverOptions().stream().filter(o -> !o.startsWith("-J")).forEach(arguments::add);
+    return new LocalNode(
+        launcher.createProcess(name, arguments),
+        HOST + ":" + layout.getHttpPort(index),
+        dataDirectory);
+  }
+}

@@ -1,0 +1,2 @@
+/** Starts real processes on one machine and injects faults into them. */
+package dev.mailrun.verification.faults;

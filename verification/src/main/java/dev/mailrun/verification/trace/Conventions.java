@@ -1,0 +1,37 @@
+package dev.mailrun.verification.trace;
+
+import dev.mailrun.protocol.Limits;
+
+/** What the workload and the checker must both know about names and results. */
+public final class Conventions {
+  /** Starts the name of each event that one run sends to another. No such name is sent twice. */
+  public static final String RELAY_PREFIX = "relay-";
+
+  /** The only event name that the workload's runs discard when it is unread. */
+  public static final String DISCARDED_NAME = "scan";
+
+  private Conventions() {}
+
+  /**
+   * Returns the reference ID under which an event is recorded. The cluster chooses the reference ID
+   * of an event between runs, so its unique name stands in, and a second delivery is a repeated ID.
+   */
+  public static String getRecordedReferenceId(String name, String referenceId) {
+    return name.startsWith(RELAY_PREFIX) || isChildOutcome(name) ? name : referenceId;
+  }
+
+  public static boolean isChildOutcome(String name) {
+    return name.startsWith(Limits.CHILD_EVENT_PREFIX);
+  }
+
+  /** Adds a step's result to a digest that starts at 0. The last digest is the run's result. */
+  public static long extendDigest(long digest, long stepResult) {
+    return digest * 1_000_003 + stepResult;
+  }
+
+  public static boolean isClosed(Status status) {
+    return status == Status.STATUS_COMPLETED
+        || status == Status.STATUS_FAILED
+        || status == Status.STATUS_CANCELLED;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.mailrun.verification.trace;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One line of a fault log: {@code START_MILLIS END_MILLIS SCOPE description}, in true time.
+ *
+ * @param endMillis when the fault was undone; for a restart, when the node's HTTP port answered
+ */
+public record Fault(long startMillis, long endMillis, Scope scope, String description) {
+  /** How much of the cluster a fault affects, which selects the time limits. */
+  public enum Scope {
+    /** A minority of every run's replicas was killed. */
+    CRASH,
+    /** A minority of every run's replicas was paused, cut off or otherwise impaired. */
+    MINORITY,
+    /** Some runs had no healthy majority. */
+    MAJORITY,
+    /** No worker was running. */
+    WORKERS
+  }
+
+  /** Returns the faults in {@code file}, ordered by their start. */
+  public static List<Fault> readLog(Path file) throws IOException {
+    return Files.readAllLines(file).stream()
+        .filter(line -> !line.isBlank())
+        .map(Fault::parseLine)
+        .sorted(Comparator.comparingLong(Fault::startMillis))
+        .toList();
+  }
+
+  public String formatLine() {
+    return "%d %d %s %s"
+        .formatted(startMillis, endMillis, scope.name().toLowerCase(Locale.ROOT), description);
+  }
+
+  private static Fault parseLine(String line) {
+    String[] fields = line.strip().split("\\s+", 4);
+    try {
+      return new Fault(
+          Long.parseLong(fields[0]),
+          Long.parseLong(fields[1]),
+          Scope.valueOf(fields[2].toUpperCase(Locale.ROOT)),
+          fields[3]);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException(
+          "A fault must be 'START_MILLIS END_MILLIS crash|minority|majority|workers description',"
+              + " but is: "
+              + line,
+          e);
+    }
+  }
+}

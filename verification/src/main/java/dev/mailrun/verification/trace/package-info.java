@@ -1,0 +1,2 @@
+/** The record files that connect the workload to the checker. */
+package dev.mailrun.verification.trace;

@@ -1,0 +1,46 @@
+package dev.mailrun.verification.workload;
+
+import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.transport.netty.Addresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the workload reaches a cluster.
+ *
+ * @param httpAddresses each node's {@code host:port}; its client port is the next one
+ * @param tokenFile holds a token with all rights, or null
+ * @param caFile the cluster's CA certificate, or null for plain text
+ */
+public record ClusterAccess(
+    List<String> httpAddresses, @Nullable Path tokenFile, @Nullable Path caFile) {
+
+  ConnectionOptions createConnectionOptions() throws IOException {
+    List<String> clientAddresses =
+        httpAddresses.stream()
+            .map(Addresses::parse)
+            .map(address -> address.getHostString() + ":" + (address.getPort() + 1))
+            .toList();
+    return new ConnectionOptions(clientAddresses, readToken(), caFile);
+  }
+
+  String readToken() throws IOException {
+    return tokenFile == null ? "" : Files.readString(tokenFile).strip();
+  }
+
+  /** Returns the command-line options that give another process the same access. */
+  List<String> toArguments() {
+    var arguments = new ArrayList<>(List.of("--nodes=" + String.join(",", httpAddresses)));
+    if (tokenFile != null) {
+      arguments.add("--token-file=" + tokenFile);
+    }
+    if (caFile != null) {
+      arguments.add("--ca-file=" + caFile);
+    }
+    return arguments;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.mailrun.verification.workload;
+
+import dev.mailrun.sdk.worker.Worker;
+import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.verification.trace.Conventions;
+import dev.mailrun.verification.trace.Script;
+import dev.mailrun.verification.trace.TraceRecord;
+import dev.mailrun.verification.trace.TraceWriter;
+import java.io.IOException;
+
+/** The workflows of the workload. They differ only in what happens to unread events. */
+public final class RecordingWorkflows {
+  static final String FOLLOW_UP = "verify-follow-up";
+  private static final String PLAIN = "verify-script";
+  private static final String FORWARDING = "verify-forwarding-script";
+
+  private RecordingWorkflows() {}
+
+  /** Starts a worker whose handlers record to {@code trace}. */
+  public static Worker startWorker(ClusterAccess access, TraceWriter trace) throws IOException {
+    Workflow<byte[], Long> handler =
+        (context, input) ->
+            new ScriptExecution(context, trace).executeScript(Script.parseFrom(input));
+    var discardedKey = Events.createKey(Conventions.DISCARDED_NAME);
+    return Worker.builder(access.createConnectionOptions())
+        .register(WorkflowDefinition.of(PLAIN, byte[].class, handler).discardUnread(discardedKey))
+        .register(
+            WorkflowDefinition.of(FORWARDING, byte[].class, handler)
+                .discardUnread(discardedKey)
+                .forwardUnreadTo(FOLLOW_UP))
+        .register(
+            WorkflowDefinition.of(
+                FOLLOW_UP, Void.class, (context, _) -> recordForwardedEvents(context, trace)))
+        .start();
+  }
+
+  static String getName(Script script) {
+    return script.getForwardsUnread() ? FORWARDING : PLAIN;
+  }
+
+  private static boolean recordForwardedEvents(WorkflowContext context, TraceWriter trace) {
+    for (Received<byte[]> event : context.closeMailbox()) {
+      trace.append(
+          TraceRecord.newBuilder()
+              .setRunId(Events.getRunId(event.payload()))
+              .setForwarded(Events.convertEvent(event)));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.mailrun.verification.workload;
+
+import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.RunView;
+import dev.mailrun.verification.trace.Script;
+import dev.mailrun.verification.trace.Send;
+import dev.mailrun.verification.trace.Stop;
+import dev.mailrun.verification.trace.TraceRecord;
+import dev.mailrun.verification.trace.TraceWriter;
+import dev.mailrun.verification.trace.TrueTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Issues the requests of one run and records every attempt. As a webhook sender would, it repeats a
+ * change until it has a definite answer. Repetitions go through the SDK. Thread-safe.
+ */
+record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceWriter trace) {
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
+  private static final long MAX_BACKOFF_MILLIS = 400;
+
+  /** One call, which completes the record of its attempt. */
+  private interface Attempt {
+    Answer execute(Endpoint endpoint, TraceRecord.Builder record) throws InterruptedException;
+  }
+
+  /** Returns every way into the cluster. */
+  List<Endpoint> getEndpoints() {
+    var endpoints = new ArrayList<Endpoint>(nodes);
+    endpoints.add(sdk);
+    return endpoints;
+  }
+
+  /** Returns the HTTP port of a random node with probability {@code httpShare}, else the SDK. */
+  Endpoint pickEndpoint(double httpShare) {
+    var random = ThreadLocalRandom.current();
+    return random.nextDouble() < httpShare ? nodes.get(random.nextInt(nodes.size())) : sdk;
+  }
+
+  void startRun(Script.Builder scriptBuilder) throws InterruptedException {
+    Script script = scriptBuilder.build();
+    repeatUntilDefinite(
+        sdk, createRecord().setStart(script), (_, _) -> sdk.startRun(runId, script));
+  }
+
+  /** Sends with the payload of {@code variant}; two variants of one reference ID conflict. */
+  Answer sendEvent(Endpoint firstEndpoint, String name, String referenceId, int variant)
+      throws InterruptedException {
+    byte[] payload = Events.createPayload(runId, referenceId, variant);
+    return repeatUntilDefinite(
+        firstEndpoint,
+        createSendRecord(name, referenceId, payload),
+        (endpoint, record) -> endpoint.sendEvent(record, payload));
+  }
+
+  Answer sendEvent(Endpoint firstEndpoint, String name, String referenceId)
+      throws InterruptedException {
+    return sendEvent(firstEndpoint, name, referenceId, 0);
+  }
+
+  void sendWithStart(String name, String referenceId, Script script) throws InterruptedException {
+    trace.append(createRecord().setStart(script).setInvokedMicros(TrueTime.getMicros()));
+    byte[] payload = Events.createPayload(runId, referenceId, 0);
+    repeatUntilDefinite(
+        sdk,
+        createSendRecord(name, referenceId, payload),
+        (_, record) -> sdk.sendWithStart(record, payload, script));
+  }
+
+  void stopRun(Endpoint firstEndpoint, boolean terminate) throws InterruptedException {
+    repeatUntilDefinite(
+        firstEndpoint,
+        createRecord().setStop(Stop.newBuilder().setTerminate(terminate)),
+        (endpoint, _) -> endpoint.stopRun(runId, terminate));
+  }
+
+  /** Reads once. Returns an empty view if the run was not found or the read failed. */
+  RunView readRun(Endpoint endpoint) throws InterruptedException {
+    TraceRecord.Builder record = createRecord().setRead(RunView.getDefaultInstance());
+    executeAttempt(endpoint, record, Endpoint::readRun);
+    trace.append(record);
+    return record.getRead();
+  }
+
+  private Answer repeatUntilDefinite(
+      Endpoint firstEndpoint, TraceRecord.Builder request, Attempt attempt)
+      throws InterruptedException {
+    long startMicros = TrueTime.getMicros();
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      TraceRecord.Builder record = request.clone();
+      Answer answer = executeAttempt(attemptIndex == 0 ? firstEndpoint : sdk, record, attempt);
+      long elapsedMicros = record.getTimeMicros() - startMicros;
+      boolean last =
+          (answer != Answer.ANSWER_UNKNOWN && answer != Answer.ANSWER_RETRY_LATER)
+              || elapsedMicros / 1_000 > RETRY_TIMEOUT.toMillis();
+      if (last && record.hasSend() && firstEndpoint instanceof SdkEndpoint) {
+        record.getSendBuilder().setDelayMicros(elapsedMicros);
+      }
+      trace.append(record);
+      if (last) {
+        return answer;
+      }
+      Thread.sleep(Math.min(50L * (attemptIndex + 1), MAX_BACKOFF_MILLIS));
+    }
+  }
+
+  private static Answer executeAttempt(
+      Endpoint endpoint, TraceRecord.Builder record, Attempt attempt) throws InterruptedException {
+    if (endpoint instanceof HttpEndpoint node) {
+      record.setHttpNode(node.nodeIndex());
+    }
+    record.setInvokedMicros(TrueTime.getMicros());
+    Answer answer = attempt.execute(endpoint, record);
+    record.setTimeMicros(TrueTime.getMicros()).setAnswer(answer);
+    return answer;
+  }
+
+  private TraceRecord.Builder createSendRecord(String name, String referenceId, byte[] payload) {
+    return createRecord()
+        .setSend(Send.newBuilder().setEvent(Events.createEvent(name, referenceId, payload)));
+  }
+
+  private TraceRecord.Builder createRecord() {
+    return TraceRecord.newBuilder().setRunId(runId);
+  }
+}

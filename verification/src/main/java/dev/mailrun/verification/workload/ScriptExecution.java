@@ -1,0 +1,174 @@
+package dev.mailrun.verification.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.RunCancelledException;
+import dev.mailrun.sdk.workflow.StepContext;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.TimedOut;
+import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Conventions;
+import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.Observation;
+import dev.mailrun.verification.trace.Operation;
+import dev.mailrun.verification.trace.Outcome;
+import dev.mailrun.verification.trace.Relay;
+import dev.mailrun.verification.trace.Script;
+import dev.mailrun.verification.trace.Send;
+import dev.mailrun.verification.trace.StepAttempt;
+import dev.mailrun.verification.trace.TraceRecord;
+import dev.mailrun.verification.trace.TraceWriter;
+import dev.mailrun.verification.trace.TrueTime;
+import dev.mailrun.verification.trace.Wait;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a run's handler. It performs the operations of a {@link Script} and records what
+ * each returned. Recording is deliberately outside steps, so that every replay is recorded too.
+ */
+final class ScriptExecution {
+  private static final Observation.Unit UNIT = Observation.Unit.getDefaultInstance();
+
+  private final WorkflowContext context;
+  private final TraceWriter trace;
+  private int index = -1;
+  private long stepDigest;
+  private @Nullable ChildRun<Long> child;
+
+  ScriptExecution(WorkflowContext context, TraceWriter trace) {
+    this.context = context;
+    this.trace = trace;
+  }
+
+  /** Returns the digest of the step results. A cancelled run performs one compensation step. */
+  long executeScript(Script script) {
+    recordObservation(Observation.newBuilder().setEntered(UNIT));
+    try {
+      for (index = 0; index < script.getOperationsCount(); index++) {
+        executeOperation(script.getOperations(index));
+      }
+    } catch (RunCancelledException e) {
+      recordOutcome(Outcome.newBuilder().setKind(Outcome.Kind.KIND_CANCELLED));
+      index++;
+      executeStep();
+      throw e;
+    }
+    recordObservation(Observation.newBuilder().setFinished(UNIT));
+    if (script.getFails()) {
+      throw new TerminalException("The script requests a failure");
+    }
+    return stepDigest;
+  }
+
+  private void executeOperation(Operation operation) {
+    switch (operation.getKindCase()) {
+      case WAIT -> recordOutcome(executeWait(operation.getWait()));
+      case STEP -> executeStep();
+      case CLOSE_MAILBOX -> recordOutcome(describeEvents(context.closeMailbox()));
+      case START_CHILD -> startChild(operation.getStartChild());
+      case AWAIT_CHILD -> awaitChild();
+      case RELAY -> relayEvent(operation.getRelay());
+      case KIND_NOT_SET -> throw new TerminalException("Operation " + index + " has no kind");
+    }
+  }
+
+  private Outcome.Builder executeWait(Wait wait) {
+    List<EventKey<byte[]>> keys = wait.getNamesList().stream().map(Events::createKey).toList();
+    var timeout = Outcome.newBuilder().setKind(Outcome.Kind.KIND_TIMEOUT);
+    if (keys.isEmpty()) {
+      context.sleep(Duration.parse(wait.getTimeout()));
+      return timeout;
+    }
+    var options =
+        new WaitOptions(
+            wait.getTimeout().isEmpty() ? null : Duration.parse(wait.getTimeout()),
+            wait.getDeadlineMillis() == 0 ? null : Instant.ofEpochMilli(wait.getDeadlineMillis()),
+            wait.getCloseOnTimeout());
+    if (wait.getMaxEvents() > 0) {
+      List<Received<byte[]>> batch = context.waitForBatch(keys, wait.getMaxEvents(), options);
+      return batch.isEmpty() ? timeout : describeEvents(batch);
+    }
+    return switch (context.<byte[]>waitForAny(keys, options)) {
+      case Received<byte[]> event -> describeEvents(List.of(event));
+      case TimedOut<byte[]> timedOut ->
+          timeout.setDeadlineMillis(timedOut.deadline().toEpochMilli());
+    };
+  }
+
+  private void executeStep() {
+    long result = context.step("step-" + index, Long.class, this::attemptStep);
+    stepDigest = Conventions.extendDigest(stepDigest, result);
+  }
+
+  private long attemptStep(StepContext step) {
+    long result = ThreadLocalRandom.current().nextLong();
+    recordObservation(
+        Observation.newBuilder()
+            .setStepAttempt(
+                StepAttempt.newBuilder()
+                    .setIdempotencyKey(step.idempotencyKey())
+                    .setResult(result)));
+    return result;
+  }
+
+  private void startChild(Script script) {
+    String childId = Scripts.getChildId(context.runId());
+    TraceRecord.Builder request = createRequest(childId).setStart(script);
+    trace.append(request.clone());
+    child =
+        context.startChild(
+            childId, RecordingWorkflows.getName(script), script.toByteArray(), Long.class);
+    trace.append(request.setAnswer(Answer.ANSWER_DUPLICATE));
+    recordOutcome(Outcome.newBuilder().setKind(Outcome.Kind.KIND_OTHER));
+  }
+
+  private void awaitChild() {
+    long result = requireNonNull(child).awaitResult();
+    trace.append(
+        TraceRecord.newBuilder()
+            .setRunId(child.runId())
+            .setObservation(Observation.newBuilder().setChildResult(result)));
+  }
+
+  /** Records the request before it can take effect. A replay's answer is a duplicate by design. */
+  private void relayEvent(Relay relay) {
+    byte[] payload = Events.createPayload(relay.getRunId(), relay.getName(), 0);
+    Event.Builder event = Events.createEvent(relay.getName(), relay.getName(), payload);
+    TraceRecord.Builder request = createRequest(relay.getRunId());
+    trace.append(request.clone().setSend(Send.newBuilder().setEvent(event)));
+    event.setSequence(context.send(relay.getRunId(), Events.createKey(relay.getName()), payload));
+    trace.append(
+        request.setAnswer(Answer.ANSWER_DUPLICATE).setSend(Send.newBuilder().setEvent(event)));
+    recordOutcome(Outcome.newBuilder().setKind(Outcome.Kind.KIND_OTHER));
+  }
+
+  private static TraceRecord.Builder createRequest(String runId) {
+    return TraceRecord.newBuilder().setRunId(runId).setInvokedMicros(TrueTime.getMicros());
+  }
+
+  private static Outcome.Builder describeEvents(List<Received<byte[]>> events) {
+    Outcome.Builder outcome = Outcome.newBuilder().setKind(Outcome.Kind.KIND_EVENTS);
+    events.forEach(event -> outcome.addEvents(Events.convertEvent(event)));
+    return outcome;
+  }
+
+  private void recordOutcome(Outcome.Builder outcome) {
+    recordObservation(Observation.newBuilder().setOutcome(outcome));
+  }
+
+  private void recordObservation(Observation.Builder observation) {
+    trace.append(
+        TraceRecord.newBuilder()
+            .setRunId(context.runId())
+            .setObservation(observation.setIndex(index).setStepDigest(stepDigest)));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.mailrun.verification.workload;
+
+import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.verification.trace.TraceWriter;
+import dev.mailrun.verification.trace.TrueTime;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Starts runs in an open loop, and later reads all of them back. Run IDs are consecutive numbers
+ * per scenario, so memory does not grow with the duration.
+ */
+public final class Workload implements AutoCloseable {
+  /** Bounds memory during an outage. A run that is due above it is skipped and counted. */
+  private static final int MAX_ACTIVE_RUN_COUNT = 50_000;
+
+  private final WorkloadSettings settings;
+  private final PrintWriter output;
+  private final TraceWriter trace;
+  private final SdkEndpoint sdk;
+  private final List<HttpEndpoint> nodes;
+  private final String runIdPrefix = "v" + Long.toString(TrueTime.getMillis(), 36) + "-";
+  private final Map<Scenario, Long> runCounts = new ConcurrentHashMap<>();
+  private final LongAdder skippedCount = new LongAdder();
+
+  public Workload(
+      ClusterAccess access, WorkloadSettings settings, Path traceDirectory, PrintWriter output)
+      throws IOException {
+    this.settings = settings;
+    this.output = output;
+    trace = new TraceWriter(traceDirectory, "sender");
+    nodes = HttpEndpoint.createAll(access);
+    ConnectionOptions connection = access.createConnectionOptions();
+    sdk =
+        new SdkEndpoint(
+            MailrunClient.builder()
+                .addresses(connection.addresses())
+                .accessToken(connection.accessToken())
+                .caFile(connection.caFile())
+                .build());
+  }
+
+  /** Waits until a worker has completed a run. The run is recorded and checked like any other. */
+  public void waitForWorker() throws InterruptedException {
+    var run = new RunDriver(runIdPrefix + "first", sdk, nodes, trace);
+    run.startRun(Scripts.createScript(Scripts.STEP));
+    new FinalStateReader(sdk.client(), trace, settings.settleTimeout())
+        .readRuns(Stream.of(run.runId()));
+  }
+
+  /** Starts runs for the configured duration, and waits for their requests and {@code faults}. */
+  public void generateLoadDuring(Task faults) throws InterruptedException {
+    long startMicros = TrueTime.getMicros();
+    try (var runs = new TaskGroup(MAX_ACTIVE_RUN_COUNT);
+        var generators = new TaskGroup(Scenario.values().length + 1)) {
+      generators.startTask(faults);
+      for (Map.Entry<Scenario, Double> rate : settings.rates().entrySet()) {
+        generators.startTask(() -> generateRuns(rate.getKey(), rate.getValue(), startMicros, runs));
+      }
+    }
+    output.printf("Started %s; skipped %d runs during backlogs%n", runCounts, skippedCount.sum());
+  }
+
+  /** Records the final state of every run. The cluster and a worker must be healthy. */
+  public void readBack() throws InterruptedException {
+    long startMillis = TrueTime.getMillis();
+
+    var reader = new FinalStateReader(sdk.client(), trace, settings.settleTimeout());
+    for (Scenario scenario : runCounts.keySet()) {
+      reader.readRuns(listRunIds(scenario));
+    }
+    reader.waitForFollowUpRuns();
+    reader.readDeadLetters(runIdPrefix);
+    output.printf("Read every run back in %d s%n", (TrueTime.getMillis() - startMillis) / 1_000);
+  }
+
+  @Override
+  public void close() {
+    sdk.client().close();
+    nodes.getFirst().client().shutdownNow();
+  }
+
+  private void generateRuns(Scenario scenario, double rate, long startMicros, TaskGroup runs)
+      throws InterruptedException {
+    long dueCount = (long) Math.ceil(rate * settings.duration().toMillis() / 1_000);
+    long endMillis = startMicros / 1_000 + settings.duration().toMillis();
+    long startedCount = 0;
+    for (long index = 0; index < dueCount; index++) {
+      TrueTime.sleepUntilMicros(startMicros + (long) (index * 1e6 / rate));
+      long runIndex = startedCount;
+      if (runs.tryStartTask(() -> driveRun(scenario, runIndex, endMillis))) {
+        startedCount++;
+      } else {
+        skippedCount.increment();
+      }
+    }
+    runCounts.put(scenario, startedCount);
+  }
+
+  private void driveRun(Scenario scenario, long runIndex, long endMillis)
+      throws InterruptedException {
+    var run = new RunDriver(getRunId(scenario, runIndex), sdk, nodes, trace);
+    switch (scenario) {
+      case RACE -> TimeoutScenarios.runRace(run);
+      case DUPLICATES -> MailboxScenarios.runDuplicates(run);
+      case MAILBOX -> MailboxScenarios.runOrderedMailbox(run);
+      case STORM ->
+          TimeoutScenarios.runStorm(
+              run, Math.min(settings.getNextStormMillis(TrueTime.getMillis()), endMillis + 2_000));
+      case HOT -> MailboxScenarios.runHotRun(run);
+      case READS -> MailboxScenarios.runReads(run);
+      case FAMILY -> MailboxScenarios.runFamily(run);
+      case EDGE -> TimeoutScenarios.runEdgeCase(run, runIndex);
+    }
+  }
+
+  private Stream<String> listRunIds(Scenario scenario) {
+    Stream<String> runIds =
+        LongStream.range(0, runCounts.getOrDefault(scenario, 0L))
+            .mapToObj(index -> getRunId(scenario, index));
+    return scenario == Scenario.FAMILY
+        ? runIds.flatMap(runId -> Stream.of(runId, Scripts.getChildId(runId)))
+        : runIds;
+  }
+
+  private String getRunId(Scenario scenario, long runIndex) {
+    return runIdPrefix + scenario + "-" + runIndex;
+  }
+}
