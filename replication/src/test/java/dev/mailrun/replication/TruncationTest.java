@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,29 @@ class TruncationTest {
     assertThat(after.lastIndex()).isEqualTo(before.lastIndex()).isGreaterThan(after.commitIndex());
     assertThat(after.term()).isEqualTo(before.term());
     assertThat(after.suspect()).isFalse();
+  }
+
+  @Test
+  void entryThatIsBeingWrittenAgainIsReadAfterTheSync() {
+    TestCluster cluster = new TestCluster(1, 3);
+    TestNode node = cluster.getNode(1);
+    cluster.bootstrap(1, new SlotRange(0, 100), List.of(1, 2, 3));
+    cluster.bootstrap(2, new SlotRange(100, Slots.COUNT), List.of(2, 1));
+    cluster.waitForConvergence();
+    long flushCount = node.host.getStatistics().storeFlushCount();
+    cluster.isolate(3);
+    node.applyPaused = true;
+    node.flushDelayMicros = 10_000_000;
+    IntStream.range(0, 50).forEach(_ -> cluster.propose(0));
+    cluster.writeToSlot(100, 300);
+    cluster.waitUntil(() -> node.host.getStatistics().storeFlushCount() > flushCount);
+
+    node.walDelayMicros = 2_000_000;
+    node.applyPaused = false;
+    cluster.heal();
+
+    cluster.waitForConvergence();
+    assertThat(cluster.getNode(3).host.getStatistics().installedSnapshotCount()).isZero();
   }
 
   @Test
