@@ -8,9 +8,11 @@ import dev.mailrun.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -57,10 +59,9 @@ public final class InitialPlacement {
                     .orElseThrow())
             .setLastNodeId(nodeCount)
             .setPartitionsPerNode(Math.max(1, partitionCount / nodeCount))
-            .addAllNodes(placement.ring)
-            .addAllControllerNodeIds(placement.createCopysets(1, controllerCount).getFirst());
-    List<List<Integer>> copysets =
-        placement.createCopysets(nodeCount, Math.min(replicationFactor, nodeCount));
+            .addAllNodes(placement.ring);
+    List<List<Integer>> copysets = placement.createCopysets(Math.min(replicationFactor, nodeCount));
+    map.addAllControllerNodeIds(placement.chooseControllers(controllerCount, copysets));
     for (int index = 0; index < partitionCount; index++) {
       map.addPartitions(
           PartitionInfo.newBuilder()
@@ -81,9 +82,9 @@ public final class InitialPlacement {
     return partitionIndex * nodeCount / partitionCount;
   }
 
-  private List<List<Integer>> createCopysets(int copysetCount, int replicaCount) {
+  private List<List<Integer>> createCopysets(int replicaCount) {
     List<List<Integer>> copysets = new ArrayList<>();
-    for (int index = 0; index < copysetCount; index++) {
+    for (int index = 0; index < ring.size(); index++) {
       copysets.add(new ArrayList<>(List.of(index + 1)));
     }
     int zoneLimit = PlacementRules.getZoneLimit(replicaCount, zoneCount);
@@ -96,6 +97,31 @@ public final class InitialPlacement {
       }
     }
     return copysets;
+  }
+
+  /** Takes the first nodes that keep the zone limit and, if possible, the overlap limit. */
+  private List<Integer> chooseControllers(int count, List<List<Integer>> copysets) {
+    int zoneLimit = PlacementRules.getZoneLimit(count, zoneCount);
+    int overlapLimit =
+        PlacementRules.getControllerOverlapLimit(copysets.getFirst().size(), count, ring.size());
+    List<Integer> nodeIds = new ArrayList<>();
+    while (nodeIds.size() < count) {
+      Set<Integer> overlappingIds = new HashSet<>();
+      copysets.stream()
+          .filter(copyset -> copyset.stream().filter(nodeIds::contains).count() >= overlapLimit)
+          .forEach(overlappingIds::addAll);
+      NodeInfo best =
+          ring.stream()
+              .filter(node -> !nodeIds.contains(node.getId()))
+              .min(
+                  Comparator.<NodeInfo, Boolean>comparing(
+                          node -> countInZone(nodeIds, node.getZone()) >= zoneLimit)
+                      .thenComparing(node -> overlappingIds.contains(node.getId()))
+                      .thenComparingInt(NodeInfo::getId))
+              .orElseThrow();
+      nodeIds.add(best.getId());
+    }
+    return nodeIds;
   }
 
   /** Prefers a zone below its limit, then the fewest copysets, then the nearest successor. */

@@ -28,6 +28,7 @@ final class Layout {
   private final Map<Integer, PartitionInfo> childrenByParentId = new LinkedHashMap<>();
   private final List<PlannedNode> servingNodes;
   private final int zoneCount;
+  private final int controllerCount;
   private int lastPartitionId;
   private int moveCount;
 
@@ -41,6 +42,9 @@ final class Layout {
         .forEach(node -> nodesById.put(node.getId(), new PlannedNode(node, observations)));
     this.servingNodes = nodesById.values().stream().filter(PlannedNode::isServing).toList();
     this.zoneCount = (int) Math.max(1, servingNodes.stream().map(n -> n.zone).distinct().count());
+    List<Integer> controllerIds = Topology.getDesiredNodeIds(topology.getControllerGroup());
+    this.controllerCount = controllerIds.size();
+    controllerIds.forEach(nodeId -> getNode(nodeId).controller = true);
     addGroups();
   }
 
@@ -83,14 +87,24 @@ final class Layout {
     return servingNodes.stream().mapToDouble(getWeight).average().orElse(0);
   }
 
-  /** Returns by how many replicas {@code added}'s zone would exceed its limit in {@code group}. */
-  int computeZoneExcess(PlannedGroup group, @Nullable PlannedNode removed, PlannedNode added) {
-    int count = 1;
+  /**
+   * Returns 0 if {@code added} may take the place of {@code removed} in {@code group}, and
+   * otherwise how badly it would break the limits. The zone limit outweighs that on controller
+   * nodes.
+   */
+  int computeViolation(PlannedGroup group, @Nullable PlannedNode removed, PlannedNode added) {
+    int zoneMates = 0;
+    int controllers = 0;
     for (PlannedNode member : group.members) {
-      count += member != removed && member.zone.equals(added.zone) ? 1 : 0;
+      zoneMates += member != removed && member.zone.equals(added.zone) ? 1 : 0;
+      controllers += member != removed && member.controller ? 1 : 0;
     }
     int size = group.members.size() + (removed == null ? 1 : 0);
-    return Math.max(0, count - PlacementRules.getZoneLimit(size, zoneCount));
+    int zoneExcess = Math.max(0, zoneMates + 1 - PlacementRules.getZoneLimit(size, zoneCount));
+    int overlapLimit =
+        PlacementRules.getControllerOverlapLimit(size, controllerCount, servingNodes.size());
+    boolean overlaps = !group.isController() && added.controller && controllers >= overlapLimit;
+    return 2 * zoneExcess + (overlaps ? 1 : 0);
   }
 
   /** Starts a move, or changes its target. Either node may be null, to grow or shrink the group. */

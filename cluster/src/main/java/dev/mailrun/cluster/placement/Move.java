@@ -23,6 +23,12 @@ record Move(PlannedGroup group, @Nullable PlannedNode source, PlannedNode destin
     return linkCount > 0 && destination.getPeerCount() + linkCount > peerLimit;
   }
 
+  /** Returns whether a new controller would share partitions with another, which must then move. */
+  boolean pairsControllers() {
+    return group.isController()
+        && group.members.stream().anyMatch(m -> m != source && m.hasPeer(destination));
+  }
+
   private boolean needsLink(PlannedNode member) {
     return !group.isController() && member != source && !member.hasPeer(destination);
   }

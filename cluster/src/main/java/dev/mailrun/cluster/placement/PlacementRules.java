@@ -22,6 +22,7 @@ public final class PlacementRules {
   static final int MAX_MOVES_PER_NODE = 2;
 
   private static final int MIN_NODES_FOR_FIVE_CONTROLLERS = 20;
+  private static final int MIN_NODES_PER_SEPARATE_CONTROLLER = 4;
 
   private PlacementRules() {}
 
@@ -33,6 +34,15 @@ public final class PlacementRules {
   static int getControllerCount(int replicationFactor, int nodeCount) {
     int count = nodeCount >= MIN_NODES_FOR_FIVE_CONTROLLERS ? 5 : replicationFactor;
     return Math.min(count, nodeCount);
+  }
+
+  /**
+   * Returns how many replicas of one partition may be on controller nodes. In a large enough
+   * cluster it is a minority, so that partitions keep serving when all those nodes are down.
+   */
+  static int getControllerOverlapLimit(int replicaCount, int controllerCount, int nodeCount) {
+    boolean separable = nodeCount >= MIN_NODES_PER_SEPARATE_CONTROLLER * controllerCount;
+    return separable ? Math.max(1, (replicaCount - 1) / 2) : replicaCount;
   }
 
   /**

@@ -16,6 +16,7 @@ final class PlannedNode {
   final boolean leaving;
   final boolean lost;
   final List<PlannedGroup> partitions = new ArrayList<>();
+  boolean controller;
   double replicaWeight;
   double leaderWeight;
   int incomingMoveCount;

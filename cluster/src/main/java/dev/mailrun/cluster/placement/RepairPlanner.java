@@ -5,12 +5,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the moves that a group needs: off lost and leaving nodes, to its proper size, and out of an
- * overfull zone. Groups with the fewest live members come first.
+ * Plans the moves that a group needs: off lost and leaving nodes, to its proper size, and back
+ * within the limits per zone and on controller nodes. Groups with the fewest live members come
+ * first.
  */
 final class RepairPlanner {
   /** Keeps the first node of a new zone from receiving a replica of every partition. */
-  private static final double MAX_ZONE_FIX_WEIGHT_RATIO = 2;
+  private static final double MAX_FIX_WEIGHT_RATIO = 2;
 
   private final Layout layout;
   private final int stayingNodeCount;
@@ -64,20 +65,24 @@ final class RepairPlanner {
     } else if (unwanted != null || group.members.size() < properSize) {
       startMove(findBestMove(group, unwanted));
     } else {
-      fixZones(group);
+      fixViolation(group);
     }
   }
 
-  private void fixZones(PlannedGroup group) {
+  private void fixViolation(PlannedGroup group) {
     PlannedNode source =
         group.members.stream()
-            .filter(member -> layout.computeZoneExcess(group, member, member) > 0)
-            .max(Comparator.comparingDouble(member -> member.replicaWeight))
+            .filter(member -> layout.computeViolation(group, member, member) > 0)
+            .max(
+                Comparator.<PlannedNode>comparingInt(
+                        member -> layout.computeViolation(group, member, member))
+                    .thenComparingDouble(member -> member.replicaWeight))
             .orElse(null);
     Move move = source == null || !group.isStable() ? null : findBestMove(group, source);
     if (move != null
-        && computeZoneExcess(move) == 0
-        && move.destination().replicaWeight <= MAX_ZONE_FIX_WEIGHT_RATIO * meanWeight) {
+        && source != null
+        && computeViolation(move) < layout.computeViolation(group, source, source)
+        && move.destination().replicaWeight <= MAX_FIX_WEIGHT_RATIO * meanWeight) {
       startMove(move);
     }
   }
@@ -93,7 +98,8 @@ final class RepairPlanner {
             .filter(node -> node.hasRoomFor(group))
             .map(node -> new Move(group, source, node))
             .min(
-                Comparator.comparingInt(this::computeZoneExcess)
+                Comparator.comparingInt(this::computeViolation)
+                    .thenComparing(Move::pairsControllers)
                     .thenComparing(move -> move.destination().isBusyReceiving())
                     .thenComparing(move -> move.exceedsPeerLimit(peerLimit))
                     .thenComparing(move -> move.destination().replicaWeight > meanWeight)
@@ -103,8 +109,8 @@ final class RepairPlanner {
     return best == null || best.destination().isBusyReceiving() ? null : best;
   }
 
-  private int computeZoneExcess(Move move) {
-    return layout.computeZoneExcess(move.group(), move.source(), move.destination());
+  private int computeViolation(Move move) {
+    return layout.computeViolation(move.group(), move.source(), move.destination());
   }
 
   private void startMove(@Nullable Move move) {

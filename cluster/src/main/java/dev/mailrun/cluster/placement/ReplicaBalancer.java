@@ -93,8 +93,8 @@ final class ReplicaBalancer {
     if (computeGap(move) > PlacementRules.MIN_GAP_RATIO * partition.weight
         && !destination.isBusyReceiving()
         && destination.hasRoomFor(partition)
-        && (source.zone.equals(destination.zone)
-            || layout.computeZoneExcess(partition, source, destination) == 0)
+        && layout.computeViolation(partition, source, destination)
+            <= layout.computeViolation(partition, source, source)
         && (bestMove == null || preference.compare(move, bestMove) < 0)
         && !move.exceedsPeerLimit(peerLimit)) {
       bestMove = move;

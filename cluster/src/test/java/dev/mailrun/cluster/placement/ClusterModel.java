@@ -133,6 +133,15 @@ final class ClusterModel {
     return maxCount;
   }
 
+  /** Returns the most replicas that any partition has on controller nodes. */
+  long computeMaxControllerOverlap() {
+    List<Integer> controllerIds = map.getControllerNodeIdsList();
+    return map.getPartitionsList().stream()
+        .mapToLong(p -> p.getReplicaNodeIdsList().stream().filter(controllerIds::contains).count())
+        .max()
+        .orElseThrow();
+  }
+
   Set<Integer> listHolderIds() {
     Set<Integer> nodeIds = new HashSet<>();
     new Topology(map).listGroups().forEach(group -> nodeIds.addAll(group.getReplicaNodeIdsList()));

@@ -167,5 +167,8 @@ class PlannerTest {
     // Leadership moves in steps of about a fifth of a node's share, and only within copysets.
     assertThat(cluster.computeLeaderImbalance()).isLessThan(0.3);
     assertThat(cluster.computeMaxReplicasPerZone()).isEqualTo(zoned ? 1 : 3);
+    if (cluster.listServingNodeIds().size() >= 12) {
+      assertThat(cluster.computeMaxControllerOverlap()).isOne();
+    }
   }
 }

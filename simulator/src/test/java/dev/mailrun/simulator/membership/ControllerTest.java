@@ -120,12 +120,15 @@ class ControllerTest {
 
   @Test
   void failoverAndLeaderReturnNeedNoController() {
-    var cluster = MemberCluster.form(1, 9, 1);
+    var cluster = MemberCluster.form(1, 12, 1);
     cluster.getMap().getControllerNodeIdsList().stream()
         .map(cluster::getNodeById)
         .toList()
         .forEach(MemberNode::losePower);
-    PartitionInfo partition = cluster.getMap().getPartitions(20);
+    cluster.runSeconds(5);
+    assertThat(cluster.getMap().getPartitionsList())
+        .allMatch(p -> cluster.findLeader(p.getId()) != null);
+    PartitionInfo partition = cluster.getMap().getPartitions(36);
     MemberNode preferred = cluster.getNodeById(partition.getReplicaNodeIds(0));
 
     preferred.losePower();
