@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * several only if one would exceed the limits of a commit.
  */
 final class CommitBuffer {
-  private static final int MAX_ENTRIES_PER_COMMIT = 1000;
-
   /** Leaves room for a status value, a result and the fixed fields. */
   private static final int MAX_ENTRY_BYTES_PER_COMMIT =
       Limits.MAX_COMMIT_BYTES - 2 * Limits.MAX_PAYLOAD_BYTES - (256 << 10);
@@ -62,7 +60,7 @@ final class CommitBuffer {
       HistoryEntry entry = entries.get(index);
       commitBytes += entry.getSerializedSize();
       if (commitBytes > MAX_ENTRY_BYTES_PER_COMMIT
-          || commit.getEntriesCount() == MAX_ENTRIES_PER_COMMIT) {
+          || commit.getEntriesCount() == Limits.MAX_COMMIT_ENTRIES) {
         commands.add(toCommand(commit));
         commit = startCommit(firstPosition + index);
         commitBytes = entry.getSerializedSize();

@@ -142,6 +142,7 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
 
   @Override
   public void onResponse(Response response) {
+    session.onRequestAnswered();
     if (unansweredCommands.isEmpty()) {
       onPage(response.getQueryResult());
     } else if (unansweredCommands.getFirst().hasCommit()) {

@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 final class NodeSelector {
   static final int MAX_NODES_FOR_FULL_ATTACHMENT = 16;
   static final int SUBSET_SIZE = 4;
-  static final int MAX_REQUESTED_NODES = 60;
+  static final int MAX_REQUESTED_NODES = 1024;
   static final long REQUESTED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
   static final long REQUESTED_MIN_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_ATTACHED_SEEDS = 3;
@@ -61,18 +61,20 @@ final class NodeSelector {
     fillSubset();
   }
 
-  void onAttachRequest(String address, long nowNanos) {
+  /** Returns whether the selection changed. */
+  boolean onAttachRequest(String address, long nowNanos) {
     if (subset.contains(address) || requestedNodes.containsKey(address)) {
-      return;
+      return false;
     }
     if (requestedNodes.size() == MAX_REQUESTED_NODES) {
       long oldestNanos = requestedNodes.firstEntry().getValue().requestedNanos;
       if (nowNanos - oldestNanos < REQUESTED_MIN_LIFETIME_NANOS) {
-        return;
+        return false;
       }
       requestedNodes.pollFirstEntry();
     }
     requestedNodes.put(address, new RequestedNode(nowNanos));
+    return true;
   }
 
   void onTaskActivity(String address, long lastTaskNanos) {

@@ -25,6 +25,12 @@ final class NodeSession implements NodeConnection.Listener {
   private static final long NODE_TIMEOUT_NANOS =
       TimeUnit.MILLISECONDS.toNanos(2L * Limits.WORKER_TIMEOUT_MILLIS);
 
+  /**
+   * A task that waits for the node gives its credit back, so that commit latency does not limit
+   * throughput. This many windows bound all tasks of the session.
+   */
+  private static final int MAX_HELD_WINDOWS = 4;
+
   /** Receives what concerns the cluster rather than a task. */
   interface Listener {
     /** Receives every frame that is not a rejection. */
@@ -43,6 +49,8 @@ final class NodeSession implements NodeConnection.Listener {
   private final Set<ActiveTask> tasks = new LinkedHashSet<>();
   private int taskWindow;
   private int unusedCredits;
+  private int openRequestCount;
+  private double demand;
   private long lastTaskNanos;
   private boolean hasNewRequests;
   private boolean retiring;
@@ -75,9 +83,21 @@ final class NodeSession implements NodeConnection.Listener {
     return lastTaskNanos;
   }
 
-  /** Sets how many tasks and unused credits the session may have together. */
+  /** Returns the number of recent tasks, which {@link #decayDemand} halves. */
+  double getDemand() {
+    return demand;
+  }
+
+  void decayDemand() {
+    demand /= 2;
+  }
+
+  /** Sets how many executing tasks and unused credits the session may have together. */
   void setTaskWindow(int taskWindow) {
     this.taskWindow = taskWindow;
+    if (unusedCredits > 2 * taskWindow) {
+      addCredits(taskWindow - unusedCredits);
+    }
   }
 
   /** While retiring, the session accepts no task, and closes after its last one has ended. */
@@ -87,7 +107,12 @@ final class NodeSession implements NodeConnection.Listener {
 
   void sendRequest(ActiveTask task, Request.Builder request) {
     hasNewRequests = true;
+    openRequestCount++;
     connection.send(request, task);
+  }
+
+  void onRequestAnswered() {
+    openRequestCount--;
   }
 
   void releaseTask(TaskToken token) {
@@ -115,9 +140,7 @@ final class NodeSession implements NodeConnection.Listener {
   void prepareFrame() {
     int credits = countGrantableCredits();
     if (credits > (hasNewRequests ? 0 : unusedCredits)) {
-      unusedCredits += credits;
-      var frame = connection.editNextFrame();
-      frame.setCredits(frame.getCredits() + credits);
+      addCredits(credits);
     }
     hasNewRequests = false;
     if (retiring && tasks.isEmpty()) {
@@ -159,7 +182,9 @@ final class NodeSession implements NodeConnection.Listener {
       return;
     }
     lastTaskNanos = context.connections().loop().getNanoTime();
-    unusedCredits -= deliveredTasks.size();
+    // Tasks may have crossed a revocation of credits. The node also stops at 0.
+    unusedCredits = Math.max(0, unusedCredits - deliveredTasks.size());
+    demand += deliveredTasks.size();
     for (Task task : deliveredTasks) {
       if (!retiring && context.host().admit(task)) {
         var activeTask = new ActiveTask(context.host(), this, task);
@@ -171,9 +196,18 @@ final class NodeSession implements NodeConnection.Listener {
     }
   }
 
+  private void addCredits(int count) {
+    unusedCredits += count;
+    var frame = connection.editNextFrame();
+    frame.setCredits(frame.getCredits() + count);
+  }
+
   private int countGrantableCredits() {
-    return retiring || !context.host().canGrantCredits()
-        ? 0
-        : Math.max(0, taskWindow - unusedCredits - tasks.size());
+    if (retiring || !context.host().canGrantCredits()) {
+      return 0;
+    }
+    long capacity =
+        Math.min((long) taskWindow + openRequestCount, (long) taskWindow * MAX_HELD_WINDOWS);
+    return Math.clamp(capacity - unusedCredits - tasks.size(), 0, taskWindow);
   }
 }

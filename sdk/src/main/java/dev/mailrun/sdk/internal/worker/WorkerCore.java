@@ -114,6 +114,7 @@ public final class WorkerCore {
     loop.schedule(TICK_NANOS, this::tick);
     for (NodeSession session : sessions.values()) {
       selector.onTaskActivity(session.getAddress(), session.getLastTaskNanos());
+      session.decayDemand();
     }
     if (!sessions.isEmpty() && (mapVersion < 0 || tickCount % TICKS_PER_MAP_REQUEST == 0)) {
       List.copyOf(sessions.values()).get(random.nextInt(sessions.size())).requestMap(mapVersion);
@@ -137,10 +138,19 @@ public final class WorkerCore {
     }
     for (NodeSession session : sessions.values()) {
       session.setRetiring(!selected.contains(session.getAddress()));
-      session.setTaskWindow(
-          Math.ceilDiv(settings.maxConcurrentTasks(), Math.max(1, selected.size())));
     }
+    assignTaskWindows(Math.max(1, selected.size()));
     context.turns().requestTurn();
+  }
+
+  /** Shares half of the concurrency evenly, and half by where recent tasks came from. */
+  private void assignTaskWindows(int nodeCount) {
+    double totalDemand = sessions.values().stream().mapToDouble(NodeSession::getDemand).sum();
+    for (NodeSession session : sessions.values()) {
+      double share =
+          (1.0 / nodeCount + (session.getDemand() + 1.0 / nodeCount) / (totalDemand + 1)) / 2;
+      session.setTaskWindow(Math.max(1, (int) Math.round(share * settings.maxConcurrentTasks())));
+    }
   }
 
   private NodeSession openSession(String address) {
@@ -167,16 +177,16 @@ public final class WorkerCore {
         LOG.info("Connected to node {}", session.getAddress());
       }
       ClusterMap map = frame.getClusterMap();
-      boolean hasNewMap = frame.hasClusterMap() && map.getVersion() > mapVersion;
-      if (hasNewMap) {
+      boolean selectionChanged = frame.hasClusterMap() && map.getVersion() > mapVersion;
+      if (selectionChanged) {
         clusterId = map.getClusterId();
         mapVersion = map.getVersion();
         selector.setMap(map);
       }
       for (String address : frame.getAttachAddressesList()) {
-        selector.onAttachRequest(address, loop.getNanoTime());
+        selectionChanged |= selector.onAttachRequest(address, loop.getNanoTime());
       }
-      if (hasNewMap || frame.getAttachAddressesCount() > 0) {
+      if (selectionChanged) {
         reconcileSessions();
       }
     }

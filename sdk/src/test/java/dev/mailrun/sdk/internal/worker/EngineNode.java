@@ -1,0 +1,248 @@
+package dev.mailrun.sdk.internal.worker;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.engine.Delivery;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.RunListener;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.ExpireWait;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Network;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * A node for one worker connection at a time: the real state machine without replication, with a
+ * manual log time. It is confined to the worker's loop.
+ */
+final class EngineNode implements Network, RunListener, KeyValueReader {
+  static final long START_MILLIS = 1_800_000_000_000L;
+
+  final List<ClientFrame> receivedFrames = new ArrayList<>();
+  final Set<String> isolatedRunIds = new HashSet<>();
+
+  private final EventLoop loop;
+  private final PartitionEngine engine =
+      new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, this, 1 << 20, this);
+  private final Map<String, RunHandle> runs = new LinkedHashMap<>();
+  private final Map<String, CommitTask> cachedCommits = new HashMap<>();
+  private Link link;
+  private long taskCounter;
+
+  EngineNode(EventLoop loop) {
+    this.loop = loop;
+    setTime(START_MILLIS);
+  }
+
+  long getTime() {
+    return engine.getLogTime();
+  }
+
+  void setTime(long millis) {
+    engine.beginBatch(CommandBatch.newBuilder().setEarliest(millis).setLatest(millis).build());
+  }
+
+  CommandResult apply(Command command) {
+    CommandResult refusal = CommandValidator.validate(command);
+    return refusal != null ? refusal : engine.apply(getRun(command.getRunId()), command);
+  }
+
+  QueryResult query(Query query) {
+    return engine.query(getRun(query.getRunId()), query);
+  }
+
+  /** Performs due work, and returns whether the worker has nothing to do. */
+  boolean dispatch() {
+    var frame = NodeFrame.newBuilder();
+    boolean idle = assignTasks(frame);
+    if (frame.getTasksCount() > 0) {
+      link.deliver(frame.build());
+    }
+    return idle;
+  }
+
+  void disconnect() {
+    link.close();
+  }
+
+  private boolean assignTasks(NodeFrame.Builder frame) {
+    while (List.copyOf(runs.values()).stream().anyMatch(this::deliverMessage)) {
+      // A delivery may cause another one.
+    }
+    boolean idle = link == null || link.runIdsByToken.isEmpty();
+    for (RunHandle run : runs.values()) {
+      apply(
+          Command.newBuilder()
+              .setRunId(run.getRunId())
+              .setExpire(ExpireWait.getDefaultInstance())
+              .build());
+      if (isDue(run)) {
+        idle = false;
+        if (link != null && link.credits > 0 && !link.runIdsByToken.containsValue(run.getRunId())) {
+          frame.addTasks(assignTask(run));
+        }
+      }
+    }
+    return idle;
+  }
+
+  private boolean isDue(RunHandle run) {
+    return run.getDueTime(Table.RUNNABLE) <= getTime();
+  }
+
+  private Task assignTask(RunHandle run) {
+    CommitTask cached = cachedCommits.remove(run.getRunId());
+    Task.Builder task =
+        cached == null
+            ? engine.buildTask(run, 0, 0)
+            : engine.buildTask(
+                run, cached.getGeneration(), cached.getPosition() + cached.getEntriesCount() - 1);
+    TaskToken token = TaskToken.newBuilder().setCounter(++taskCounter).build();
+    link.credits--;
+    link.runIdsByToken.put(token, run.getRunId());
+    return task.setToken(token).setIsolated(isolatedRunIds.contains(run.getRunId())).build();
+  }
+
+  private boolean deliverMessage(RunHandle run) {
+    Delivery delivery = engine.getNextDelivery(run);
+    if (delivery == null) {
+      return false;
+    }
+    var completion =
+        CompleteDelivery.newBuilder()
+            .setInstanceId(delivery.instanceId())
+            .setDeliveryId(delivery.deliveryId())
+            .setResult(apply(delivery.command()));
+    var command = Command.newBuilder().setRunId(run.getRunId()).setCompleteDelivery(completion);
+    return apply(command.build()).getCode() == ResultCode.RESULT_CODE_OK;
+  }
+
+  private RunHandle getRun(String runId) {
+    RunHandle run = runs.computeIfAbsent(runId, engine::pinRun);
+    if (run.beginLoad()) {
+      run.completeLoad(null);
+    }
+    return run;
+  }
+
+  @Override
+  public Connection connect(String address, ConnectionHandler handler) {
+    link = new Link(handler);
+    return link;
+  }
+
+  @Override
+  public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory) {
+    throw new UnsupportedOperationException("a worker does not listen");
+  }
+
+  @Override
+  public void onDue(Table index, RunHandle run, long dueTime) {}
+
+  @Override
+  public void onClosed(RunHandle run) {}
+
+  /** The store is empty, because the engine's writes are never drained. */
+  @Override
+  public byte[] get(Table table, byte[] key) {
+    return null;
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    throw new UnsupportedOperationException("commands do not scan");
+  }
+
+  private final class Link implements Connection {
+    final ConnectionHandler handler;
+    final Map<TaskToken, String> runIdsByToken = new HashMap<>();
+    int credits;
+
+    Link(ConnectionHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void send(MessageLite message) {
+      var frame = (ClientFrame) message;
+      receivedFrames.add(frame);
+      var answer = NodeFrame.newBuilder();
+      frame.getRequestsList().forEach(request -> answer.addResponses(execute(request)));
+      frame.getReleasedTasksList().forEach(runIdsByToken::remove);
+      credits = Math.max(0, credits + frame.getCredits());
+      assignTasks(answer);
+      deliver(answer.build());
+    }
+
+    private Response execute(Request request) {
+      var response = Response.newBuilder().setId(request.getId());
+      if (request.hasQuery()) {
+        return response.setQueryResult(query(request.getQuery())).build();
+      }
+      CommandResult result = apply(request.getCommand());
+      if (!result.getTaskContinues()) {
+        runIdsByToken.remove(request.getTaskToken());
+        if (request.getHandlerCached()) {
+          cachedCommits.put(request.getCommand().getRunId(), request.getCommand().getCommit());
+        }
+      }
+      return response.setResult(result).build();
+    }
+
+    void deliver(NodeFrame frame) {
+      loop.execute(
+          () -> {
+            try {
+              handler.onFrame(this, frame.toByteArray());
+            } catch (InvalidProtocolBufferException e) {
+              throw new AssertionError(e);
+            }
+          });
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean enabled) {}
+
+    @Override
+    public void close() {
+      if (this.equals(link)) {
+        link = null;
+        loop.execute(() -> handler.onClose(this, null));
+      }
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Step;
+import dev.mailrun.sdk.workflow.StepOptions;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What depends on handler threads: the cache, timeouts, concurrency and lost tasks. */
+final class ThreadedWorkerTest {
+  private static final EventKey<Integer> NUMBER = EventKey.of("number", Integer.class);
+
+  private final WorkerHarness harness = new WorkerHarness(true);
+  private final AtomicInteger executionCount = new AtomicInteger();
+
+  @AfterEach
+  void closeHarness() {
+    harness.close();
+  }
+
+  private int sumUntilZero(WorkflowContext context, Integer unused) {
+    executionCount.incrementAndGet();
+    int sum = 0;
+    while (true) {
+      int number = context.waitFor(NUMBER).payload();
+      if (number == 0) {
+        return sum;
+      }
+      sum += context.step("add", Integer.class, step -> number);
+    }
+  }
+
+  @Test
+  void longRunResumesWithoutReplay() {
+    harness.run(this::sumUntilZero);
+    IntStream.range(0, 40).forEach(index -> harness.send(NUMBER, 1));
+    int countBeforeResumes = executionCount.get();
+    IntStream.range(0, 40).forEach(index -> harness.send(NUMBER, 1));
+    harness.send(NUMBER, 0);
+    assertThat(harness.getResultJson()).isEqualTo("80");
+    assertThat(executionCount).hasValue(countBeforeResumes);
+  }
+
+  @Test
+  void evictedHandlersReplayFromTheTop() {
+    harness.setLimits(8, 1 << 20, 1);
+    harness.run(this::sumUntilZero);
+    harness.submitStart("other", null);
+    for (int index = 0; index < 40; index++) {
+      harness.send(NUMBER, 1);
+      harness.submitSend("other", NUMBER, 1);
+      harness.waitUntilIdle();
+    }
+    int countBeforeResume = executionCount.get();
+    harness.send(NUMBER, 0);
+    assertThat(harness.getResultJson()).isEqualTo("40");
+    assertThat(executionCount).hasValue(countBeforeResume + 1);
+  }
+
+  @Test
+  void attemptTimeoutInterruptsTheStepAndRetries() {
+    var interrupted = new AtomicBoolean();
+    var options = StepOptions.DEFAULT.withAttemptTimeout(Duration.ofMillis(300)).withMaxAttempts(2);
+    harness.run(
+        (context, unused) ->
+            context.step(
+                "slow",
+                Integer.class,
+                options,
+                step -> {
+                  try {
+                    Thread.sleep(Duration.ofHours(1));
+                    return 0;
+                  } finally {
+                    interrupted.set(true);
+                  }
+                }));
+    harness.advanceTime(Duration.ofSeconds(1));
+    harness.waitUntil(interrupted::get);
+    assertThat(harness.describe().getHistoryLength()).isEqualTo(3);
+    assertThat(harness.describe().getFailure().getMessage())
+        .endsWith("exceeded attemptTimeout PT0.3S");
+  }
+
+  @Test
+  void parallelStepsOverlap() {
+    var barrier = new CyclicBarrier(3);
+    Step<Boolean> meet = Step.of("meet", Boolean.class, step -> barrier.await() >= 0);
+    harness.run((context, unused) -> context.parallel(List.of(meet, meet, meet)));
+    assertThat(harness.getResultJson()).isEqualTo("[true,true,true]");
+  }
+
+  @Test
+  void handlerThatSwallowsSuspensionInALoopIsParked() {
+    harness.run(
+        (context, unused) -> {
+          while (true) {
+            try {
+              return context.waitFor(NUMBER).payload();
+            } catch (Throwable suspension) {
+              executionCount.incrementAndGet();
+            }
+          }
+        });
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(harness.describe().getFailure().getType()).isEqualTo("SuspensionCaught");
+  }
+
+  @Test
+  void taskOfAClosedConnectionStartsNoStep() {
+    var firstExecutionMayProceed = new CountDownLatch(1);
+    var finishedCount = new AtomicInteger();
+    var stepCount = new AtomicInteger();
+    harness.deploy(
+        (context, unused) -> {
+          if (executionCount.incrementAndGet() == 1) {
+            firstExecutionMayProceed.await();
+          }
+          try {
+            return context.step("ship", Integer.class, step -> stepCount.incrementAndGet());
+          } finally {
+            finishedCount.incrementAndGet();
+          }
+        });
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntil(() -> executionCount.get() == 1);
+    harness.update(EngineNode::disconnect);
+    harness.waitUntilIdle();
+    firstExecutionMayProceed.countDown();
+    harness.waitUntil(() -> finishedCount.get() == 2);
+    assertThat(stepCount).hasValue(1);
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1000000, false, 3", "100, 1, false, 1", "100, 1000000, true, 1"})
+  void boundsConcurrentHandlers(
+      int maxConcurrentTasks, long maxTaskBytes, boolean isolated, int expectedPeak) {
+    var peak = new AtomicInteger();
+    harness.setLimits(maxConcurrentTasks, maxTaskBytes, 0);
+    List<String> runIds = IntStream.range(0, 20).mapToObj(index -> "run-" + index).toList();
+    harness.update(node -> node.isolatedRunIds.addAll(isolated ? runIds : List.of()));
+    runIds.forEach(runId -> harness.submitStart(runId, null));
+    harness.deploy(
+        (context, unused) ->
+            context.step(
+                "work",
+                Integer.class,
+                step -> {
+                  peak.accumulateAndGet(executionCount.incrementAndGet(), Math::max);
+                  Thread.sleep(5);
+                  return executionCount.decrementAndGet();
+                }));
+    harness.waitUntilIdle();
+    assertThat(peak.get()).isBetween(1, expectedPeak);
+    assertThat(runIds).allMatch(runId -> harness.describe(runId).hasResult());
+  }
+
+  @Test
+  void isolatedTaskIsAnnouncedBeforeItRunsAndReleasedOnStop() {
+    var announcedCount = new AtomicInteger(-1);
+    var stepMayEnd = new CountDownLatch(1);
+    harness.update(node -> node.isolatedRunIds.add(WorkerHarness.RUN_ID));
+    harness.deploy(
+        (context, unused) -> {
+          announcedCount.set(
+              harness.getFrames().stream()
+                  .mapToInt(ClientFrame::getStartedIsolatedTasksCount)
+                  .sum());
+          context.step("block", step -> stepMayEnd.await());
+          return null;
+        });
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntil(() -> announcedCount.get() >= 0);
+    harness.stopWorker();
+    stepMayEnd.countDown();
+    assertThat(announcedCount).hasValue(1);
+    assertThat(harness.getFrames().getLast().getReleasedTasksCount()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.mailrun.sdk.workflow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compiles the Java blocks of docs/workflows.md, which are the members of one class. */
+final class ManualTest {
+  private static final String HEADER =
+      """
+      import dev.mailrun.sdk.*;
+      import dev.mailrun.sdk.worker.*;
+      import dev.mailrun.sdk.workflow.*;
+      import java.time.*;
+      import java.util.*;
+      class Manual {
+      """;
+
+  @Test
+  void everyJavaBlockCompiles(@TempDir Path directory) throws IOException {
+    String manual = Files.readString(Path.of("..", "docs", "workflows.md"));
+    List<String> blocks =
+        Pattern.compile("```java\n(.*?)```", Pattern.DOTALL)
+            .matcher(manual)
+            .results()
+            .map(match -> match.group(1))
+            .toList();
+    assertThat(blocks).isNotEmpty();
+    Path file =
+        Files.writeString(directory.resolve("Manual.java"), HEADER + String.join("", blocks) + "}");
+    var errors = new ByteArrayOutputStream();
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, "--release", "21", file.toString());
+    assertThat(exitCode).as(errors.toString(UTF_8)).isZero();
+  }
+}
