@@ -121,7 +121,7 @@ final class JoinedMember {
   boolean isReady() {
     Topology topology = history.getTopology();
     caughtUp = caughtUp || topology.getMap().getPartitionsList().stream().allMatch(this::isServed);
-    return caughtUp && topology.findNode(nodeId) != null && clock.getInterval() != null;
+    return caughtUp && topology.findNode(nodeId) != null && clock.isAvailable();
   }
 
   void shutDown(Runnable onStopped) {

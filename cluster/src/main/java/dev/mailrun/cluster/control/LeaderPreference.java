@@ -48,7 +48,7 @@ public final class LeaderPreference {
       next.put(groupId, new Stability(replica.term(), Math.min(tickCount, STABLE_TICKS)));
       if (tickCount >= STABLE_TICKS
           && isPreferred(groupId, context.getNodeId())
-          && context.clock().getInterval() != null) {
+          && context.clock().isAvailable()) {
         channel.send(
             replica.leaderNodeId(),
             ControlMessage.newBuilder().setLeadershipRequestGroupId(groupId));

@@ -7,6 +7,11 @@ public interface ClusterClock {
   /** Returns the current bounds, or null while they are not confirmed. */
   @Nullable Interval getInterval();
 
+  /** Returns whether the bounds are confirmed, apart from a confirmation of one round trip. */
+  default boolean isAvailable() {
+    return getInterval() != null;
+  }
+
   /** Milliseconds since the epoch, rounded outward: earliest ≤ true time ≤ latest. */
   record Interval(long earliest, long latest) {}
 }

@@ -95,6 +95,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
         Math.ceilDiv(now + agreement.upper() + drift, NANOS_PER_MILLI));
   }
 
+  @Override
+  public boolean isAvailable() {
+    return nextRound != null
+        && steadyClock.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED
+        && steadyClock.getTimeSinceAgreement() <= pauseThresholdNanos;
+  }
+
   /** Returns how far this node's wall clock is ahead of its estimate of cluster time. */
   public long getWallClockErrorMillis() {
     return (steadyClock.getWallOffset().lower() - steadyClock.getOffset()) / NANOS_PER_MILLI;
@@ -110,7 +117,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
 
   /** Starts over if the monotonic clock may have lost or gained time, and returns its time. */
   private long checkContinuity() {
-    boolean stepped = steadyClock.hasWallSteppedForward();
+    boolean stepped = steadyClock.hasWallStepped();
     long now = steadyClock.getMonotonicTime();
     if (!stepped && now - roundTime <= pauseThresholdNanos) {
       return now;
@@ -164,7 +171,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       sendReply(nodeId, message);
     } else if (message.getSession() == session
         && now - message.getRequestTimeNanos() <= settings.getSampleLifetimeNanos()) {
-      samples.add(nodeId, PeerSample.fromReply(message, now));
+      PeerSample sample = PeerSample.fromReply(message, now);
+      steadyClock.catchUpIfConfirmedBy(sample);
+      samples.add(nodeId, sample);
       updateAgreement();
     }
   }

@@ -69,6 +69,10 @@ final class SteadyClock {
     return offset;
   }
 
+  long getTimeSinceAgreement() {
+    return getMonotonicTime() - agreementTime;
+  }
+
   OffsetRange getVote() {
     return new OffsetRange(offset, offset).widen(READING_ERROR_NANOS);
   }
@@ -89,12 +93,15 @@ final class SteadyClock {
   }
 
   /**
-   * Returns whether the wall clock has gained on the monotonic clock since {@link
-   * #followWallClock}, as it does when a virtual machine resumes. If the thread is preempted
-   * between the two reads, the wall clock appears to have lost, so there is no false positive.
+   * Returns whether the wall clock has stepped since {@link #followWallClock}. It gains when a
+   * virtual machine resumes, and a backward step could hide that gain. A thread that is preempted
+   * between the two reads also sees a loss, so a loss is measured again.
    */
-  boolean hasWallSteppedForward() {
-    return readWallNanos() - getMonotonicTime() > wallOffset.upper() + GAIN_THRESHOLD_NANOS;
+  boolean hasWallStepped() {
+    long reading = readWallNanos() - getMonotonicTime();
+    long lowestExpected = wallOffset.lower() - NANOS_PER_MILLI - GAIN_THRESHOLD_NANOS;
+    return reading > wallOffset.upper() + GAIN_THRESHOLD_NANOS
+        || (reading < lowestExpected && measureWallOffset().upper() < lowestExpected);
   }
 
   /** Reads the wall clock and moves toward it, unless it is in quarantine. */
@@ -142,6 +149,17 @@ final class SteadyClock {
     OffsetRange ownRange = getVote().widen(getUncertainty(getMonotonicTime()));
     return peer.steadyOffset().lower() > ownRange.upper()
         && peer.steadyOffset().overlaps(ownRange.extendUpper(possibleLag));
+  }
+
+  /**
+   * Steps to the wall clock if a peer's steady clock is ahead of this one and shows the same time.
+   * The peer proves that the wall clock's gain was a suspension, even if it is outvoted.
+   */
+  void catchUpIfConfirmedBy(PeerSample peer) {
+    OffsetRange peerOffset = peer.steadyOffset();
+    if (peer.hasSynchronized() && peerOffset.lower() > offset && peerOffset.overlaps(wallOffset)) {
+      offset = peerOffset.clamp(wallOffset.lower());
+    }
   }
 
   /** Takes the peer's time, unless the peer considers this clock's time possible. */
