@@ -59,8 +59,9 @@ final class Simulation {
   /** Throws a {@link dev.mailrun.simulator.history.Violation} if the system breaks a promise. */
   static Result run(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
     Simulation simulation = new Simulation(seed, traceOutput);
-    simulation.cluster.form();
+    simulation.cluster.initialize();
     simulation.faults.takeOldBackups();
+    simulation.cluster.startWorkers();
     simulation.scheduler.runFor(WARM_UP);
     scenario.run(simulation);
     simulation.finish();

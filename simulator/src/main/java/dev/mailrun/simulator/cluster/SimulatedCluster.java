@@ -74,8 +74,8 @@ public final class SimulatedCluster {
     return task -> loop.execute(() -> task.accept(client));
   }
 
-  /** Starts the nodes, initializes the cluster as an operator does, and starts the workers. */
-  public void form() {
+  /** Starts the nodes, and asks them to form a cluster as an operator does. */
+  public void initialize() {
     nodes.forEach(SimulatedNode::start);
     scheduler.runFor(POLL_INTERVAL);
     var init =
@@ -84,6 +84,10 @@ public final class SimulatedCluster {
             .setPartitionCount(shape.partitionCount())
             .setExpectedNodeCount(shape.nodeCount());
     executeAdminRequest(nodes.getFirst(), AdminRequest.newBuilder().setInit(init).build(), _ -> {});
+  }
+
+  /** Waits until every node is ready, and then starts the workers. */
+  public void startWorkers() {
     waitUntil(
         "the cluster forms",
         () -> nodes.stream().allMatch(SimulatedNode::isReady),

@@ -8,6 +8,7 @@ import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Clients;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,12 @@ import java.util.stream.Stream;
  */
 public final class FaultSchedule {
   private static final int MAX_FAULT_COUNT = 12;
+  private static final List<FaultKind> PIVOT_FAULTS =
+      List.of(
+          FaultKind.POWER_LOSS,
+          FaultKind.POWER_LOSS,
+          FaultKind.EMPTY_DISK,
+          FaultKind.RESTORED_OLD_VOLUME);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** Enough for a restarted node to hear from every peer. */
@@ -56,9 +63,23 @@ public final class FaultSchedule {
     return injectedCounts;
   }
 
-  /** Call it while the cluster forms, so that every peer learns of a later state of each node. */
+  /** Copies each disk when it has its first replica, so that every peer learns of a later state. */
   public void takeOldBackups() {
-    faults.listNodes().forEach(node -> faults.takeBackup(FaultKind.RESTORED_OLD_VOLUME, node));
+    List<SimulatedNode> remaining = new ArrayList<>(faults.listNodes());
+    scheduler.runUntil(
+        () -> {
+          remaining.removeIf(this::takeOldBackup);
+          return remaining.isEmpty();
+        },
+        Duration.ofSeconds(1));
+  }
+
+  private boolean takeOldBackup(SimulatedNode node) {
+    boolean hasReplica = !node.listReplicas().isEmpty();
+    if (hasReplica) {
+      faults.takeBackup(FaultKind.RESTORED_OLD_VOLUME, node);
+    }
+    return hasReplica;
   }
 
   /** Plans faults of a few random kinds, so that rare combinations repeat within one seed. */
@@ -83,7 +104,9 @@ public final class FaultSchedule {
 
   private void injectRandomly(FaultKind kind) {
     Duration duration = faults.draw(DURATIONS).draw(random);
-    if (random.nextInt(3) == 0) {
+    if (random.nextInt(10) == 0) {
+      switchQuorum(duration);
+    } else if (random.nextInt(3) == 0) {
       clients.onNextAcceptance(
           run ->
               cluster.findLeader(run.getRunId()).ifPresent(node -> inject(kind, node, duration)));
@@ -92,17 +115,49 @@ public final class FaultSchedule {
     }
   }
 
-  /** Injects a fault that ends after {@code duration}, or with {@link #heal}. */
-  public void inject(FaultKind kind, SimulatedNode node, Duration duration) {
-    if (healed) {
+  /**
+   * Lets a bare majority accept a send, and then makes another majority take over. The two overlap
+   * in one node, which loses power or data at that moment.
+   */
+  private void switchQuorum(Duration duration) {
+    List<SimulatedNode> nodes = new ArrayList<>(faults.listNodes());
+    Collections.shuffle(nodes, random);
+    int minorityCount = cluster.getShape().replicationFactor() / 2;
+    if (nodes.size() <= 2 * minorityCount) {
       return;
+    }
+    SimulatedNode pivot = nodes.removeLast();
+    List<Runnable> reconnectActions = new ArrayList<>();
+    for (SimulatedNode laggard : nodes.subList(0, minorityCount)) {
+      reconnectActions.add(inject(FaultKind.ISOLATE_NODE, laggard, Duration.ofSeconds(4)));
+    }
+    reconnectActions.add(
+        random.nextBoolean()
+            ? inject(FaultKind.SLOW_DISK, pivot, Duration.ofSeconds(4))
+            : () -> {});
+    Runnable switchOver =
+        () -> {
+          for (SimulatedNode holder : nodes.subList(minorityCount, 2 * minorityCount)) {
+            inject(FaultKind.ISOLATE_NODE, holder, duration.plusSeconds(2));
+          }
+          inject(faults.draw(PIVOT_FAULTS), pivot, Duration.ofMillis(10));
+          reconnectActions.forEach(Runnable::run);
+        };
+    scheduler.schedule(
+        DURATIONS.get(1).draw(random), () -> clients.onNextAcceptance(_ -> switchOver.run()));
+  }
+
+  /** Injects a fault that ends after {@code duration}, with {@link #heal} or with the result. */
+  public Runnable inject(FaultKind kind, SimulatedNode node, Duration duration) {
+    if (healed) {
+      return Faults.SKIPPED;
     }
     if (scheduler.getNowNanos() < exclusiveUntilNanos
         || (kind.isLocallyInvisible() && !isQuiet())) {
       scheduler.schedule(RETRY_DELAY, () -> inject(kind, node, duration));
-    } else {
-      begin(kind, node, kind.isLocallyInvisible() ? duration.dividedBy(10) : duration);
+      return Faults.SKIPPED;
     }
+    return begin(kind, node, kind.isLocallyInvisible() ? duration.dividedBy(10) : duration);
   }
 
   private boolean isQuiet() {
@@ -111,10 +166,10 @@ public final class FaultSchedule {
             .allMatch(node -> node.getUptime().compareTo(WITNESS_TIME) > 0 && !node.hasSlowDisk());
   }
 
-  private void begin(FaultKind kind, SimulatedNode node, Duration duration) {
+  private Runnable begin(FaultKind kind, SimulatedNode node, Duration duration) {
     Runnable endAction = faults.inject(kind, node);
     if (endAction.equals(Faults.SKIPPED)) {
-      return;
+      return endAction;
     }
     if (kind.isLocallyInvisible()) {
       exclusiveUntilNanos = scheduler.getNowNanos() + duration.plus(WITNESS_TIME).toNanos();
@@ -127,13 +182,14 @@ public final class FaultSchedule {
           endAction.run();
         };
     endActions.add(tracedEndAction);
-    scheduler.schedule(
-        duration,
+    Runnable endOnce =
         () -> {
           if (endActions.remove(tracedEndAction)) {
             tracedEndAction.run();
           }
-        });
+        };
+    scheduler.schedule(duration, endOnce);
+    return endOnce;
   }
 
   /**
@@ -150,15 +206,10 @@ public final class FaultSchedule {
     if (keepOneNodeDown && !hasDataLoss) {
       cluster.getNodes().stream()
           .filter(node -> node.getUptime().isZero())
-          .filter(_ -> cluster.getNodes().stream().allMatch(FaultSchedule::hasCorrectClock))
           .findFirst()
           .ifPresent(SimulatedNode::losePower);
     }
     scheduler.trace("HEALTHY");
-  }
-
-  private static boolean hasCorrectClock(SimulatedNode node) {
-    return node.getMachine().getClock().isWallCorrect();
   }
 
   /** Starts every node that is down and was not destroyed. */

@@ -36,6 +36,7 @@ final class Faults {
   private final SimulatedNetwork network;
   private final SplittableRandom random;
   private final DataLossBudget dataLossBudget;
+  private final ClockBudget clockBudget;
   private final Map<FaultKind, Map<SimulatedNode, NodeStorage>> backups =
       new EnumMap<>(FaultKind.class);
   private final List<SimulatedNode> destroyedNodes = new ArrayList<>();
@@ -47,6 +48,7 @@ final class Faults {
     this.network = cluster.getNetwork();
     this.random = random;
     this.dataLossBudget = new DataLossBudget(cluster);
+    this.clockBudget = new ClockBudget(cluster);
   }
 
   /** Returns the nodes that were not destroyed. */
@@ -87,7 +89,7 @@ final class Faults {
       case CLUSTER_POWER_LOSS -> cutClusterPower();
       case GRACEFUL_RESTART -> restartAfter(node, node::shutDown);
       case PAUSE_NODE -> pause(node.getProcess(), false);
-      case SUSPEND_MACHINE -> canBreakClock(node) ? pause(node.getProcess(), true) : SKIPPED;
+      case SUSPEND_MACHINE -> suspend(node);
       case ISOLATE_NODE -> network.partition(target, listNodeMachines());
       case ONE_WAY_PARTITION ->
           random.nextBoolean()
@@ -174,6 +176,15 @@ final class Faults {
     return process::resume;
   }
 
+  private Runnable suspend(SimulatedNode node) {
+    SimulatedProcess process = node.getProcess();
+    if (process == null || !clockBudget.canBreakClock(node)) {
+      return SKIPPED;
+    }
+    clockBudget.recordSuspension(node, process);
+    return pause(process, true);
+  }
+
   private Runnable partitionRandomly() {
     List<Machine> side = new ArrayList<>();
     List<Machine> otherSide = new ArrayList<>();
@@ -245,7 +256,7 @@ final class Faults {
   }
 
   private Runnable destroy(SimulatedNode node) {
-    if (hasDestroyedNode() || !canBreakClock(node) || !dataLossBudget.tryCharge(node)) {
+    if (hasDestroyedNode() || !dataLossBudget.tryCharge(node)) {
       return SKIPPED;
     }
     node.losePower();
@@ -257,15 +268,9 @@ final class Faults {
     return draw(CLOCK_JUMPS).multipliedBy(random.nextBoolean() ? 1 : -1);
   }
 
-  /** The promises assume that at most one node has a wrong clock. */
-  private boolean canBreakClock(SimulatedNode node) {
-    return cluster.getNodes().stream()
-        .allMatch(other -> other.equals(node) || other.getMachine().getClock().isWallCorrect());
-  }
-
   /** Half of the wrong clocks stay wrong, which must cause no lasting delay. */
   private Runnable breakClock(SimulatedNode node, Duration error, double drift) {
-    if (!canBreakClock(node)) {
+    if (!clockBudget.canBreakClock(node)) {
       return SKIPPED;
     }
     scheduler.trace(node, "has a clock error of", error, "and a drift of", drift);
