@@ -7,6 +7,9 @@ import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.AppliedState;
+import dev.mailrun.replication.proto.Checkpoint;
+import dev.mailrun.replication.proto.EncodedRows;
+import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.GroupOutline;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import java.util.List;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Applier implements Replica {
   /** Leaves room for the envelope in a frame of the peer connection. */
   private static final int MAX_COMMAND_BYTES = 15 << 20;
+
+  private static final int MAX_SHARED_CHECKPOINT_BYTES = 8 << 20;
 
   /** Application pauses at this multiple of the checkpoint size. */
   private static final int MAX_DIRTY_CHECKPOINTS = 4;
@@ -30,6 +35,7 @@ final class Applier implements Replica {
   private final Group group;
   private final SlotRange slots;
   private final ReadQueue reads = new ReadQueue();
+  private final CheckpointInbox inbox;
   private final StateMachine machine;
   private Membership membership;
   private GroupOutline outline;
@@ -48,6 +54,9 @@ final class Applier implements Replica {
   private boolean checkpointRequested;
   private boolean checkpointInFlight;
 
+  /** The checkpoint in flight is the leader's, so the state machine is out of date. */
+  private boolean reloadPending;
+
   Applier(HostContext context, Group group, AppliedState state) {
     this.context = context;
     this.settings = context.settings.apply();
@@ -65,6 +74,8 @@ final class Applier implements Replica {
     checkpointDueNanos = context.getNanoTime();
     List<Entry> splits = group.log.findEntries(Entry.Type.HOST, appliedIndex, group.getLastIndex());
     splitIndex = splits.isEmpty() ? Long.MAX_VALUE : splits.getFirst().index();
+    inbox = new CheckpointInbox(settings, context.getNanoTime());
+    inbox.requireExecution(group.getLastIndex());
     machine = context.factory.create(this, state.getMetadata());
   }
 
@@ -104,6 +115,9 @@ final class Applier implements Replica {
   }
 
   void onAppended(Entry entry) {
+    if (entry.type() == Entry.Type.HOST || entry.type() == Entry.Type.MEMBERSHIP) {
+      inbox.requireExecution(entry.index());
+    }
     if (entry.type() == Entry.Type.HOST) {
       splitIndex = Math.min(splitIndex, entry.index());
     }
@@ -156,7 +170,7 @@ final class Applier implements Replica {
 
   void announceEntries() {
     EntryCache cache = group.log.cache;
-    long lastIndex = closed ? 0 : Math.min(cache.getLastIndex(), splitIndex - 1);
+    long lastIndex = Math.min(getExecutionLimit(), Math.min(cache.getLastIndex(), splitIndex - 1));
     while (announcedIndex < lastIndex
         && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex)
             < settings.announceBytes()) {
@@ -167,12 +181,75 @@ final class Applier implements Replica {
     }
   }
 
-  /** Only synced entries are applied, so the store is never ahead of the log. */
   private boolean isNextEntryReady() {
+    return appliedIndex < Math.min(getExecutionLimit(), getApplicableIndex());
+  }
+
+  /** Only synced entries are applied, so the store is never ahead of the log. */
+  private long getApplicableIndex() {
     RaftNode raft = group.getRaft();
-    return !closed
-        && raft != null
-        && appliedIndex < Math.min(raft.getCommitIndex(), raft.getDurableIndex());
+    return closed || raft == null ? 0 : Math.min(raft.getCommitIndex(), raft.getDurableIndex());
+  }
+
+  private long getExecutionLimit() {
+    if (closed || reloadPending) {
+      return 0;
+    }
+    return followsCheckpoints() ? inbox.getExecutionLimit() : Long.MAX_VALUE;
+  }
+
+  private boolean followsCheckpoints() {
+    int leaderId = getLeaderNodeId();
+    return machine instanceof StateMachine.Reloadable
+        && leaderId != 0
+        && leaderId != context.nodeId;
+  }
+
+  void onCheckpoint(Checkpoint checkpoint) {
+    if (followsCheckpoints() && RowCodec.isIntact(checkpoint.getRows())) {
+      inbox.add(checkpoint);
+    }
+  }
+
+  /** Stores the leader's next checkpoint if it fits, or else chooses entries to execute. */
+  void followCheckpoints() {
+    long applicableIndex = getApplicableIndex();
+    if (!followsCheckpoints() || reloadPending || applicableIndex < appliedIndex) {
+      return;
+    }
+    Checkpoint next = inbox.findNext(appliedIndex);
+    if (next != null && checkpointIndex < appliedIndex) {
+      checkpointRequested = true;
+    } else if (next != null && !checkpointInFlight && next.getIndex() <= applicableIndex) {
+      inbox.removeNext(context.getNanoTime());
+      if (group.getTerm(next.getIndex()) == next.getTerm()) {
+        adoptCheckpoint(next);
+      }
+    } else {
+      EntryCache cache = group.log.cache;
+      long backlogBytes = cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(applicableIndex);
+      inbox.limitBacklog(applicableIndex, backlogBytes, context.getNanoTime());
+    }
+  }
+
+  private void adoptCheckpoint(Checkpoint checkpoint) {
+    appliedIndex = checkpoint.getIndex();
+    announcedIndex = appliedIndex;
+    checkpointIndex = appliedIndex;
+    checkpointInFlight = true;
+    reloadPending = true;
+    AppliedState state = describeState(checkpoint.getMetadata());
+    context.writeStore(
+        store -> store.write(addState(RowCodec.decode(checkpoint.getRows()), state)),
+        () -> {
+          checkpointInFlight = false;
+          reloadPending = false;
+          waitingForData = false;
+          if (!closed) {
+            group.onStored(state.getIndex());
+            ((StateMachine.Reloadable) machine).reload(state.getMetadata());
+          }
+        });
   }
 
   /** Applies one entry other than a split. Returns its size, or 0 if none can be applied now. */
@@ -222,9 +299,9 @@ final class Applier implements Replica {
 
   /** Writes the state machine's changes and the applied index in one atomic batch. */
   void startCheckpoint() {
-    long index = appliedIndex;
+    long previousIndex = checkpointIndex;
     long intervalNanos = settings.checkpointInterval().toNanos();
-    checkpointIndex = index;
+    checkpointIndex = appliedIndex;
     checkpointDueNanos =
         context.getNanoTime()
             + context.environment.random().nextLong(intervalNanos * 3 / 4, intervalNanos * 5 / 4);
@@ -232,22 +309,64 @@ final class Applier implements Replica {
     checkpointInFlight = true;
     WriteBatch batch = new WriteBatch();
     AppliedState state = drainState(batch);
-    Records.putReplica(batch, group.id, ReplicaRecord.newBuilder().setState(state).build());
-    context.writeStore(
-        store -> store.write(batch),
+    boolean shared =
+        leadingTerm != 0
+            && machine instanceof StateMachine.Reloadable
+            && previousIndex < appliedIndex
+            && membership.getMembers().size() > 1
+            && batch.getSizeBytes() <= MAX_SHARED_CHECKPOINT_BYTES;
+    context.tasks.call(
+        context.environment.executors().storeWriter(),
         () -> {
+          context.environment.store().write(addState(batch, state));
+          return shared ? RowCodec.encode(batch) : EncodedRows.getDefaultInstance();
+        },
+        rows -> {
           checkpointInFlight = false;
           if (!closed) {
-            group.onStored(index);
+            group.onStored(state.getIndex());
             machine.onWritesStored();
+          }
+          if (shared) {
+            shareCheckpoint(previousIndex, state, rows);
           }
         });
   }
 
+  /** A follower that is behind or congested gets none, and executes the entries. */
+  private void shareCheckpoint(long previousIndex, AppliedState state, EncodedRows rows) {
+    Checkpoint.Builder checkpoint =
+        Checkpoint.newBuilder()
+            .setPreviousIndex(previousIndex)
+            .setIndex(state.getIndex())
+            .setTerm(state.getTerm())
+            .setMetadata(state.getMetadata())
+            .setRows(rows);
+    GroupMessage message = group.createMessage().setCheckpoint(checkpoint).build();
+    RaftNode leader = group.getLeader();
+    for (int nodeId : membership.getMembers()) {
+      if (leader != null
+          && nodeId != context.nodeId
+          && leader.getMatchIndex(nodeId) >= previousIndex
+          && context.environment.messenger().isWritable(nodeId)) {
+        context.peers.send(nodeId, message);
+      }
+    }
+  }
+
+  private WriteBatch addState(WriteBatch batch, AppliedState state) {
+    Records.putReplica(batch, group.id, ReplicaRecord.newBuilder().setState(state).build());
+    return batch;
+  }
+
   /** Moves the state machine's changes to {@code batch}, and describes the resulting state. */
   AppliedState drainState(WriteBatch batch) {
+    return describeState(machine.drainWrites(batch));
+  }
+
+  private AppliedState describeState(ByteString metadata) {
     return AppliedState.newBuilder()
-        .setMetadata(machine.drainWrites(batch))
+        .setMetadata(metadata)
         .setIndex(appliedIndex)
         .setTerm(group.getTerm(appliedIndex))
         .setSlots(outline.getSlots())

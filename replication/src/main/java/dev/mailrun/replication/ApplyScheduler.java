@@ -37,6 +37,7 @@ final class ApplyScheduler {
       if (applier != null) {
         group.observeRaft();
         applier.updateLeadership();
+        applier.followCheckpoints();
         runnable.add(applier);
       }
     }

@@ -107,7 +107,7 @@ final class MessageCodec {
       }
       case TIMEOUT_NOW -> new Message.TimeoutNow(term);
       case RECOVERED -> new Message.Recovered(term, wire.getRecovered().getRecoveryId());
-      case SNAPSHOT_REQUEST, SNAPSHOT_CHUNK, SNAPSHOT_REPLY, BODY_NOT_SET -> null;
+      case SNAPSHOT_REQUEST, SNAPSHOT_CHUNK, SNAPSHOT_REPLY, CHECKPOINT, BODY_NOT_SET -> null;
     };
   }
 

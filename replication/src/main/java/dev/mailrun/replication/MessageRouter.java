@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Message;
@@ -47,7 +48,9 @@ final class MessageRouter implements PeerMessenger.Receiver {
     if (context.stopped) {
       return;
     }
-    PeerBatch batch = PeerBatch.parseFrom(data);
+    CodedInputStream input = data.newCodedInput();
+    input.enableAliasing(true);
+    PeerBatch batch = PeerBatch.parser().parseFrom(input);
     if (context.peers.admit(nodeId, batch, mark -> onDataLost(nodeId, mark.getGeneration()))) {
       for (GroupMessage message : batch.getMessagesList()) {
         route(nodeId, message);
@@ -99,6 +102,8 @@ final class MessageRouter implements PeerMessenger.Receiver {
       snapshotSender.start(new SnapshotSender.Target(group, senderId));
     } else if (group.getApplier() == null) {
       routeToStatelessMember(group, senderId, message);
+    } else if (message.hasCheckpoint()) {
+      group.getApplier().onCheckpoint(message.getCheckpoint());
     } else if (!message.hasAppend() || !group.getApplier().isBacklogged()) {
       deliver(group, senderId, message);
     }
@@ -121,7 +126,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
     boolean predatesRemoval =
         message.hasOutline()
             && message.getOutline().getConfigurationVersion() <= group.removedVersion;
-    if (message.hasAppend() || predatesRemoval) {
+    if (message.hasAppend() || message.hasCheckpoint() || predatesRemoval) {
       return;
     }
     deliver(group, senderId, message);

@@ -1,8 +1,5 @@
 package dev.mailrun.replication;
 
-import com.google.protobuf.ByteString;
-import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
@@ -10,7 +7,6 @@ import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.replication.proto.SnapshotReply;
-import dev.mailrun.replication.proto.SnapshotRows;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,14 +115,14 @@ final class SnapshotReceiver {
   }
 
   private void writeChunk(Installation installation, SnapshotChunk chunk) {
-    if (SnapshotReader.computeChecksum(chunk.getRows()) != chunk.getChecksum()) {
+    if (!RowCodec.isIntact(chunk.getRows())) {
       LOG.warn("Snapshot chunk from node {} has a wrong checksum", installation.senderId);
       abort(installation);
       return;
     }
     installation.writing = true;
     context.writeStore(
-        store -> store.write(decodeRows(chunk.getRows())),
+        store -> store.write(RowCodec.decode(chunk.getRows())),
         () -> {
           if (chunk.getLast()) {
             lifecycle.installState(
@@ -135,23 +131,6 @@ final class SnapshotReceiver {
             onWritten(installation);
           }
         });
-  }
-
-  private static WriteBatch decodeRows(ByteString rows) {
-    WriteBatch batch = new WriteBatch();
-    for (SnapshotRows.Row row : Records.parse(SnapshotRows.parser(), rows).getRowsList()) {
-      batch.put(findTable(row), row.getKey().toByteArray(), row.getValue().toByteArray());
-    }
-    return batch;
-  }
-
-  private static Table findTable(SnapshotRows.Row row) {
-    for (Table table : SnapshotReader.TABLES) {
-      if (table.getFormatId() == row.getTableFormatId()) {
-        return table;
-      }
-    }
-    throw new IllegalStateException("a snapshot has unsupported table " + row.getTableFormatId());
   }
 
   private void onWritten(Installation installation) {

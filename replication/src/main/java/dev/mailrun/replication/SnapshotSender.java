@@ -125,7 +125,7 @@ final class SnapshotSender {
       long nowNanos = context.getNanoTime();
       long delayNanos = Math.max(0, nextSendNanos - nowNanos);
       long chunkNanos =
-          TimeUnit.SECONDS.toNanos(chunk.getRows().size())
+          TimeUnit.SECONDS.toNanos(chunk.getRows().getData().size())
               / context.settings.snapshots().bytesPerSecond();
       nextSendNanos = nowNanos + delayNanos + chunkNanos;
       context

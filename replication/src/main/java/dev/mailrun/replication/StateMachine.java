@@ -52,6 +52,18 @@ public interface StateMachine {
   /** Releases the instance, after {@link #onLeadershipEnd} if it was leading. */
   void close();
 
+  /**
+   * A state machine whose only effects are its writes and its metadata. A follower stores the
+   * leader's checkpoints instead of applying most entries.
+   */
+  interface Reloadable extends StateMachine {
+    /**
+     * Discards all cached state and announced entries, because the store now holds a later state.
+     * It is never called while the instance leads or has changes that are not stored.
+     */
+    void reload(ByteString metadata);
+  }
+
   /** Creates the state machine of a replica. */
   interface Factory {
     /** The metadata is that of the last checkpoint, or the initial value of a new group. */

@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * A state machine that stores each command as a key, and checks the host's side of the {@link
  * StateMachine} contract. Its metadata is a digest of all commands, which replicas must agree on.
  */
-final class KeySetMachine implements StateMachine {
+final class KeySetMachine implements StateMachine.Reloadable {
   private static final byte[] VALUE = new byte[100];
 
   final Replica replica;
@@ -36,7 +36,16 @@ final class KeySetMachine implements StateMachine {
     this.cluster = cluster;
     this.node = node;
     this.replica = replica;
-    this.digest = metadata.isEmpty() ? 0 : metadata.asReadOnlyByteBuffer().getLong();
+    reload(metadata);
+  }
+
+  @Override
+  public void reload(ByteString metadata) {
+    assertThat(leadingTerm).isZero();
+    assertThat(dirtyKeys).isEmpty();
+    assertThat(drainedKeys).isNull();
+    announced.clear();
+    digest = metadata.isEmpty() ? 0 : metadata.asReadOnlyByteBuffer().getLong();
   }
 
   /** Returns a command whose key is its first ten bytes. */

@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  */
 final class LingerPolicy {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(50);
-  private static final double MIN_COMMANDS_PER_SECOND = 1_500;
-  private static final double FULL_COMMANDS_PER_SECOND = 15_000;
+  private static final double MIN_COMMANDS_PER_SECOND = 800;
+  private static final double FULL_COMMANDS_PER_SECOND = 6_000;
 
   private final EventLoop loop;
   private final TurnScheduler turns;

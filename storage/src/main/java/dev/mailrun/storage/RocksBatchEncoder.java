@@ -5,8 +5,6 @@ import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,9 +21,9 @@ final class RocksBatchEncoder {
 
   /** Takes the RocksDB ID of each {@link ColumnFamily} by ordinal. */
   static byte[] encode(WriteBatch batch, int[] familyIds) {
-    // Sorted keys share their skip list path. The sort is stable, so a key's last write wins.
-    List<Mutation> mutations = new ArrayList<>(batch.getMutations());
-    mutations.sort(RocksBatchEncoder::compareKeys);
+    // Sorted keys share their skip list path.
+    batch.sort();
+    List<Mutation> mutations = batch.getMutations();
     int sizeBytes = HEADER_BYTES;
     for (Mutation mutation : mutations) {
       sizeBytes = Math.addExact(sizeBytes, getEncodedBytes(mutation, familyIds));
@@ -44,12 +42,6 @@ final class RocksBatchEncoder {
       }
     }
     return buffer.array();
-  }
-
-  private static int compareKeys(Mutation first, Mutation second) {
-    return first.table() != second.table()
-        ? first.table().compareTo(second.table())
-        : Arrays.compareUnsigned(first.key(), second.key());
   }
 
   private static int getEncodedBytes(Mutation mutation, int[] familyIds) {

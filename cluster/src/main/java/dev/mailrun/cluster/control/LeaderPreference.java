@@ -15,7 +15,7 @@ public final class LeaderPreference {
   /** Keeps a node that restarts repeatedly, or keeps losing the leadership, from taking it. */
   private static final int STABLE_TICKS = 3;
 
-  private static final long MAX_APPLY_LAG = 256;
+  private static final long MAX_APPLY_LAG = 2_048;
 
   private record Stability(long term, int tickCount) {}
 

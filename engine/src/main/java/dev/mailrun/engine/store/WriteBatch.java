@@ -1,11 +1,17 @@
 package dev.mailrun.engine.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Puts and deletes that a store applies atomically and in order. The batch keeps the arrays. */
 public final class WriteBatch {
+  private static final int SORT_PREFIX_BYTES = 3;
+  private static final Comparator<Mutation> KEY_ORDER =
+      (first, second) -> Arrays.compareUnsigned(first.key(), second.key());
+
   /** A put, or a delete if {@code value} is null. */
   @SuppressWarnings("ArrayRecordComponent") // Copies would double the cost of a checkpoint.
   public record Mutation(Table table, byte[] key, byte @Nullable [] value) {}
@@ -21,6 +27,36 @@ public final class WriteBatch {
   public void delete(Table table, byte[] key) {
     mutations.add(new Mutation(table, key, null));
     sizeBytes += key.length;
+  }
+
+  /** Orders the mutations by table and key. Those of one key keep their order. */
+  public void sort() {
+    // Most keys differ in their table or slot, which a primitive sort compares without cache
+    // misses.
+    long[] prefixes = new long[mutations.size()];
+    for (int index = 0; index < prefixes.length; index++) {
+      Mutation mutation = mutations.get(index);
+      long prefix = mutation.table().getFormatId();
+      for (int offset = 0; offset < SORT_PREFIX_BYTES; offset++) {
+        prefix =
+            prefix << Byte.SIZE
+                | (offset < mutation.key().length ? mutation.key()[offset] & 0xff : 0);
+      }
+      prefixes[index] = prefix << Integer.SIZE | index;
+    }
+    Arrays.sort(prefixes);
+    List<Mutation> unsorted = new ArrayList<>(mutations);
+    int groupStart = 0;
+    for (int index = 0; index < prefixes.length; index++) {
+      mutations.set(index, unsorted.get((int) prefixes[index]));
+      if (index + 1 == prefixes.length
+          || (prefixes[index] ^ prefixes[index + 1]) >>> Integer.SIZE != 0) {
+        if (groupStart < index) {
+          mutations.subList(groupStart, index + 1).sort(KEY_ORDER);
+        }
+        groupStart = index + 1;
+      }
+    }
   }
 
   public List<Mutation> getMutations() {

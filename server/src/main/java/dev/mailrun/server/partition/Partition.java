@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  * One replica of a partition: it prefetches the runs of appended entries and applies committed
  * ones. Everything that only the leader does belongs to its {@link Leadership}.
  */
-public final class Partition implements StateMachine, RunListener {
+public final class Partition implements StateMachine.Reloadable, RunListener {
   private final Partitions owner;
   private final Replica replica;
   private final RunLoader loader;
-  private final PartitionEngine engine;
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
+  private PartitionEngine engine;
+  private long cacheBytes;
   private @Nullable Leadership leadership;
   private long commandCount;
   private boolean closed;
@@ -45,8 +46,15 @@ public final class Partition implements StateMachine, RunListener {
     this.owner = owner;
     this.replica = replica;
     this.loader = owner.getLoader();
-    this.engine =
-        new PartitionEngine(replica.getSlots(), metadata, owner.getContext().store(), 0, this);
+    reload(metadata);
+  }
+
+  @Override
+  public void reload(ByteString metadata) {
+    announced.clear();
+    engine =
+        new PartitionEngine(
+            replica.getSlots(), metadata, owner.getContext().store(), cacheBytes, this);
   }
 
   public Replica getReplica() {
@@ -63,6 +71,7 @@ public final class Partition implements StateMachine, RunListener {
   }
 
   void setCacheBytes(long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     engine.setCacheBytes(cacheBytes);
   }
 

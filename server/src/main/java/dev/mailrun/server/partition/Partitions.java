@@ -77,7 +77,6 @@ public final class Partitions implements StateMachine.Factory {
     SlotRange slots = replica.getSlots();
     Arrays.fill(partitionsBySlot, slots.firstSlot(), slots.endSlot(), partition);
     partitions.add(partition);
-    divideCache();
     return partition;
   }
 
@@ -106,25 +105,30 @@ public final class Partitions implements StateMachine.Factory {
 
   void addLeadership(Leadership leadership) {
     leaderships.add(leadership);
+    divideCache();
     leadershipListeners.forEach(listener -> listener.accept(leadership));
     context.turns().requestTurn();
   }
 
   void removeLeadership(Leadership leadership) {
     leaderships.remove(leadership);
+    divideCache();
   }
 
   void countCommands(int count) {
     commandCount += count;
   }
 
+  /** Followers rarely execute commands, so the leaders share the whole cache. */
   private void divideCache() {
-    partitions.forEach(partition -> partition.setCacheBytes(cacheBytes / partitions.size()));
+    for (Partition partition : partitions) {
+      partition.setCacheBytes(
+          partition.getLeadership() == null ? 0 : cacheBytes / leaderships.size());
+    }
   }
 
   void remove(Partition partition) {
     partitions.remove(partition);
-    divideCache();
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       if (partitionsBySlot[slot] == partition) {
         partitionsBySlot[slot] = null;

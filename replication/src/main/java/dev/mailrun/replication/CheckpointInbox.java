@@ -1,0 +1,82 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.replication.proto.Checkpoint;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which entries a follower executes itself. Execution is deterministic, so a follower that
+ * stands where a checkpoint of the leader starts can store that checkpoint's rows instead, and read
+ * nothing (journal/follower-apply.md). Checkpoints are only a shortcut: the log stays complete, and
+ * a follower executes it when one is lost, when they stop, and when it may have to lead.
+ */
+final class CheckpointInbox {
+  private static final int MAX_CHECKPOINTS = 4;
+
+  /** A follower waits for a checkpoint for this many checkpoint intervals. */
+  private static final int TIMEOUT_INTERVALS = 3;
+
+  private final ReplicationSettings.Apply settings;
+  private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private long executionLimit;
+  private long lastProgressNanos;
+
+  CheckpointInbox(ReplicationSettings.Apply settings, long nowNanos) {
+    this.settings = settings;
+    this.lastProgressNanos = nowNanos;
+  }
+
+  /** Returns the last index that must be executed, because no checkpoint may stand for it. */
+  long getExecutionLimit() {
+    return executionLimit;
+  }
+
+  void requireExecution(long index) {
+    executionLimit = Math.max(executionLimit, index);
+  }
+
+  void add(Checkpoint checkpoint) {
+    if (checkpoints.size() == MAX_CHECKPOINTS) {
+      checkpoints.removeFirst();
+    }
+    checkpoints.add(checkpoint);
+  }
+
+  /**
+   * Returns the checkpoint that starts at {@code appliedIndex}, if there is one. After a gap, it
+   * requires execution up to the end of a checkpoint, which is where the next one starts.
+   */
+  @Nullable Checkpoint findNext(long appliedIndex) {
+    while (!checkpoints.isEmpty()) {
+      Checkpoint first = checkpoints.getFirst();
+      if (first.getPreviousIndex() == appliedIndex && appliedIndex >= executionLimit) {
+        return first;
+      }
+      if (first.getPreviousIndex() >= Math.max(appliedIndex, executionLimit)) {
+        requireExecution(first.getPreviousIndex());
+        return null;
+      }
+      requireExecution(first.getIndex());
+      checkpoints.removeFirst();
+    }
+    return null;
+  }
+
+  /** Removes the result of {@link #findNext}. */
+  void removeNext(long nowNanos) {
+    checkpoints.removeFirst();
+    lastProgressNanos = nowNanos;
+  }
+
+  /** Requires execution up to {@code commitIndex} once the entries have waited too long. */
+  void limitBacklog(long commitIndex, long backlogBytes, long nowNanos) {
+    if (backlogBytes == 0) {
+      lastProgressNanos = nowNanos;
+    } else if (backlogBytes > settings.maxBacklogBytes()
+        || nowNanos - lastProgressNanos
+            > TIMEOUT_INTERVALS * settings.checkpointInterval().toNanos()) {
+      requireExecution(commitIndex);
+      lastProgressNanos = nowNanos;
+    }
+  }
+}
