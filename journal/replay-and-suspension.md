@@ -66,3 +66,12 @@ microseconds, but with one rule the simulator runs the same path as production f
   per commit latency. In an overloaded run (20,000 sends/s, ack p50 76 ms, two workers at 0.89 cores
   and 45 µs per send in total) the handler backlog stayed near 70,000. A credit now travels with the
   commit. The nodes were saturated in that run too, so it does not show how much the cap contributed.
+
+## A worker under load
+
+With credits returned early (`14a0c4c`), one worker with a 64 MiB heap and the serial collector served
+`scripts/bench-local --runs 30000 --rate 8000 --duration 25s` with a backlog of at most 143 tasks,
+send-to-handler p99 35 ms and no wrong answer. It used 98 µs of CPU per send, on shared cores at a
+load average above 50 and with Flight Recorder on. In the 15 s recording the JIT compilers took about
+40% of the worker's CPU, handler threads 30% and the I/O thread 25%, and no method had more than 5 of
+about 150 samples. Nothing was tuned on that evidence; it needs a longer run on idle cores.
