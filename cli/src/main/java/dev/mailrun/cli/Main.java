@@ -11,6 +11,7 @@ import dev.mailrun.cli.client.ResumeCommand;
 import dev.mailrun.cli.client.RunActionCommand;
 import dev.mailrun.cli.client.SendCommand;
 import dev.mailrun.cli.client.StartCommand;
+import dev.mailrun.cli.dev.DemoCommand;
 import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ServerCommand;
@@ -43,6 +44,7 @@ public final class Main {
           new Subcommand("server", ServerCommand.class),
           new Subcommand("worker", WorkerCommand.class),
           new Subcommand("dev", DevCommand.class),
+          new Subcommand("demo", DemoCommand.class),
           new Subcommand("start", StartCommand.class),
           new Subcommand("send", SendCommand.class),
           new Subcommand("describe", DescribeCommand.class),

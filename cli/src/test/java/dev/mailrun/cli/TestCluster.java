@@ -7,15 +7,14 @@ import dev.mailrun.cli.client.Polling;
 import dev.mailrun.cli.dev.ChildProcess;
 import dev.mailrun.cli.dev.ClusterLayout;
 import dev.mailrun.cli.dev.DevCluster;
+import dev.mailrun.cli.dev.LocalResources;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,7 @@ public final class TestCluster implements AutoCloseable {
         new ClusterLayout(
             installation.getLauncher(),
             directory.resolve("cluster"),
-            TestInstallation.findFreePorts(portCount),
+            LocalResources.findFreePorts(portCount),
             new ClusterLayout.Group(nodeCount, nodeOptions, List.of()),
             new ClusterLayout.Group(workerCount, JVM_OPTIONS, List.of()),
             credentials);
@@ -115,7 +114,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Removes the contents of the data directory of a node that is not running. */
   public void emptyDataDirectory(int index) throws IOException {
-    deleteContents(getLayout().getDataDirectory(index));
+    LocalResources.deleteContents(getLayout().getDataDirectory(index));
   }
 
   /** Waits until one of the initial nodes answers that it is ready. */
@@ -161,14 +160,6 @@ public final class TestCluster implements AutoCloseable {
     assertThat(Polling.waitUntil(TIMEOUT, Duration.ofMillis(50), condition))
         .as(description)
         .isTrue();
-  }
-
-  public static void deleteContents(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
   }
 
   @Override

@@ -8,19 +8,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.client.ApiClient;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The real launcher, installed in a directory so that it runs the classes under test. */
@@ -80,23 +76,6 @@ public final class TestInstallation {
       process.destroyForcibly();
     }
     return new Result(process.exitValue(), Files.readString(output), Files.readString(error));
-  }
-
-  /** Returns the first of {@code count} free ports, below the range of outgoing connections. */
-  public static int findFreePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(100, 24_000, 32_000 - count)
-        .filter(first -> IntStream.range(first, first + count).allMatch(TestInstallation::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   private static void copyScript(Path source, Path target) throws IOException {

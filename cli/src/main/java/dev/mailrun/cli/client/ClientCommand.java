@@ -34,19 +34,23 @@ abstract class ClientCommand implements Callable<Integer> {
 
   abstract void printText(JsonNode answer, PrintWriter output);
 
+  boolean isJsonOutput() {
+    return json;
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
     try {
       JsonNode answer = execute(new ApiClient(urls, access.readToken(), access.getCaFile()));
-      if (json) {
+      if (isJsonOutput()) {
         output.println(Terminal.escape(ApiClient.formatJson(answer)));
       } else {
         printText(answer, output);
       }
       return ExitCode.OK;
     } catch (ApiException e) {
-      if (json) {
+      if (isJsonOutput()) {
         output.println(Terminal.escape(ApiClient.formatJson(e.getProblem())));
       }
       throw e;

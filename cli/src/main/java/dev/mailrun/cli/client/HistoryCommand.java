@@ -17,13 +17,25 @@ public final class HistoryCommand extends ClientCommand {
   @Option(names = "--payloads", description = "With --json, include payloads and step results.")
   private boolean payloads;
 
+  @Option(
+      names = "--export",
+      description = "Print the whole history as JSON for the test kit's replayer.")
+  private boolean export;
+
   @Mixin private PageReader pages = new PageReader();
 
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     ApiRequest request =
         ApiRequest.of("GET", "v1", "runs", runId, "history").withParameter("payloads", payloads);
-    return pages.readPages(client, request, "entries");
+    return export
+        ? PageReader.readAllPages(client, request.withParameter("export", true), "entries")
+        : pages.readPages(client, request, "entries");
+  }
+
+  @Override
+  boolean isJsonOutput() {
+    return export || super.isJsonOutput();
   }
 
   @Override

@@ -34,6 +34,13 @@ final class PageReader {
     return page.set(field, items);
   }
 
+  static JsonNode readAllPages(ApiClient client, ApiRequest request, String field)
+      throws IOException, InterruptedException {
+    var reader = new PageReader();
+    reader.limit = Integer.MAX_VALUE;
+    return reader.readPages(client, request, field);
+  }
+
   static void printContinuation(JsonNode answer, PrintWriter output) {
     if (answer.hasNonNull("nextPageToken")) {
       output.println("More may follow: --page-token " + answer.path("nextPageToken").asText());

@@ -93,7 +93,7 @@ final class DeadLetterRoutes {
     if (event.getState() != EventState.EVENT_STATE_DEAD_LETTER) {
       throw Problem.fromResult(
           ResultCode.RESULT_CODE_EVENT_NOT_FOUND,
-          "Event " + event.getSequence() + " is not a dead letter, or has been acknowledged");
+          "Event " + event.getSequence() + " is not a dead letter");
     }
     String name = requireNonNullElse(body.getString("name"), event.getName());
     String referenceId = requireNonNullElse(body.getString("referenceId"), event.getReferenceId());

@@ -3,25 +3,38 @@ package dev.mailrun.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEventEntry;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
 import java.io.IOException;
-import java.util.List;
 
 /** The JSON form of history entries. An open entry has a null outcome and a null recordedAt. */
 final class HistoryJson {
+  private static final int EXPORT_VERSION = 1;
+
   private HistoryJson() {}
 
-  static void writeEntries(JsonGenerator json, List<HistoryEntry> entries, int firstPosition)
+  /** With {@code export}, it adds the protobuf form, from which a replay gets the exact bytes. */
+  static void writePage(JsonGenerator json, QueryResult page, int firstPosition, boolean export)
       throws IOException {
+    RunJson.writeSummary(json, page.getRun());
+    json.writeNumberField("generation", page.getRun().getGeneration());
+    json.writeBooleanField("historyPurged", page.getRun().getHistoryPurged());
+    if (export) {
+      json.writeNumberField("exportVersion", EXPORT_VERSION);
+      json.writeBinaryField("encodedRun", page.getRun().toByteArray());
+    }
     json.writeArrayFieldStart("entries");
-    for (int index = 0; index < entries.size(); index++) {
+    for (int index = 0; index < page.getHistoryCount(); index++) {
       json.writeStartObject();
       json.writeNumberField("position", firstPosition + index);
-      writeEntry(json, entries.get(index));
+      writeEntry(json, page.getHistory(index));
+      if (export) {
+        json.writeBinaryField("encoded", page.getHistory(index).toByteArray());
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

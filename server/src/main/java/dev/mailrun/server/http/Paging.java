@@ -16,7 +16,7 @@ final class Paging {
   private static final byte FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
 
-  private record Token(long position, ByteString key) {}
+  record Token(long position, ByteString key) {}
 
   private Paging() {}
 
@@ -24,30 +24,22 @@ final class Paging {
     return Math.clamp(exchange.getQueryNumber("pageSize", defaultSize), 1, MAX_PAGE_SIZE);
   }
 
-  static long getPosition(Exchange exchange, long maxPosition) {
-    return readToken(exchange, maxPosition).position();
-  }
-
   static ListCursor getCursor(Exchange exchange) {
     Token token = readToken(exchange, Slots.COUNT - 1);
     return ListCursor.newBuilder().setSlot((int) token.position()).setAfterKey(token.key()).build();
-  }
-
-  static String encodePosition(long position) {
-    return encodeToken(new Token(position, ByteString.EMPTY));
   }
 
   static String encodeCursor(ListCursor cursor) {
     return encodeToken(new Token(cursor.getSlot(), cursor.getAfterKey()));
   }
 
-  private static String encodeToken(Token token) {
+  static String encodeToken(Token token) {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + token.key().size());
     token.key().copyTo(buffer.put(FORMAT_VERSION).putLong(token.position()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(buffer.array());
   }
 
-  private static Token readToken(Exchange exchange, long maxPosition) {
+  static Token readToken(Exchange exchange, long maxPosition) {
     String text = exchange.getQueryParameter("pageToken");
     if (text == null || text.isEmpty()) {
       return new Token(0, ByteString.EMPTY);

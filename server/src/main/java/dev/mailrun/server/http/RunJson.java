@@ -72,6 +72,9 @@ final class RunJson {
     if (event.getState() != EventState.EVENT_STATE_UNSPECIFIED) {
       Json.writeEnum(json, "state", event.getState(), "EVENT_STATE_");
     }
+    if (event.getAcknowledged()) {
+      json.writeBooleanField("acknowledged", true);
+    }
     if (event.hasPayload()) {
       Payloads.writePayload(json, "payload", event.getPayload());
     }

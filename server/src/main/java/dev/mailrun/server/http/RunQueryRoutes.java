@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
 import dev.mailrun.protocol.ListEvents;
@@ -12,6 +13,7 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -44,7 +46,7 @@ final class RunQueryRoutes {
   }
 
   private void listEvents(Exchange exchange) {
-    long afterSequence = Paging.getPosition(exchange, Long.MAX_VALUE - 1);
+    long afterSequence = Paging.readToken(exchange, Long.MAX_VALUE - 1).position();
     var listEvents =
         ListEvents.newBuilder()
             .setAfterSequence(afterSequence)
@@ -56,26 +58,40 @@ final class RunQueryRoutes {
           List<MailboxEvent> events = result.getEventsList();
           Json.writeList(json, "events", events, RunJson::writeEvent);
           long lastSequence = events.isEmpty() ? afterSequence : events.getLast().getSequence();
-          writeNextPageToken(json, result, lastSequence);
+          writeNextPageToken(json, result, new Paging.Token(lastSequence, ByteString.EMPTY));
         });
   }
 
   private void readHistory(Exchange exchange) {
-    int firstPosition = (int) Paging.getPosition(exchange, Integer.MAX_VALUE / 2);
+    Paging.Token token = Paging.readToken(exchange, Integer.MAX_VALUE / 2);
+    int firstPosition = (int) token.position();
+    boolean export = exchange.getQueryFlag("export");
     var readHistory =
         ReadHistory.newBuilder()
             .setFromPosition(firstPosition)
             .setLimit(Paging.getPageSize(exchange, Paging.MAX_PAGE_SIZE))
-            .setIncludePayloads(exchange.getQueryFlag("payloads"));
+            .setIncludePayloads(export || exchange.getQueryFlag("payloads"));
     answerQuery(
         exchange,
         createQuery(exchange).setReadHistory(readHistory),
         (json, result) -> {
-          HistoryJson.writeEntries(json, result.getHistoryList(), firstPosition);
-          json.writeNumberField("generation", result.getRun().getGeneration());
-          json.writeBooleanField("historyPurged", result.getRun().getHistoryPurged());
-          writeNextPageToken(json, result, (long) firstPosition + result.getHistoryCount());
+          ByteString historyId = identifyHistory(result.getRun());
+          if (firstPosition > 0 && !historyId.equals(token.key())) {
+            throw new Problem(
+                HttpResponseStatus.CONFLICT,
+                "history_changed",
+                "The run has begun another history since pageToken was issued; start again");
+          }
+          HistoryJson.writePage(json, result, firstPosition, export);
+          long nextPosition = (long) firstPosition + result.getHistoryCount();
+          writeNextPageToken(json, result, new Paging.Token(nextPosition, historyId));
         });
+  }
+
+  /** Returns a value that changes with continue-as-new and with a later run of the same ID. */
+  private static ByteString identifyHistory(RunDescription run) {
+    return ByteString.copyFromUtf8(
+        Long.toHexString(run.getInstanceId()) + "." + run.getGeneration());
   }
 
   private void readPayload(Exchange exchange) {
@@ -112,10 +128,9 @@ final class RunQueryRoutes {
             result -> exchange.respond(Response.json(OK, json -> writer.write(json, result)))));
   }
 
-  private static void writeNextPageToken(JsonGenerator json, QueryResult result, long position)
+  private static void writeNextPageToken(JsonGenerator json, QueryResult result, Paging.Token token)
       throws IOException {
-    json.writeStringField(
-        "nextPageToken", result.getHasMore() ? Paging.encodePosition(position) : null);
+    json.writeStringField("nextPageToken", result.getHasMore() ? Paging.encodeToken(token) : null);
   }
 
   private static Query.Builder createQuery(Exchange exchange) {
