@@ -1,7 +1,8 @@
 export JAVA_HOME := $(shell scripts/find-jdk)
 MAVEN := mvn -B -ntp -T 1C
+ARCHIVE = mailrun-$(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
 
-.PHONY: build demo test format clean
+.PHONY: build demo dist test format clean
 
 build:
 	rm -rf cli/target/lib cli/target/*.jar
@@ -13,6 +14,14 @@ build:
 
 demo: build
 	bin/mailrun demo
+
+dist: build
+	rm -rf dist
+	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl testkit -am deploy
+	mkdir dist/$(ARCHIVE)
+	cp -R bin lib docs README.md LICENSE dist/maven dist/$(ARCHIVE)
+	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
+	rm -r dist/$(ARCHIVE)
 
 test:
 	$(MAVEN) spotless:check verify

@@ -53,7 +53,8 @@ measurement.
   attempts in 1.5 s.
 - **Silence** is counted in timer ticks. With elapsed time, a client that wakes from its own pause
   would close every healthy connection and put all open requests in doubt.
-- **Incomplete frames** reserve memory as bytes arrive, and the oldest is evicted at 128 MiB.
+- **Incomplete frames** reserve memory as bytes arrive, and the oldest is evicted at an eighth of
+  the heap (32 to 128 MiB). A fixed 128 MiB for each of two ports exhausted a heap of 256 MiB.
   Reserving the declared length would let eight 4-byte prefixes lock out every other client.
 - **Tasks on the loop** are scheduled with zero delay instead of queued. Netty 4.2 drains its task
   queue before it polls sockets, so a chain of turns would otherwise starve I/O.

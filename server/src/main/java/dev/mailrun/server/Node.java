@@ -51,6 +51,7 @@ public final class Node {
   private final WorkerDiscovery workerDiscovery;
   private PartitionPolicy policy;
   private long mapVersion;
+  private long freeDiskBytes;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
     this.config = config;
@@ -59,6 +60,7 @@ public final class Node {
     policy = config.policy();
     PartitionContext context = createPartitionContext();
     partitions = new Partitions(context, config.resources().runCacheBytes());
+    context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
     member = createMember(partitions);
     var dispatcher = new Dispatcher(turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
@@ -201,6 +203,7 @@ public final class Node {
   }
 
   private void onFreeDiskSpace(long freeBytes) {
+    freeDiskBytes = freeBytes;
     admission.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
     environment.loop().schedule(DISK_CHECK_PERIOD_NANOS, this::checkFreeDiskSpace);
   }

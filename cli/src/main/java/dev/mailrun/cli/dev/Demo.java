@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** The script of the demo. A wrong answer ends it with an exception. */
 final class Demo {
   private static final int SHIPMENT_COUNT = 100;
-private static final List<Scenario> SCENARIOS = List.of(Scenario.values());
+  private static final List<Scenario> SCENARIOS = List.of(Scenario.values());
 
   private final DevCluster cluster;
   private final PrintWriter output;
@@ -23,8 +23,7 @@ private static final List<Scenario> SCENARIOS = List.of(Scenario.values());
       IntStream.range(0, SHIPMENT_COUNT)
           .mapToObj(
               index ->
-                  new DemoShipment(
-                      "order-" + (index + 1), SCENARIOS.get(index % SCENARIOS.size())))
+                  new DemoShipment("order-" + (index + 1), SCENARIOS.get(index % SCENARIOS.size())))
           .toList();
 
   Demo(DevCluster cluster, PrintWriter output) {

@@ -77,7 +77,10 @@ final class SettingSources {
             case Object value -> value.toString();
           };
       if (!text.isEmpty()) {
-        output.println(option.longestName().substring(2) + " = " + text);
+        output.println(
+            option.longestName().substring(2)
+                + " = "
+                + (text.contains("#") ? "\"" + text + "\"" : text));
       }
     }
   }

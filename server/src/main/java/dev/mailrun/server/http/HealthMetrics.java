@@ -9,8 +9,10 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The meters of the process and of its replicas. They are sums over the node, so the number of time
@@ -25,10 +27,18 @@ final class HealthMetrics {
     this.member = member;
   }
 
-  static void register(MeterRegistry registry, ClusterMember member) {
+  static void register(
+      MeterRegistry registry, ClusterMember member, @Nullable Instant certificateExpiry) {
     var metrics = new HealthMetrics(registry, member);
     metrics.registerProcessMeters();
     metrics.registerReplicaMeters();
+    metrics.addGauge(
+        "mailrun.certificate.expiry.seconds",
+        "When the node certificate expires",
+        () ->
+            certificateExpiry == null
+                ? Double.POSITIVE_INFINITY
+                : (double) certificateExpiry.getEpochSecond());
   }
 
   private void registerProcessMeters() {

@@ -46,7 +46,7 @@ public final class HttpApi {
       Environment environment, String address, HttpSettings settings, NodeSecurity security)
       throws IOException {
     ClusterMember member = environment.member();
-    HealthMetrics.register(environment.registry(), member);
+    HealthMetrics.register(environment.registry(), member, security.certificateExpiry());
     List<Route> routes =
         RouteTable.createRoutes(
             new ClusterRunService(environment.client(), settings.requestTimeout()),

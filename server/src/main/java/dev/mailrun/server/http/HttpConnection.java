@@ -22,8 +22,6 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final Channel channel;
-  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(1);
+  private final PipelineQueue pipelinedMessages;
   private State state = State.IDLE;
   private long deadlineNanos;
   private @Nullable HttpRequest request;
@@ -66,13 +64,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
+    this.pipelinedMessages = new PipelineQueue(server.getBudget());
     setTimeout(server.getSettings().idleTimeout());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!inputComplete && pipelinedMessages.isEmpty() && !pipelinedMessages.isClosed()) {
+      handleMessage((HttpObject) message);
+      return;
+    }
     pipelinedMessages.add((HttpObject) message);
-    drainMessages();
+    // Dropped requests have no effect; closing after the current answer makes the client repeat
+    // them.
+    keepAlive &= !pipelinedMessages.isClosed();
+    channel.config().setAutoRead(pipelinedMessages.isClosed());
   }
 
   @Override
@@ -82,8 +88,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       releaseBody();
     }
     state = State.CLOSED;
-    pipelinedMessages.forEach(ReferenceCountUtil::release);
-    pipelinedMessages.clear();
+    pipelinedMessages.close();
     server.removeConnection(this);
   }
 
@@ -121,27 +126,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     draining = true;
     try {
       while (!pipelinedMessages.isEmpty() && !inputComplete && state != State.CLOSED) {
-        HttpObject message = pipelinedMessages.remove();
-        try {
-          handleMessage(message);
-        } finally {
-          ReferenceCountUtil.release(message);
-        }
+        handleMessage(pipelinedMessages.remove());
       }
     } finally {
       draining = false;
     }
-    if (channel.config().isAutoRead() != pipelinedMessages.isEmpty()) {
-      channel.config().setAutoRead(pipelinedMessages.isEmpty());
-    }
+    channel.config().setAutoRead(pipelinedMessages.isEmpty());
   }
 
   private void handleMessage(HttpObject message) {
-    if (message.decoderResult().isFailure()) {
-      abortRequest(describeDecoderFailure(message.decoderResult().cause()));
-      return;
-    }
     try {
+      if (message.decoderResult().isFailure()) {
+        abortRequest(describeDecoderFailure(message.decoderResult().cause()));
+        return;
+      }
       if (message instanceof HttpRequest head) {
         beginRequest(head);
       }
@@ -150,6 +148,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     } catch (Problem problem) {
       refuseRequest(problem);
+    } finally {
+      ReferenceCountUtil.release(message);
     }
   }
 
@@ -158,6 +158,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     request = head;
     keepAlive = HttpUtil.isKeepAlive(head);
     setTimeout(server.getSettings().transferTimeout());
+    String transferEncoding = head.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
+    if (transferEncoding != null && !transferEncoding.equalsIgnoreCase("chunked")) {
+      abortRequest(createMalformedProblem("Transfer-Encoding must be chunked"));
+      return;
+    }
     server.admitRequest(this);
     exchange = server.getRouter().openExchange(head, this::sendResponse);
     int maxBodyBytes = exchange.getRoute().maxBodyBytes();
@@ -288,11 +293,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
               "headers_too_large",
               "The request headers exceed " + HttpServer.MAX_HEADER_BYTES + " bytes");
-      default ->
-          new Problem(
-              HttpResponseStatus.BAD_REQUEST,
-              "malformed_request",
-              "The request is not valid HTTP/1.1: " + cause.getMessage());
+      default -> createMalformedProblem(String.valueOf(cause.getMessage()));
     };
+  }
+
+  private static Problem createMalformedProblem(String cause) {
+    return new Problem(
+        HttpResponseStatus.BAD_REQUEST,
+        "malformed_request",
+        "The request is not valid HTTP/1.1: " + cause);
   }
 }

@@ -4,6 +4,7 @@ import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The listening socket of an {@link HttpServer}. Closing it leaves accepted connections open. */
 final class HttpListener implements Closeable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  /** Bounds the input that a connection holds outside the buffer budget. */
+  private static final int MAX_READ_BYTES = 16 << 10;
 
   private final NettyEventLoop loop;
   private final HttpServer server;
@@ -67,6 +71,9 @@ final class HttpListener implements Closeable {
             .group(loop.getGroup())
             .channel(loop.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES))
             .childHandler(initializer)
             .register();
     if (result.isSuccess()) {

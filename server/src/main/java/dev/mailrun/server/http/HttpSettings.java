@@ -22,6 +22,9 @@ public record HttpSettings(
     Duration requestTimeout,
     Set<String> allowedHosts) {
 
+  /** Leaves room for the largest response. */
+  private static final long MIN_BUFFERED_BYTES = 16L << 20;
+
   public static final HttpSettings DEFAULTS =
       new HttpSettings(
           8_192,
@@ -30,4 +33,17 @@ public record HttpSettings(
           Duration.ofSeconds(30),
           Duration.ofSeconds(5),
           Set.of());
+
+  public HttpSettings {
+    if (maxConnections < 1 || maxBufferedBytes < MIN_BUFFERED_BYTES) {
+      throw new IllegalArgumentException(
+          "HTTP needs at least 1 connection and %d buffered bytes, but has %d and %d"
+              .formatted(MIN_BUFFERED_BYTES, maxConnections, maxBufferedBytes));
+    }
+    if (!idleTimeout.isPositive()
+        || !transferTimeout.isPositive()
+        || !requestTimeout.isPositive()) {
+      throw new IllegalArgumentException("The HTTP timeouts must be positive");
+    }
+  }
 }

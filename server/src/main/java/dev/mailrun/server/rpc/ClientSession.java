@@ -64,6 +64,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
   @Override
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
     lastFrameNanos = service.getNanoTime();
+    FieldLimit.check(bytes, ClientFrame.getDescriptor());
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
     input.enableAliasing(true);
     ClientFrame frame = ClientFrame.parser().parseFrom(input);

@@ -6,9 +6,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +33,13 @@ public record NodeSecurity(
     @Nullable SslContext outboundTls,
     Authorizer authorizer,
     String nodeToken,
-    Map<String, Webhook> webhooks) {
+    Map<String, Webhook> webhooks,
+    @Nullable Instant certificateExpiry) {
   private static final String[] TLS_VERSIONS = {"TLSv1.3", "TLSv1.2"};
 
   /** Plain connections on which everyone has every right. */
   public static final NodeSecurity NONE =
-      new NodeSecurity(null, null, null, Authorizer.OPEN, "", Map.of());
+      new NodeSecurity(null, null, null, Authorizer.OPEN, "", Map.of(), null);
 
   /** Reads the node directory that {@link CredentialsDirectory} created. */
   public static NodeSecurity load(Path directory) throws IOException {
@@ -56,18 +63,35 @@ public record NodeSecurity(
             .build(),
         TokenTable.load(requireFile(directory, CredentialsDirectory.TOKEN_TABLE), nodeToken),
         nodeToken,
-        Map.of());
+        Map.of(),
+        readExpiry(certificate.toPath()));
   }
 
   public NodeSecurity withWebhooks(Map<String, Webhook> newWebhooks) {
     return new NodeSecurity(
-        serverTls, peerServerTls, outboundTls, authorizer, nodeToken, newWebhooks);
+        serverTls,
+        peerServerTls,
+        outboundTls,
+        authorizer,
+        nodeToken,
+        newWebhooks,
+        certificateExpiry);
   }
 
   /** Omits the token. */
   @Override
   public String toString() {
     return serverTls == null ? "NodeSecurity[plain]" : "NodeSecurity[TLS]";
+  }
+
+  @SuppressWarnings("JavaUtilDate") // X509Certificate returns no other type.
+  private static Instant readExpiry(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      Certificate certificate = CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return ((X509Certificate) certificate).getNotAfter().toInstant();
+    } catch (CertificateException e) {
+      throw new IOException(file + " is not a PEM certificate", e);
+    }
   }
 
   private static Path requireFile(Path directory, String name) throws IOException {

@@ -1,1 +1,837 @@
 openapi: 3.1.0
+info:
+  title: Mailrun HTTP API
+  version: "1"
+  description: >-
+    Every node serves every run. IDs and names are 1 to 512 bytes of UTF-8, percent-encoded in
+    paths. Times are milliseconds since the epoch. A payload field holds JSON as it was written;
+    for any other payload it is null, and the fields ending in Base64 and ContentType are added.
+    On a node with credentials, an operation needs a token with the right in its x-right.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7420
+security: [{bearer: []}, {}]
+paths:
+  /v1/runs:
+    get:
+      operationId: listRuns
+      summary: List runs, in no particular order
+      x-right: read
+      parameters:
+        - name: status
+          in: query
+          description: Only runs with this status.
+          schema: {$ref: "#/components/schemas/RunStatus"}
+        - name: workflow
+          in: query
+          description: Only runs of this workflow.
+          schema: {type: string}
+        - name: startedAfter
+          in: query
+          description: A time.
+          schema: {type: integer, minimum: 0}
+        - name: startedBefore
+          in: query
+          description: A time.
+          schema: {type: integer, minimum: 0}
+        - $ref: "#/components/parameters/pageSize"
+        - $ref: "#/components/parameters/pageToken"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RunPage"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}:
+    put:
+      operationId: startRun
+      summary: Start a run
+      x-right: send
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Start"}
+      responses:
+        "201":
+          description: The run was started.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "200":
+          description: A run with this ID exists.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: describeRun
+      summary: Read a run
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - name: waitMs
+          in: query
+          description: Waits up to this long, at most 300000, for the run to close.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: The run.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Run"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/events/{name}:
+    post:
+      operationId: sendEvent
+      summary: Send an event
+      x-right: send
+      security: [{bearer: []}, {urlToken: []}, {}]
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - name: name
+          in: path
+          required: true
+          description: The event name.
+          schema: {type: string}
+        - name: Idempotency-Key
+          in: header
+          description: The reference ID in UTF-8. Without any source, the node generates one.
+          schema: {type: string}
+        - name: referenceId
+          in: query
+          description: The reference ID.
+          schema: {type: string}
+        - name: referenceHeader
+          in: query
+          description: The header that holds the reference ID.
+          schema: {type: string}
+        - name: referencePointer
+          in: query
+          description: The JSON pointer to the reference ID in the body.
+          schema: {type: string}
+        - name: startWorkflow
+          in: query
+          description: Starts the run with this workflow if it does not exist.
+          schema: {type: string}
+      requestBody:
+        description: Up to 1 MiB, stored byte for byte with its content type.
+        content: {"*/*": {}}
+      responses:
+        "202":
+          description: The event is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Accepted"}
+        "200":
+          description: The reference ID was seen before, and nothing was added.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Duplicate"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/webhooks/{webhook}:
+    post:
+      operationId: receiveWebhook
+      summary: Send an event that is authenticated by its HMAC signature
+      security: []
+      parameters:
+        - name: webhook
+          in: path
+          required: true
+          description: A name from the node's webhooks file.
+          schema: {type: string}
+      requestBody:
+        description: Up to 1 MiB, stored byte for byte with its content type.
+        content: {"*/*": {}}
+      responses:
+        "202":
+          description: The event is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Accepted"}
+        "200":
+          description: The reference ID was seen before, and nothing was added.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Duplicate"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/events:
+    get:
+      operationId: listEvents
+      summary: List a run's events in mailbox order
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - $ref: "#/components/parameters/pageSize"
+        - $ref: "#/components/parameters/pageToken"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/EventPage"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/events/{sequence}/payload:
+    get:
+      operationId: readPayload
+      summary: Read the payload of an event
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - $ref: "#/components/parameters/sequence"
+      responses:
+        "200":
+          description: The bytes that were sent, with their content type.
+          content: {"*/*": {}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/history:
+    get:
+      operationId: readHistory
+      summary: Read a run's history
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - name: payloads
+          in: query
+          description: Includes event payloads and step results.
+          schema: {type: boolean}
+        - name: export
+          in: query
+          description: Includes the encoded form that the test kit replays.
+          schema: {type: boolean}
+        - $ref: "#/components/parameters/pageSize"
+        - $ref: "#/components/parameters/pageToken"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HistoryPage"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/cancel:
+    post:
+      operationId: cancelRun
+      summary: Close a run's mailbox and let its handler compensate
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Reason"}
+      responses:
+        "202":
+          description: The cancellation is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/terminate:
+    post:
+      operationId: terminateRun
+      summary: Close a run without running its handler
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Reason"}
+      responses:
+        "202":
+          description: The run is closed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/resume:
+    post:
+      operationId: resumeRun
+      summary: Retry a parked run
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      responses:
+        "202":
+          description: The run is not parked.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/dead-letters:
+    get:
+      operationId: listDeadLetters
+      summary: List unacknowledged dead letters
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/pageSize"
+        - $ref: "#/components/parameters/pageToken"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DeadLetterPage"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/dead-letters/{runId}/{sequence}/acknowledge:
+    post:
+      operationId: acknowledgeDeadLetter
+      summary: Acknowledge a dead letter
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - $ref: "#/components/parameters/sequence"
+      responses:
+        "200":
+          description: It is acknowledged.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/dead-letters/{runId}/{sequence}/resend:
+    post:
+      operationId: resendDeadLetter
+      summary: Send a dead letter to another run, then acknowledge it
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - $ref: "#/components/parameters/sequence"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Resend"}
+      responses:
+        "202":
+          description: The event is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Accepted"}
+        "200":
+          description: The reference ID was seen before, and nothing was added.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Duplicate"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: describeCluster
+      summary: Read the nodes and partitions
+      x-right: read
+      responses:
+        "200":
+          description: The status of the cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/init:
+    post:
+      operationId: initializeCluster
+      summary: Form a cluster from the waiting empty nodes
+      x-right: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Init"}
+      responses:
+        "200":
+          description: The status of the cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      summary: Move all replicas off a node
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200":
+          description: The status of the cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{node}/activate:
+    post:
+      operationId: activateNode
+      summary: Let a drained node hold replicas again
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200":
+          description: The status of the cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{node}/remove:
+    post:
+      operationId: removeNode
+      summary: Drain a node and remove it
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200":
+          description: The status of the cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/partitions/{id}/recover:
+    post:
+      operationId: recoverPartition
+      summary: Rebuild a partition that has lost its majority
+      x-right: admin
+      parameters:
+        - name: id
+          in: path
+          required: true
+          description: The partition; 0 is the controller group.
+          schema: {type: integer, minimum: 0}
+        - name: acceptDataLoss
+          in: query
+          description: Without it, the answer only reports what may be lost.
+          schema: {type: boolean}
+      responses:
+        "200":
+          description: What may be, or may have been, lost.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recovery"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node has joined and caught up
+      security: []
+      responses:
+        "200":
+          description: It is ready.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Health"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process answers
+      security: []
+      responses:
+        "200":
+          description: It is running.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Health"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: readMetrics
+      summary: Read this node's Prometheus metrics
+      x-right: read
+      responses:
+        "200":
+          description: The text exposition format.
+          content: {"text/plain": {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /openapi.yaml:
+    get:
+      operationId: readOpenApi
+      summary: Read this document
+      security: []
+      responses:
+        "200":
+          description: This document.
+          content: {"application/yaml": {}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    urlToken: {type: apiKey, in: query, name: token, description: Only for send-only tokens.}
+  parameters:
+    runId:
+      name: runId
+      in: path
+      required: true
+      description: The run.
+      schema: {type: string}
+    sequence:
+      name: sequence
+      in: path
+      required: true
+      description: The event's position in the mailbox.
+      schema: {type: integer, minimum: 1}
+    node:
+      name: node
+      in: path
+      required: true
+      description: The name or the ID of the node.
+      schema: {type: string}
+    pageSize:
+      name: pageSize
+      in: query
+      description: The most items; a value above 1000 counts as 1000.
+      schema: {type: integer, minimum: 1}
+    pageToken:
+      name: pageToken
+      in: query
+      description: The nextPageToken of the previous page. A list ends when that is null.
+      schema: {type: string}
+  responses:
+    NotFound:
+      description: The run, event, webhook, node or partition does not exist.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Conflict:
+      description: The state of the run or the cluster forbids the request.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Gone:
+      description: The payload has passed its retention.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    TooLarge:
+      description: The payload exceeds 1 MiB or the run's quota.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Retry:
+      description: Repeat the request. With outcome_unknown it may already have taken effect.
+      headers:
+        Retry-After:
+          schema: {type: integer}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Problem:
+      description: Any other error.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    RunStatus: {type: string, enum: [running, parked, cancelling, completed, failed, cancelled]}
+    Problem:
+      type: object
+      description: Every code but outcome_unknown and internal_error means that nothing changed.
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string}
+        detail: {type: string}
+        referenceId: {type: string}
+    Start:
+      type: object
+      required: [workflow]
+      properties:
+        workflow: {type: string}
+        input: {description: "Any JSON value, stored as written."}
+    Reason:
+      type: object
+      properties:
+        reason: {type: string}
+    Resend:
+      type: object
+      required: [runId]
+      properties:
+        runId: {type: string}
+        name: {type: string}
+        referenceId: {type: string}
+        startWorkflow: {type: string}
+    Init:
+      type: object
+      properties:
+        nodeCount: {type: integer, minimum: 0}
+        replicationFactor: {type: integer, enum: [3, 5]}
+        partitionCount: {type: integer, minimum: 0}
+    Outcome:
+      type: object
+      required: [outcome]
+      properties:
+        outcome:
+          type: string
+          enum: [started, already_exists, cancel_requested, terminated, resumed, acknowledged]
+    Accepted:
+      type: object
+      required: [outcome, sequence]
+      properties:
+        outcome: {const: accepted}
+        sequence: {type: integer}
+        referenceId: {type: string, description: Present if the node generated it.}
+    Duplicate:
+      type: object
+      required: [outcome, sequence, conflict, runStatus]
+      properties:
+        outcome: {const: duplicate}
+        sequence: {type: integer}
+        conflict: {type: boolean, description: The name or payload differs from the original.}
+        runStatus: {$ref: "#/components/schemas/RunStatus"}
+    Failure:
+      type: object
+      required: [type, message]
+      properties:
+        type: {type: string}
+        message: {type: string}
+        stackTrace: {type: string}
+    OpenWait:
+      type: object
+      required: [names, deadline, openedAt, closeOnTimeout]
+      properties:
+        names: {type: array, items: {type: string}}
+        deadline: {type: [integer, "null"]}
+        openedAt: {type: integer}
+        closeOnTimeout: {type: boolean}
+    RunSummary:
+      type: object
+      required: [runId, workflow, status, startedAt, closedAt]
+      properties:
+        runId: {type: string}
+        workflow: {type: string}
+        status: {$ref: "#/components/schemas/RunStatus"}
+        startedAt: {type: integer}
+        closedAt: {type: [integer, "null"]}
+    Run:
+      type: object
+      required:
+        [runId, workflow, status, startedAt, closedAt, openWait, terminated, generation,
+         historyLength, historyPurged, eventCount, unreadCount, deadLetterCount]
+      properties:
+        runId: {type: string}
+        workflow: {type: string}
+        status: {$ref: "#/components/schemas/RunStatus"}
+        startedAt: {type: integer}
+        closedAt: {type: [integer, "null"]}
+        input: {}
+        inputBase64: {type: string}
+        inputContentType: {type: string}
+        result: {}
+        resultBase64: {type: string}
+        resultContentType: {type: string}
+        customStatus: {}
+        customStatusBase64: {type: string}
+        customStatusContentType: {type: string}
+        failure: {$ref: "#/components/schemas/Failure"}
+        openWait: {oneOf: [{$ref: "#/components/schemas/OpenWait"}, {type: "null"}]}
+        terminated: {type: boolean}
+        generation: {type: integer}
+        historyLength: {type: integer}
+        historyPurged: {type: boolean}
+        eventCount: {type: integer}
+        unreadCount: {type: integer}
+        deadLetterCount: {type: integer}
+        parentRunId: {type: string}
+        followUpRunId: {type: string}
+    RunPage:
+      type: object
+      required: [runs, nextPageToken]
+      properties:
+        runs: {type: array, items: {$ref: "#/components/schemas/RunSummary"}}
+        nextPageToken: {type: [string, "null"]}
+    Event:
+      type: object
+      required: [sequence, name, referenceId, acceptedAt]
+      properties:
+        sequence: {type: integer}
+        name: {type: string}
+        referenceId: {type: string}
+        acceptedAt: {type: integer}
+        state: {type: string, enum: [unread, read, dead_letter, forwarded, discarded]}
+        acknowledged: {type: boolean}
+        payload: {}
+        payloadBase64: {type: string}
+        payloadContentType: {type: string}
+    EventPage:
+      type: object
+      required: [events, nextPageToken]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        nextPageToken: {type: [string, "null"]}
+    DeadLetter:
+      type: object
+      required: [runId, workflow, sequence, name, referenceId, acceptedAt]
+      properties:
+        runId: {type: string}
+        workflow: {type: string}
+        sequence: {type: integer}
+        name: {type: string}
+        referenceId: {type: string}
+        acceptedAt: {type: integer}
+        state: {type: string, enum: [unread, read, dead_letter, forwarded, discarded]}
+    DeadLetterPage:
+      type: object
+      required: [deadLetters, nextPageToken]
+      properties:
+        deadLetters: {type: array, items: {$ref: "#/components/schemas/DeadLetter"}}
+        nextPageToken: {type: [string, "null"]}
+    HistoryEntry:
+      type: object
+      description: The type decides which fields are present. An open entry has a null outcome.
+      required: [position, type, recordedAt]
+      properties:
+        position: {type: integer}
+        type: {type: string, enum: [wait, step, marker, close_mailbox, start_child, send_event]}
+        recordedAt: {type: [integer, "null"]}
+        outcome: {type: [string, "null"]}
+        names: {type: array, items: {type: string}}
+        deadline: {type: [integer, "null"]}
+        openedAt: {type: integer}
+        closeOnTimeout: {type: boolean}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        name: {type: string}
+        result: {}
+        resultBase64: {type: string}
+        resultContentType: {type: string}
+        failure: {$ref: "#/components/schemas/Failure"}
+        willRetry: {type: boolean}
+        kind: {type: string, enum: [time, random, version]}
+        value: {type: integer}
+        runId: {type: string}
+        workflow: {type: string}
+        input: {}
+        inputBase64: {type: string}
+        inputContentType: {type: string}
+        sequence: {type: integer}
+        payload: {}
+        payloadBase64: {type: string}
+        payloadContentType: {type: string}
+        encoded: {type: string}
+    HistoryPage:
+      type: object
+      required:
+        [runId, workflow, status, startedAt, closedAt, generation, historyPurged, entries,
+         nextPageToken]
+      properties:
+        runId: {type: string}
+        workflow: {type: string}
+        status: {$ref: "#/components/schemas/RunStatus"}
+        startedAt: {type: integer}
+        closedAt: {type: [integer, "null"]}
+        generation: {type: integer}
+        historyPurged: {type: boolean}
+        exportVersion: {type: integer}
+        encodedRun: {type: string}
+        entries: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}
+        nextPageToken: {type: [string, "null"]}
+    Node:
+      type: object
+      required:
+        [id, name, zone, state, intent, httpAddress, clientAddress, peerAddress, replicaCount,
+         leaderCount, slotCount, replicaLoad, leaderLoad, sizeBytes, connectionCount]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        zone: {type: string}
+        state: {type: string, enum: [active, draining, dead]}
+        intent: {type: string, enum: [serve, drain, remove]}
+        httpAddress: {type: string}
+        clientAddress: {type: string}
+        peerAddress: {type: string}
+        replicaCount: {type: integer}
+        leaderCount: {type: integer}
+        slotCount: {type: integer}
+        replicaLoad: {type: integer}
+        leaderLoad: {type: integer}
+        sizeBytes: {type: integer}
+        connectionCount: {type: integer}
+    Partition:
+      type: object
+      required:
+        [id, firstSlot, endSlot, health, leaderNodeId, replicaNodeIds, inSyncNodeIds, load,
+         sizeBytes]
+      properties:
+        id: {type: integer}
+        firstSlot: {type: integer}
+        endSlot: {type: integer}
+        health: {type: string, enum: [unknown, healthy, degraded, unavailable]}
+        leaderNodeId: {type: integer}
+        replicaNodeIds: {type: array, items: {type: integer}}
+        inSyncNodeIds: {type: array, items: {type: integer}}
+        load: {type: integer}
+        sizeBytes: {type: integer}
+    Cluster:
+      type: object
+      required:
+        [clusterId, mapVersion, replicationFactor, stateMachineVersion, controllerAvailable,
+         settled, nodes, partitions, controller]
+      properties:
+        clusterId: {type: string}
+        mapVersion: {type: integer}
+        replicationFactor: {type: integer}
+        stateMachineVersion: {type: integer}
+        controllerAvailable: {type: boolean}
+        settled: {type: boolean}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        controller: {$ref: "#/components/schemas/Partition"}
+    Recovery:
+      type: object
+      required:
+        [partitionId, firstSlot, endSlot, survivorNodeId, survivorLastIndex, lostNodeIds, warning,
+         executed]
+      properties:
+        partitionId: {type: integer}
+        firstSlot: {type: integer}
+        endSlot: {type: integer}
+        survivorNodeId: {type: integer}
+        survivorLastIndex: {type: integer}
+        lostNodeIds: {type: array, items: {type: integer}}
+        warning: {type: string}
+        executed: {type: boolean}
+    Health:
+      type: object
+      required: [status, pid]
+      properties:
+        status: {type: string, enum: [live, ready]}
+        pid: {type: integer}

@@ -41,7 +41,13 @@ public final class NettyNetwork implements Network {
   /** The name that is verified in a node's certificate. All nodes of a cluster share one. */
   public static final String TLS_SERVER_NAME = "mailrun";
 
-  private static final long INCOMPLETE_FRAME_LIMIT_BYTES = 8L * Limits.MAX_FRAME_BYTES;
+  /** An eighth of the heap, because a node has two networks and must survive both being full. */
+  private static final long INCOMPLETE_FRAME_LIMIT_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 8,
+          2L * Limits.MAX_FRAME_BYTES,
+          8L * Limits.MAX_FRAME_BYTES);
+
   private static final int MAX_RESOLVER_THREADS = 64;
   private static final int MAX_READ_BYTES = 256 << 10;
 

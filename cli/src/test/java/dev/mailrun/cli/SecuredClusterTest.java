@@ -1,0 +1,167 @@
+package dev.mailrun.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.server.security.CredentialsDirectory;
+import dev.mailrun.server.security.NodeSecurity;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three node processes and a worker with TLS and tokens. */
+class SecuredClusterTest {
+  private static final byte[] PREAMBLE = "MRUN\0\0\0\1".getBytes(US_ASCII);
+
+  @TempDir static Path directory;
+  private static CredentialsDirectory credentials;
+  private static CredentialsDirectory otherCredentials;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    credentials = createCredentials("credentials");
+    otherCredentials = createCredentials("other");
+    cluster = TestCluster.start(directory, 3, 1, credentials, List.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aRunCompletesWithOneTokenForEachRoleAndNoTokenIsLogged() throws Exception {
+    String input = "{\"waits\": [{\"name\": \"a\"}, {\"name\": \"a\"}, {\"name\": \"a\"}]}";
+    assertThat(run("send", "start", "secured", "wait-sequence", input).exitCode()).isZero();
+    SSLContext tls = ApiClient.createTlsContext(credentials.getCaFile());
+    try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+      for (int node = 0; node < 3; node++) {
+        var http = new TestHttp(client, cluster.getLayout().getHttpUrl(node));
+        String target = "/v1/runs/secured/events/a";
+        assertThat(http.post(target, "").summary()).isEqualTo("401 unauthenticated");
+        assertThat(http.post(target + "?token=" + readToken("admin"), "").status()).isEqualTo(403);
+        assertThat(
+                http.post(target + "?token=" + readToken("send") + "&referenceId=" + node, "")
+                    .status())
+            .isIn(200, 202);
+      }
+    }
+    assertThat(run("read", "describe", "secured", "--wait=90s").output())
+        .contains("completed", "3 accepted");
+    assertThat(run("send", "describe", "secured").error()).contains("permission_denied");
+    assertThat(run("worker", "cancel", "secured").error()).contains("permission_denied");
+    for (int node = 0; node < 3; node++) {
+      assertThat(cluster.getNode(node).getLogFile()).content().doesNotContain("mr1_");
+    }
+  }
+
+  @Test
+  void theClientPortEnforcesRights() throws Exception {
+    try (MailrunClient sender = createClient(readToken("send"));
+        MailrunClient stranger =
+            createClient(Files.readString(otherCredentials.getTokenFile("admin")).strip())) {
+      sender.start("sdk", "idle", null);
+      assertThatThrownBy(() -> sender.terminate("sdk", ""))
+          .hasMessageMatching("(?is).*(permission|right).*");
+      assertThatThrownBy(() -> stranger.start("stranger", "idle", null))
+          .hasMessageMatching("(?is).*token.*");
+    }
+    assertThat(run("read", "describe", "sdk").output()).contains("running");
+    assertThat(run("read", "describe", "stranger").error()).contains("run_not_found");
+  }
+
+  @Test
+  void aClientRefusesTheCertificateOfAnotherCluster() {
+    TestInstallation.Result result =
+        cluster.runCommand("cluster", "status", "--ca-file=" + otherCredentials.getCaFile());
+    assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(result.error()).contains("TLS");
+  }
+
+  @Test
+  void thePeerPortNeedsTheClustersCertificate() throws Exception {
+    var member = (JdkSslContext) NodeSecurity.load(credentials.getNodeDirectory()).outboundTls();
+    assertThat(exchangePreambles(member.context(), 2)).isTrue();
+
+    SSLContext anonymous = ApiClient.createTlsContext(credentials.getCaFile());
+    assertThat(exchangePreambles(anonymous, 1)).isTrue();
+    assertThat(exchangePreambles(anonymous, 2)).isFalse();
+
+    Path foreignNode = otherCredentials.getNodeDirectory();
+    Files.writeString(foreignNode.resolve("ca.crt"), Files.readString(credentials.getCaFile()));
+    var foreign = (JdkSslContext) NodeSecurity.load(foreignNode).outboundTls();
+    assertThat(exchangePreambles(foreign.context(), 2)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noPortAnswersInPlainText(int portOffset) throws Exception {
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.getLayout().basePort() + portOffset)) {
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      socket
+          .getOutputStream()
+          .write(
+              portOffset == 0 ? "GET /health/live HTTP/1.1\r\n\r\n".getBytes(US_ASCII) : PREAMBLE);
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .doesNotContain("HTTP", "MRUN");
+    }
+  }
+
+  private static boolean exchangePreambles(SSLContext tls, int portOffset) throws IOException {
+    int port = cluster.getLayout().basePort() + portOffset;
+    try (Socket socket =
+        tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      socket.getOutputStream().write(PREAMBLE);
+      return socket.getInputStream().readNBytes(PREAMBLE.length).length == PREAMBLE.length;
+    } catch (SSLException | SocketException refused) {
+      return false;
+    }
+  }
+
+  private static CredentialsDirectory createCredentials(String name) {
+    Path root = directory.resolve(name);
+    assertThat(TestCluster.runInProcess("credentials", "create", root.toString()).exitCode())
+        .isZero();
+    return new CredentialsDirectory(root);
+  }
+
+  private static MailrunClient createClient(String token) {
+    return MailrunClient.builder()
+        .addresses(cluster.getClientAddresses())
+        .caFile(credentials.getCaFile())
+        .accessToken(token)
+        .build();
+  }
+
+  private static String readToken(String name) throws IOException {
+    return Files.readString(credentials.getTokenFile(name)).strip();
+  }
+
+  private static TestInstallation.Result run(String tokenName, String... arguments) {
+    var all = new ArrayList<>(List.of(arguments));
+    all.add("--ca-file=" + credentials.getCaFile());
+    all.add("--token-file=" + credentials.getTokenFile(tokenName));
+    return cluster.runCommand(all.toArray(String[]::new));
+  }
+}

@@ -1,0 +1,60 @@
+# Example Prometheus alerts for the job "mailrun". monitoring.md describes the metrics.
+groups:
+  - name: mailrun
+    rules:
+      - alert: MailrunNodeDown
+        expr: up{job="mailrun"} == 0 or mailrun_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready"}
+      - alert: MailrunPartitionWithoutLeader
+        expr: mailrun_replicas_leaderless > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Replicas on {{ $labels.instance }} know no leader"}
+      - alert: MailrunReplicasDegraded
+        expr: sum(mailrun_replicas_lagging_followers + mailrun_replicas_suspect) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: Some partitions have fewer current replicas than configured}
+      - alert: MailrunSlowAcknowledgements
+        expr: histogram_quantile(0.99, sum by (le) (rate(mailrun_send_ack_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: The p99 of send acknowledgements exceeds 50 ms}
+      - alert: MailrunLateTimeouts
+        expr: histogram_quantile(0.99, sum by (le) (rate(mailrun_timer_lateness_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: Timeouts are decided more than 1 s after their deadline}
+      - alert: MailrunRequestsRefused
+        expr: >-
+          sum(rate(mailrun_http_responses_total{status=~"429|5.."}[5m]))
+          / sum(rate(mailrun_http_responses_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: Over 1% of HTTP requests meet overload or a failure}
+      - alert: MailrunBacklog
+        expr: sum(mailrun_backlog) > 1000
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: Workers are missing or cannot keep up}
+      - alert: MailrunParkedRuns
+        expr: sum(mailrun_parked_runs) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: See 'mailrun list --status parked'}
+      - alert: MailrunDeadLetters
+        expr: sum(mailrun_dead_letters) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: See 'mailrun dead-letters list'}
+      - alert: MailrunDiskFilling
+        expr: mailrun_disk_free_bytes < 2 * 2^30
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has less than 2 GiB of free disk"}
+      - alert: MailrunCertificateExpiring
+        expr: min(mailrun_certificate_expiry_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: Run 'mailrun credentials renew'}

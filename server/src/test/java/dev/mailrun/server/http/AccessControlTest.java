@@ -1,0 +1,119 @@
+package dev.mailrun.server.http;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.mailrun.server.rpc.Right;
+import dev.mailrun.server.security.NodeSecurity;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AccessControlTest {
+  private static final String SEND = "POST /v1/runs/r/events/a";
+
+  /** Each token is a list of its rights, as in "SEND,READ". */
+  private static final NodeSecurity WITH_TOKENS =
+      new NodeSecurity(
+          null,
+          null,
+          null,
+          token ->
+              Stream.of(Right.values())
+                  .filter(right -> token.contains(right.name()))
+                  .collect(toSet()),
+          "",
+          Map.of(),
+          null);
+
+  @Test
+  void everyRouteNeedsExactlyTheRightThatOpenApiDocuments() throws Exception {
+    try (var harness = new HttpHarness(HttpSettings.DEFAULTS, WITH_TOKENS)) {
+      Map<String, String> documented = readDocumentedRights(harness);
+      assertThat(documented.keySet())
+          .containsExactlyInAnyOrderElementsOf(
+              harness.routes.stream()
+                  .map(route -> route.method() + " " + route.getPattern())
+                  .toList());
+
+      for (Map.Entry<String, String> operation : documented.entrySet()) {
+        String requestLine = operation.getKey().replaceAll("\\{\\w+}", "1");
+        boolean open = operation.getValue().isEmpty();
+        assertThat(harness.request(requestLine, "").status() != 401)
+            .as(requestLine)
+            .isEqualTo(open);
+        for (Right right : Right.values()) {
+          int status = harness.request(requestLine, "", "Authorization: bearer " + right).status();
+          assertThat(status != 403)
+              .as("%s with %s", requestLine, right)
+              .isEqualTo(open || right.name().equalsIgnoreCase(operation.getValue()));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "?token=SEND, A: b, 202 accepted",
+    "?token=SEND-READ, A: b, 403 permission_denied",
+    "?token=unknown, A: b, 401 unauthenticated",
+    "?a=b, Authorization: Bearer unknown, 401 unauthenticated",
+    "?a=b, Authorization: Basic SEND, 401 unauthenticated"
+  })
+  void onlyASendOnlyTokenMayBeInTheUrl(String query, String header, String expected)
+      throws Exception {
+    try (var harness = new HttpHarness(HttpSettings.DEFAULTS, WITH_TOKENS)) {
+      assertThat(harness.request(SEND + query, "", header).summary()).isEqualTo(expected);
+      assertThat(harness.commands).hasSize(expected.startsWith("202") ? 1 : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "localhost:7420, Origin: http://localhost:7420, 202 accepted",
+    "127.0.0.1:7420, A: b, 202 accepted",
+    "[::1]:7420, A: b, 202 accepted",
+    "Proxy.test, Origin: https://Proxy.test, 202 accepted",
+    "localhost:7420, Origin: http://localhost:8000, 403 origin_not_allowed",
+    "localhost:7420, Origin: https://site.test, 403 origin_not_allowed",
+    "localhost:7420, Origin: null, 403 origin_not_allowed",
+    "site.test:7420, Origin: http://site.test:7420, 403 host_not_allowed",
+    "127.0.0.1.site.test, A: b, 403 host_not_allowed"
+  })
+  void aNodeWithoutTokensRefusesOtherSites(String host, String header, String expected)
+      throws Exception {
+    HttpSettings defaults = HttpSettings.DEFAULTS;
+    var settings =
+        new HttpSettings(
+            defaults.maxConnections(),
+            defaults.maxBufferedBytes(),
+            defaults.idleTimeout(),
+            defaults.transferTimeout(),
+            defaults.requestTimeout(),
+            Set.of("proxy.test"));
+    try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
+      assertThat(harness.request(SEND, "", "Host: " + host, header).summary()).isEqualTo(expected);
+      assertThat(harness.commands).hasSize(expected.startsWith("202") ? 1 : 0);
+    }
+  }
+
+  private static Map<String, String> readDocumentedRights(HttpHarness harness) throws Exception {
+    JsonNode document = new YAMLMapper().readTree(harness.request("GET /openapi.yaml", "").body());
+    var rights = new HashMap<String, String>();
+    for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
+      for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
+        rights.put(
+            operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey(),
+            operation.getValue().path("x-right").asText());
+      }
+    }
+    return rights;
+  }
+}

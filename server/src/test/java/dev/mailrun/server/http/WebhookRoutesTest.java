@@ -1,0 +1,104 @@
+package dev.mailrun.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.server.security.SignatureVerifier;
+import dev.mailrun.server.security.Webhook;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The signatures were computed with {@code openssl dgst -sha256 -hmac}. */
+class WebhookRoutesTest {
+  private static final String BODY =
+      "{\"id\":\"evt_1\",\"type\":\"payment\",\"order\":\"order-17\"}";
+  private static final String HEX =
+      "133da8c2cba2c8db6d6acbaab558570047f1aa5d5b1ee2929b4071e6996861cb";
+  private static final String BASE64 = "Ez2owsuiyNttasuqtVhXAEfxql1bHuKSm0Bx5ploYcs=";
+  private static final String TIMESTAMPED =
+      "1c41697813dbd1d9c9f1babd23f1022773c0953e39d326466c399d6cf27ef8bd";
+  private static final long TIMESTAMP = 1_800_000_000;
+  private static final String SETTINGS =
+      """
+      shop.secret = 0123456789abcdef
+      shop.signature-header = X-Signature
+      shop.signature-format = hex
+      shop.run-id-pointer = /order
+      shop.event-name-pointer = /type
+      shop.reference-pointer = /id
+      shop.start-workflow = shipment
+      """;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"hex," + HEX, "hex,sha256=" + HEX, "base64," + BASE64})
+  void onlyTheSignedBodyIsStored(String format, String signature) throws Exception {
+    NodeSecurity security = NodeSecurity.NONE.withWebhooks(load(SETTINGS.replace("hex", format)));
+    try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
+      String post = "POST /v1/webhooks/shop";
+      String header = "X-Signature: " + signature;
+      assertThat(harness.request(post, BODY.replace("17", "18"), header).summary())
+          .isEqualTo("403 invalid_signature");
+      assertThat(harness.request(post, BODY, "X-Signature:").status()).isEqualTo(403);
+      assertThat(harness.request(post, BODY).status()).isEqualTo(403);
+      assertThat(harness.request(post + "s", BODY, header).summary())
+          .isEqualTo("404 webhook_not_found");
+      assertThat(harness.commands).isEmpty();
+
+      assertThat(harness.request(post + "?referenceId=unsigned", BODY, header).status())
+          .isEqualTo(202);
+      Command command = harness.commands.getFirst();
+      assertThat(command.getRunId()).isEqualTo("order-17");
+      assertThat(command.getSend().getName()).isEqualTo("payment");
+      assertThat(command.getSend().getReferenceId()).isEqualTo("evt_1");
+      assertThat(command.getSend().getStart().getWorkflow()).isEqualTo("shipment");
+      assertThat(command.getSend().getPayload().getData().toStringUtf8()).isEqualTo(BODY);
+    }
+  }
+
+  @Test
+  void aTimestampedSignatureExpires() throws Exception {
+    SignatureVerifier verifier =
+        load(SETTINGS.replace("hex", "timestamped")).get("shop").verifier();
+    String signature = "t=" + TIMESTAMP + ",v1=00,v1=" + TIMESTAMPED;
+    byte[] body = BODY.getBytes(UTF_8);
+    Instant signed = Instant.ofEpochSecond(TIMESTAMP);
+    assertThat(verifier.isValid(signature, body, signed.plusSeconds(300))).isTrue();
+    assertThat(verifier.isValid(signature, body, signed.plusSeconds(301))).isFalse();
+    assertThat(verifier.isValid(signature, body, signed.minusSeconds(301))).isFalse();
+    assertThat(verifier.isValid("t=" + (TIMESTAMP + 1) + ",v1=" + TIMESTAMPED, body, signed))
+        .isFalse();
+    assertThat(verifier.isValid("t=,v1=", body, signed)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0123456789abcdef, hunter2, 'line 1: a secret needs at least 16 characters'",
+    "'secret =', secret, 'line 1: expected'",
+    "= hex, = md5, 'line 3: expected hex, base64 or timestamped'",
+    "= /order, = order, 'line 4: a JSON pointer starts with /'",
+    "shop.reference-pointer, '#', 'exactly one of shop.reference-header and shop.reference-pointer'",
+    "shop.signature-header, '#', shop.signature-header is required",
+    "start-workflow, start_workflow, 'line 7: expected'"
+  })
+  void anInvalidFileIsRefusedWithoutItsSecret(String original, String replacement, String error) {
+    assertThatThrownBy(() -> load(SETTINGS.replace(original, replacement)))
+        .hasMessageContaining(error)
+        .hasMessageNotContainingAny("0123456789abcdef", "hunter2");
+  }
+
+  private Map<String, Webhook> load(String settings) throws IOException {
+    return Webhook.loadAll(Files.writeString(directory.resolve("webhooks.conf"), settings));
+  }
+}

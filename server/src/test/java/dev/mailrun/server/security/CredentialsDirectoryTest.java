@@ -1,0 +1,110 @@
+package dev.mailrun.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.rpc.Right;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsDirectoryTest {
+  @TempDir Path parent;
+  private Path root;
+  private CredentialsDirectory credentials;
+
+  @BeforeEach
+  void generateCredentials() throws Exception {
+    root = parent.resolve("credentials");
+    credentials = new CredentialsDirectory(root);
+    credentials.generate(List.of("*.cluster.test"), CredentialsDirectory.DEFAULT_VALIDITY);
+  }
+
+  @Test
+  void eachTokenHasItsOwnRights() throws Exception {
+    credentials.addToken("billing", Set.of(Right.SEND, Right.READ));
+    NodeSecurity security = NodeSecurity.load(credentials.getNodeDirectory());
+    Authorizer authorizer = security.authorizer();
+    assertThat(authorizer.getRights(readToken("send"))).containsOnly(Right.SEND);
+    assertThat(authorizer.getRights(readToken("worker"))).containsOnly(Right.WORKER);
+    assertThat(authorizer.getRights(readToken("read"))).containsOnly(Right.READ);
+    assertThat(authorizer.getRights(readToken("billing"))).containsOnly(Right.SEND, Right.READ);
+    assertThat(authorizer.getRights(readToken("admin")))
+        .containsOnly(Right.SEND, Right.WORKER, Right.READ, Right.ADMIN);
+    assertThat(authorizer.getRights(security.nodeToken())).containsOnly(Right.values());
+    assertThat(authorizer.getRights("")).isEmpty();
+    assertThat(authorizer.getRights(readToken("admin") + "x")).isEmpty();
+  }
+
+  @Test
+  void nodesHoldNoAccessTokenAndNoCaKeyAndOnlyTheOwnerCanRead() throws Exception {
+    try (Stream<Path> files = Files.list(credentials.getNodeDirectory())) {
+      assertThat(files.toList())
+          .hasSize(5)
+          .allSatisfy(
+              file ->
+                  assertThat(Files.readString(file))
+                      .doesNotContain(
+                          readToken("admin"), Files.readString(root.resolve("ca.key"))));
+    }
+    try (Stream<Path> files = Files.walk(root)) {
+      assertThat(files.toList())
+          .allSatisfy(
+              file ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                      .endsWith("------"));
+    }
+  }
+
+  @Test
+  void existingCredentialsAreNeverOverwritten() throws Exception {
+    String token = readToken("admin");
+    assertThatThrownBy(() -> credentials.generate(List.of(), CredentialsDirectory.DEFAULT_VALIDITY))
+        .hasMessageContaining("not empty");
+    assertThatThrownBy(() -> credentials.addToken("admin", Set.of(Right.READ)))
+        .hasMessageContaining("already has a token");
+    assertThatThrownBy(() -> credentials.addToken("../ca", Set.of(Right.READ)))
+        .hasMessageContaining("token name");
+    assertThat(readToken("admin")).isEqualTo(token);
+  }
+
+  @Test
+  void aRenewedCertificateHasTheSameIssuer() throws Exception {
+    credentials.renewCertificate(List.of("192.0.2.7"), CredentialsDirectory.DEFAULT_VALIDITY);
+    X509Certificate node = readCertificate(credentials.getNodeDirectory().resolve("node.crt"));
+    node.verify(readCertificate(credentials.getCaFile()).getPublicKey());
+    assertThat(node.getSubjectAlternativeNames().stream().map(name -> name.get(1).toString()))
+        .contains("mailrun", "localhost", "192.0.2.7")
+        .doesNotContain("*.cluster.test");
+  }
+
+  @Test
+  void aDamagedNodeDirectoryIsRefused() throws Exception {
+    Path node = credentials.getNodeDirectory();
+    assertThatThrownBy(() -> NodeSecurity.load(root)).hasMessageContaining("'node' directory");
+    Files.writeString(node.resolve("tokens.conf"), "a = sha256:" + "0".repeat(64) + " node");
+    assertThatThrownBy(() -> NodeSecurity.load(node)).hasMessageContaining("line 1: Unknown right");
+    Files.writeString(node.resolve("node.token"), "");
+    assertThatThrownBy(() -> NodeSecurity.load(node)).hasMessageContaining("node.token");
+  }
+
+  private String readToken(String name) throws Exception {
+    return Files.readString(credentials.getTokenFile(name)).strip();
+  }
+
+  private static X509Certificate readCertificate(Path file) throws Exception {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+}
