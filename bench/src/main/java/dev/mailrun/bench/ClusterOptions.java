@@ -81,10 +81,7 @@ final class ClusterOptions {
   List<Long> workerPids = new ArrayList<>();
 
   MailrunClient createClient() throws IOException {
-    return MailrunClient.builder()
-        .addresses(addresses)
-        .accessToken(readToken())
-        .caFile(caFile)
+    return MailrunClient.builder(new ConnectionOptions(addresses, readToken(), caFile))
         .callbackExecutor(Runnable::run)
         .build();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
@@ -59,11 +60,10 @@ class BenchTest {
     return TestCluster.runInProcess(arguments.toArray(String[]::new));
   }
 
-  private static MailrunClient.Builder createClientBuilder() throws Exception {
-    return MailrunClient.builder()
-        .addresses(cluster.getClientAddresses())
-        .caFile(credentials.getCaFile())
-        .accessToken(Files.readString(credentials.getTokenFile("admin")).strip());
+  private static ConnectionOptions createConnection() throws Exception {
+    return ConnectionOptions.of(cluster.getClientAddresses())
+        .withCaFile(credentials.getCaFile())
+        .withAccessToken(Files.readString(credentials.getTokenFile("admin")));
   }
 
   @Test
@@ -83,7 +83,7 @@ class BenchTest {
     var first = runBench(stateOption, "--prefix=changed", "--no-replace", "--duplicates=0.9");
     assertThat(first.exitCode()).as(first.output()).isZero();
     assertThat(runBench(stateOption, "--verify-only").exitCode()).isZero();
-    try (MailrunClient client = createClientBuilder().build()) {
+    try (MailrunClient client = MailrunClient.builder(createConnection()).build()) {
       for (int index = 0; index < 10; index++) {
         client.send("changed-0-" + index, EventKey.of("foreign", String.class), "text");
       }
@@ -102,7 +102,8 @@ class BenchTest {
 
   @Test
   void clientReportsAWrongToken() throws Exception {
-    try (MailrunClient client = createClientBuilder().accessToken("wrong").build()) {
+    try (MailrunClient client =
+        MailrunClient.builder(createConnection().withAccessToken("wrong")).build()) {
       assertThatThrownBy(() -> client.describe("run"))
           .isInstanceOfSatisfying(
               RequestRefusedException.class,
@@ -114,7 +115,9 @@ class BenchTest {
   void clientDoesNotTrustANodeOfAnotherAuthority() throws Exception {
     Path otherCaFile = createCredentials("other").getCaFile();
     try (MailrunClient client =
-        createClientBuilder().caFile(otherCaFile).requestTimeout(Duration.ofSeconds(2)).build()) {
+        MailrunClient.builder(createConnection().withCaFile(otherCaFile))
+            .requestTimeout(Duration.ofSeconds(2))
+            .build()) {
       assertThatThrownBy(() -> client.describe("run")).hasMessageStartingWith("UNAVAILABLE");
     }
   }

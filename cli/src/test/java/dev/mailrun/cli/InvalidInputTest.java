@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,7 +44,7 @@ class InvalidInputTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = TestCluster.start(directory, 1, 0);
-    otherClient = MailrunClient.builder().addresses(cluster.getClientAddresses()).build();
+    otherClient = MailrunClient.builder(ConnectionOptions.of(cluster.getClientAddresses())).build();
   }
 
   @AfterAll

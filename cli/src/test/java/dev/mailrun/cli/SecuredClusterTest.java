@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.server.security.CredentialsDirectory;
 import dev.mailrun.server.security.NodeSecurity;
@@ -147,10 +148,10 @@ class SecuredClusterTest {
   }
 
   private static MailrunClient createClient(String token) {
-    return MailrunClient.builder()
-        .addresses(cluster.getClientAddresses())
-        .caFile(credentials.getCaFile())
-        .accessToken(token)
+    return MailrunClient.builder(
+            ConnectionOptions.of(cluster.getClientAddresses())
+                .withCaFile(credentials.getCaFile())
+                .withAccessToken(token))
         .build();
   }
 

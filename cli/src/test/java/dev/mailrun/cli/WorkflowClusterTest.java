@@ -9,6 +9,7 @@ import dev.mailrun.examples.ShipmentWorkflow;
 import dev.mailrun.examples.TrackingResult;
 import dev.mailrun.examples.TrackingWorkflow;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
@@ -42,8 +43,7 @@ final class WorkflowClusterTest {
   static void startCluster(@TempDir Path directory) throws Exception {
     cluster = TestCluster.start(directory, 3, 2);
     client =
-        MailrunClient.builder()
-            .addresses(cluster.getClientAddresses())
+        MailrunClient.builder(ConnectionOptions.of(cluster.getClientAddresses()))
             .requestTimeout(TestCluster.TIMEOUT)
             .build();
   }
@@ -227,7 +227,7 @@ final class WorkflowClusterTest {
   }
 
   private static Worker startWorker(String buildId, WorkflowDefinition<?>... workflows) {
-    return Worker.builder(cluster.getClientAddresses().getFirst())
+    return Worker.builder(ConnectionOptions.of(cluster.getClientAddresses().getFirst()))
         .buildId(buildId)
         .registerAll(List.of(workflows))
         .start();

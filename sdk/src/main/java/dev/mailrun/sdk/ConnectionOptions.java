@@ -11,8 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a client or a worker reaches a cluster.
  *
+ * <pre>{@code
+ * var connection = ConnectionOptions.of("10.0.0.1:7421", "10.0.0.2:7421")
+ *     .withAccessToken(token)
+ *     .withCaFile(Path.of("ca.crt"));
+ * }</pre>
+ *
  * @param addresses client ports of some nodes, each as {@code host:port}
- * @param accessToken empty if the cluster requires none
+ * @param accessToken empty if the cluster requires none; surrounding white space, such as the line
+ *     break of a token file, is ignored
  * @param caFile the PEM certificate of the cluster's authority, or null for plain text
  */
 public record ConnectionOptions(List<String> addresses, String accessToken, @Nullable Path caFile) {
@@ -21,10 +28,31 @@ public record ConnectionOptions(List<String> addresses, String accessToken, @Nul
 
   public ConnectionOptions {
     addresses = List.copyOf(addresses);
+    accessToken = accessToken.strip();
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("addresses must not be empty");
     }
     addresses.forEach(Addresses::parse);
+  }
+
+  /** Returns options without credentials. The other nodes are discovered from these. */
+  public static ConnectionOptions of(String... addresses) {
+    return of(List.of(addresses));
+  }
+
+  /** See {@link #of(String...)}. */
+  public static ConnectionOptions of(List<String> addresses) {
+    return new ConnectionOptions(addresses, "", null);
+  }
+
+  /** Returns a copy that presents {@code token} to the nodes. */
+  public ConnectionOptions withAccessToken(String token) {
+    return new ConnectionOptions(addresses, token, caFile);
+  }
+
+  /** Returns a copy that uses TLS and trusts only the PEM certificate in {@code file}. */
+  public ConnectionOptions withCaFile(Path file) {
+    return new ConnectionOptions(addresses, accessToken, file);
   }
 
   /** Returns a context that trusts only {@code caFile}, or null if there is none. */

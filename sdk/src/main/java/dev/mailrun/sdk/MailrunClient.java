@@ -12,9 +12,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.client.RequestSession;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * process is enough: it batches concurrent requests and sends each to the leader of its run.
  *
  * <pre>{@code
- * try (var client = MailrunClient.builder().addresses("10.0.0.1:7421", "10.0.0.2:7421").build()) {
+ * try (var client = MailrunClient.builder(ConnectionOptions.of("10.0.0.1:7421")).build()) {
  *   client.start("order-17", "shipment", order);
  *   SendResult result = client.send("order-17", PAYMENT, payment, ReferenceId.of("evt_1"));
  * }
@@ -57,8 +55,9 @@ public final class MailrunClient implements AutoCloseable {
     callbackExecutor = builder.callbackExecutor;
   }
 
-  public static Builder builder() {
-    return new Builder();
+  /** Starts to configure a client of the cluster that {@code connection} names. */
+  public static Builder builder(ConnectionOptions connection) {
+    return new Builder(connection);
   }
 
   /** Starts a run of {@code workflow}, unless a run with this ID exists. */
@@ -237,27 +236,16 @@ public final class MailrunClient implements AutoCloseable {
     }
   }
 
-  /** Configures a client. The defaults reach a local node without credentials. */
+  /** The configuration of a {@link MailrunClient}. */
   public static final class Builder {
     private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofDays(365);
 
-    private List<String> addresses = List.of(ConnectionOptions.DEFAULT_ADDRESS);
+    private final ConnectionOptions connection;
     private Duration requestTimeout = Duration.ofSeconds(15);
-    private String accessToken = "";
-    private @Nullable Path caFile;
     private Executor callbackExecutor = Thread::startVirtualThread;
 
-    private Builder() {}
-
-    /** Sets the client ports of some nodes, as {@code host:port}. The rest are discovered. */
-    public Builder addresses(String... addresses) {
-      return addresses(List.of(addresses));
-    }
-
-    /** See {@link #addresses(String...)}. */
-    public Builder addresses(List<String> addresses) {
-      this.addresses = List.copyOf(addresses);
-      return this;
+    private Builder(ConnectionOptions connection) {
+      this.connection = connection;
     }
 
     /** Sets how long one request is retried. The default of 15 s covers several failovers. */
@@ -267,19 +255,6 @@ public final class MailrunClient implements AutoCloseable {
             "requestTimeout must be positive and at most 365 days, but is " + requestTimeout);
       }
       this.requestTimeout = requestTimeout;
-      return this;
-    }
-
-    public Builder accessToken(String accessToken) {
-      this.accessToken = accessToken;
-      return this;
-    }
-
-    /**
-     * Enables TLS, and trusts only the PEM certificate in {@code caFile}. Null means plain text.
-     */
-    public Builder caFile(@Nullable Path caFile) {
-      this.caFile = caFile;
       return this;
     }
 
@@ -295,8 +270,7 @@ public final class MailrunClient implements AutoCloseable {
 
     /** Creates the client. It connects at its first request. */
     public MailrunClient build() {
-      return buildWithSession(
-          new ClusterSession(new ConnectionOptions(addresses, accessToken, caFile)));
+      return buildWithSession(new ClusterSession(connection));
     }
 
     /** Creates a client without a connection. It is public for the test kit. */

@@ -39,7 +39,7 @@ class MailrunClientTest {
   @BeforeEach
   void connect() throws IOException {
     node = new ScriptedNode();
-    client = MailrunClient.builder().addresses(node.address).build();
+    client = MailrunClient.builder(ConnectionOptions.of(node.address)).build();
   }
 
   @AfterEach
@@ -192,7 +192,8 @@ class MailrunClientTest {
   @Test
   void rejectsMalformedAddresses() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> MailrunClient.builder().addresses("http://127.0.0.1:7420").build())
+        .isThrownBy(
+            () -> MailrunClient.builder(ConnectionOptions.of("http://127.0.0.1:7420")).build())
         .withMessageContaining("host:port");
   }
 }

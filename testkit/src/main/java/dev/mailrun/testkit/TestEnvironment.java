@@ -1,5 +1,6 @@
 package dev.mailrun.testkit;
 
+import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.RunFilter;
 import dev.mailrun.sdk.RunState;
@@ -45,7 +46,10 @@ public final class TestEnvironment {
     partition = new LocalPartition(startTime.toEpochMilli());
     worker = new LocalWorker(partition);
     node = new LocalNode(partition, worker);
-    client = MailrunClient.builder().callbackExecutor(Runnable::run).buildWithSession(node);
+    client =
+        MailrunClient.builder(ConnectionOptions.of(ConnectionOptions.DEFAULT_ADDRESS))
+            .callbackExecutor(Runnable::run)
+            .buildWithSession(node);
   }
 
   /**

@@ -45,11 +45,6 @@ public final class Worker implements AutoCloseable {
     loop.execute(() -> core.start(() -> attached.complete(null)));
   }
 
-  /** Starts to configure a worker for a cluster without credentials, from client addresses. */
-  public static Builder builder(String... addresses) {
-    return builder(new ConnectionOptions(List.of(addresses), "", null));
-  }
-
   /** Starts to configure a worker for the cluster that {@code connection} names. */
   public static Builder builder(ConnectionOptions connection) {
     return new Builder(connection);

@@ -39,13 +39,7 @@ public final class Workload implements AutoCloseable {
     trace = new TraceWriter(traceDirectory, "sender");
     nodes = HttpEndpoint.createAll(access);
     ConnectionOptions connection = access.createConnectionOptions();
-    sdk =
-        new SdkEndpoint(
-            MailrunClient.builder()
-                .addresses(connection.addresses())
-                .accessToken(connection.accessToken())
-                .caFile(connection.caFile())
-                .build());
+    sdk = new SdkEndpoint(MailrunClient.builder(connection).build());
   }
 
   /** Waits until a worker has completed a run. The run is recorded and checked like any other. */
