@@ -16,6 +16,7 @@ import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
+import dev.mailrun.simulator.SimulateCommand;
 import dev.mailrun.verification.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +59,7 @@ public final class Main {
           new Subcommand("cluster", ClusterCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
           new Subcommand("bench", BenchCommand.class),
+          new Subcommand("simulate", SimulateCommand.class),
           new Subcommand("verify", VerifyCommand.class));
 
   private Main() {}
