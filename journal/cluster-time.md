@@ -63,6 +63,20 @@ quarter of 1,000 seeds.
 5,000 seeds pass now (`-DseedCount=5000`; the default is 60). A node sends 16 clock messages a second
 at any cluster size (checked at 300 nodes).
 
+## What the simulator found
+
+The cluster simulator suspends any node, not one fixed node. It found early deadlines in 14 of
+10,000 seeds; journal/simulator.md has the cases. Three changes followed:
+
+- A lagging steady clock steps to its wall clock when a peer's steady clock confirms that time.
+  Before, it stopped at the edge of the agreement, and two such clocks outvoted the correct one.
+- A backward wall clock step also starts a new confirmation, so that it cannot hide a suspension.
+- Readiness uses `isAvailable`, which tolerates a confirmation in progress. With a wall clock that
+  ran 8% fast, every occasional call of `getInterval` saw a step and returned null.
+
+Letting `latest` cover a majority of wall clocks would make overlapping suspensions safe too. It was
+rejected: after a laptop sleeps for an hour, every new timeout would wait for the 15-minute quarantine.
+
 ## Open
 
 A machine whose two clocks both stop can compute one early deadline before it hears from a peer.

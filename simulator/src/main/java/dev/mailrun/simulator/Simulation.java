@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import dev.mailrun.simulator.cluster.ClusterShape;
+import dev.mailrun.simulator.cluster.ReplicaComparison;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultSchedule;
@@ -91,6 +92,10 @@ final class Simulation {
     faults.restartNodes();
     cluster.waitUntil("damaged nodes are refilled", faults::hasRecovered, PROGRESS_TIMEOUT);
     auditor.waitUntilPlacementSettles();
+    cluster.waitUntil(
+        "all replicas are equal",
+        () -> ReplicaComparison.haveConverged(cluster.getNodes()),
+        PROGRESS_TIMEOUT);
     if (random.nextInt(4) == 0) {
       cluster
           .getNodes()
