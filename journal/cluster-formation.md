@@ -54,6 +54,9 @@ asks that member for its ID, and refuses `init` meanwhile.
   share its ID, and vote twice. The ID is restored only if the peer address matches as well, since
   two processes cannot hold one address. The same name at another address is admitted only after the
   old node is marked dead, with a new ID, and the old node is removed.
+- **The stored map was the only source of addresses.** After all nodes restarted at new addresses, no
+  controller could form to record them. A node that has moved now exchanges addresses with the seeds
+  until the map has its own.
 
 ## Remaining gap
 

@@ -3,6 +3,7 @@ package dev.mailrun.cluster;
 import static dev.mailrun.cluster.AdminErrors.createError;
 
 import dev.mailrun.cluster.control.StatusBuilder;
+import dev.mailrun.cluster.formation.AddressBook;
 import dev.mailrun.cluster.formation.Founder;
 import dev.mailrun.cluster.formation.Joiner;
 import dev.mailrun.cluster.formation.MembershipStore;
@@ -45,6 +46,7 @@ public final class ClusterMember {
   private final MembershipStore store;
   private final ConnectionMessenger messenger;
   private final SeedClient seedClient;
+  private final AddressBook addressBook;
   private final Joiner joiner;
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private IntToLongFunction commandCounter = _ -> 0;
@@ -70,13 +72,12 @@ public final class ClusterMember {
     this.partitionFactory = partitionFactory;
     this.self = describeSelf(settings, supportedStateMachineVersion);
     this.store = new MembershipStore(environment);
+    this.seedClient = new SeedClient(environment.loop(), environment.network());
+    this.addressBook =
+        new AddressBook(environment.loop(), seedClient, settings.seedAddresses(), () -> topology);
     this.messenger =
         new ConnectionMessenger(
-            environment.loop(),
-            environment.turns(),
-            environment.network(),
-            nodeId -> topology == null ? null : topology.findNode(nodeId));
-    this.seedClient = new SeedClient(environment.loop(), environment.network());
+            environment.loop(), environment.turns(), environment.network(), addressBook::findNode);
     this.joiner =
         new Joiner(
             environment.loop(),
@@ -91,7 +92,8 @@ public final class ClusterMember {
   public void start() throws IOException {
     store.load();
     var seedService =
-        new SeedService(environment.loop(), joiner, store, () -> topology, this::requestJoin);
+        new SeedService(
+            environment.loop(), joiner, store, addressBook, () -> topology, this::requestJoin);
     var peerListener = new PeerListener(environment.loop(), messenger, seedService);
     listener =
         environment.network().listen(settings.peerListenAddress(), peerListener::createHandler);
@@ -154,6 +156,7 @@ public final class ClusterMember {
   public void shutDown(Runnable onStopped) {
     stopping = true;
     joiner.stop();
+    addressBook.stop();
     store.close();
     if (joined == null) {
       environment.loop().execute(() -> closePeerPort(onStopped));
@@ -181,6 +184,7 @@ public final class ClusterMember {
     }
     var storedTopology = new Topology(map);
     installTopology(storedTopology);
+    addressBook.start(getNodeId(), settings.peerAddress());
     messenger.start(
         new ConnectionMessenger.Identity(map.getClusterId(), getNodeId(), settings.peerAddress()));
     joined =
@@ -201,6 +205,7 @@ public final class ClusterMember {
 
   private void installTopology(Topology newTopology) {
     topology = newTopology;
+    addressBook.removeRecordedRelocations();
     store.saveMap(newTopology.getMap());
     mapListeners.forEach(mapListener -> mapListener.accept(newTopology.getMap()));
   }

@@ -121,7 +121,11 @@ final class JoinedMember {
   boolean isReady() {
     Topology topology = history.getTopology();
     caughtUp = caughtUp || topology.getMap().getPartitionsList().stream().allMatch(this::isServed);
-    return caughtUp && topology.findNode(nodeId) != null && clock.isAvailable();
+    NodeInfo listed = topology.findNode(nodeId);
+    return caughtUp
+        && listed != null
+        && listed.getClientAddress().equals(context.self().getClientAddress())
+        && clock.isAvailable();
   }
 
   void shutDown(Runnable onStopped) {

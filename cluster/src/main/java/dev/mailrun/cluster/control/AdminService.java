@@ -11,11 +11,11 @@ import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
+import dev.mailrun.cluster.wire.ForceRequest;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Executes operators' commands on a member, and serves the calls that other members make. */
@@ -64,8 +64,8 @@ final class AdminService implements ClusterAdmin {
     if (call.hasInspectGroupId()) {
       ReplicaStatus replica = context.replicas().getStatus(call.getInspectGroupId());
       onReply.accept(Reply.newBuilder().setInspection(GroupRecovery.inspectReplica(replica)));
-    } else if (call.hasForceGroupId()) {
-      onReply.accept(Reply.newBuilder().setForced(forceSingleVoter(call.getForceGroupId())));
+    } else if (call.hasForce()) {
+      onReply.accept(Reply.newBuilder().setForced(forceSingleVoter(call.getForce())));
     } else if (controller != null && call.hasAdmin()) {
       new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
     } else if (controller != null && call.hasReplacePartitionId()) {
@@ -74,13 +74,14 @@ final class AdminService implements ClusterAdmin {
     }
   }
 
-  /** Ignores a repeated call that arrives after the first has taken effect. */
-  private boolean forceSingleVoter(int groupId) {
-    ReplicaStatus replica = context.replicas().getStatus(groupId);
-    return replica != null
-        && (replica.leaderNodeId() != 0
-            || replica.voters().equals(List.of(context.getNodeId()))
-            || context.replicas().forceSingleVoter(groupId));
+  private boolean forceSingleVoter(ForceRequest request) {
+    ReplicaStatus replica = context.replicas().getStatus(request.getGroupId());
+    if (replica == null) {
+      return false;
+    }
+    return replica.role() == ReplicaStatus.Role.LEADER
+        || (replica.term() == request.getTerm()
+            && context.replicas().forceSingleVoter(request.getGroupId()));
   }
 
   private void forwardToController(AdminRequest request, Consumer<AdminResponse> onResponse) {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ForceRequest;
 import dev.mailrun.cluster.wire.RecoveryReport;
 import dev.mailrun.cluster.wire.ReplicaInspection;
 import dev.mailrun.cluster.wire.Reply;
@@ -65,6 +66,7 @@ final class GroupRecovery {
     return ReplicaInspection.newBuilder()
         .setHasData(true)
         .setLeading(replica.role() == ReplicaStatus.Role.LEADER)
+        .setTerm(replica.term())
         .setSuspect(replica.suspect())
         .addAllVoterIds(replica.voters())
         .setLastIndex(replica.lastIndex())
@@ -166,7 +168,11 @@ final class GroupRecovery {
   private void forceSurvivor(int survivorId) {
     calls.send(
         () -> survivorId,
-        Call.newBuilder().setForceGroupId(group.getId()),
+        Call.newBuilder()
+            .setForce(
+                ForceRequest.newBuilder()
+                    .setGroupId(group.getId())
+                    .setTerm(getInspection(survivorId).getTerm())),
         reply -> finish(survivorId, reply.getForced()));
   }
 

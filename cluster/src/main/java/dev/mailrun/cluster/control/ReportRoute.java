@@ -14,8 +14,7 @@ import java.util.List;
  * directly, so a dead relay does not make its block look dead.
  */
 final class ReportRoute {
-  static final int BLOCK_SIZE = 32;
-
+  private static final int BLOCK_SIZE = 32;
   private static final int RELAYS_PER_BLOCK = 2;
   private static final int SILENCE_TIMEOUT_TICKS = 3;
 
@@ -114,7 +113,7 @@ final class ReportRoute {
     }
   }
 
-  static List<Integer> listRelays(Topology topology, int nodeId) {
+  private static List<Integer> listRelays(Topology topology, int nodeId) {
     List<Integer> nodeIds = topology.getMap().getNodesList().stream().map(NodeInfo::getId).toList();
     int index = nodeIds.indexOf(nodeId);
     if (index < BLOCK_SIZE) {

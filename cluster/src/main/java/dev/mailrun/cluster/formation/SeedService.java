@@ -31,6 +31,7 @@ public final class SeedService implements PeerListener.SeedHandler {
   private final EventLoop loop;
   private final Joiner joiner;
   private final MembershipStore store;
+  private final AddressBook addressBook;
   private final Supplier<@Nullable Topology> topologySource;
   private final Consumer<NodeInfo> onNewNode;
 
@@ -41,11 +42,13 @@ public final class SeedService implements PeerListener.SeedHandler {
       EventLoop loop,
       Joiner joiner,
       MembershipStore store,
+      AddressBook addressBook,
       Supplier<@Nullable Topology> topologySource,
       Consumer<NodeInfo> onNewNode) {
     this.loop = loop;
     this.joiner = joiner;
     this.store = store;
+    this.addressBook = addressBook;
     this.topologySource = topologySource;
     this.onNewNode = onNewNode;
   }
@@ -57,6 +60,11 @@ public final class SeedService implements PeerListener.SeedHandler {
       case APPLY -> onResponse.accept(handleApplication(request.getApply()));
       case LIST_APPLICANTS -> onResponse.accept(listApplicants());
       case FOUND -> acceptFounding(request.getFound(), () -> onResponse.accept(createResponse()));
+      case RELOCATE -> {
+        addressBook.addRelocation(request.getRelocate());
+        onResponse.accept(
+            createResponse().toBuilder().addAllRelocations(addressBook.listRelocations()).build());
+      }
       case KIND_NOT_SET -> onResponse.accept(createRefusal("the request type is not supported"));
     }
   }

@@ -29,10 +29,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Peer {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  static final int SILENCE_TIMEOUT_TICKS = 10;
-  static final int IDLE_TIMEOUT_TICKS = 150;
-  static final int MAX_QUEUED_BYTES = 32 << 20;
 
+  private static final int SILENCE_TIMEOUT_TICKS = 10;
+  private static final int IDLE_TIMEOUT_TICKS = 150;
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int ACKNOWLEDGEMENT_TICKS = 2;
   private static final int SIMULTANEOUS_CONNECT_TICKS = 5;
   private static final int TARGET_FRAME_BYTES = 1 << 20;

@@ -107,6 +107,27 @@ class FormationTest {
   }
 
   @Test
+  void allNodesMayRestartAtNewAddresses() {
+    var cluster = MemberCluster.form(1, 5, 1);
+    List<MemberNode> oldNodes = List.copyOf(cluster.nodes);
+    oldNodes.forEach(MemberNode::losePower);
+    List<MemberNode> newNodes = oldNodes.stream().map(_ -> cluster.createNode()).toList();
+
+    for (int index = 0; index < newNodes.size(); index++) {
+      MemberNode node = newNodes.get(index);
+      node.disk = oldNodes.get(index).disk;
+      node.store = oldNodes.get(index).store;
+      node.seedAddresses = List.of(newNodes.getLast().getPeerAddress());
+      node.start();
+    }
+
+    cluster.waitUntil("ready", () -> newNodes.stream().allMatch(node -> node.member.isReady()));
+    cluster.waitUntilSettled();
+    assertThat(cluster.getNodeById(1)).isSameAs(newNodes.getFirst());
+    cluster.verifyKeys();
+  }
+
+  @Test
   void emptiedSeedsCannotFormASecondCluster() {
     var cluster = MemberCluster.form(1, 5, 1);
     List<MemberNode> seeds = cluster.nodes.subList(0, 3);
