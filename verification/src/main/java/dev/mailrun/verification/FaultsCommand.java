@@ -49,6 +49,9 @@ final class FaultsCommand implements Callable<Integer> {
           "Each round injects all of them. Default: every one of ${COMPLETION-CANDIDATES}.")
   private List<FaultKind> kinds = List.of(FaultKind.values());
 
+  @Option(names = "--rounds", paramLabel = "N", description = "Default: 1.")
+  private int roundCount = 1;
+
   @Option(
       names = "--fault-interval",
       paramLabel = "DURATION",
@@ -98,7 +101,7 @@ final class FaultsCommand implements Callable<Integer> {
       var runner =
           new FaultRunner(cluster, workers, settings, new FaultLog(faultLog, output), seed);
       workload.waitForWorker();
-      workload.generateLoadDuring(() -> runner.injectFaults(kinds, faultInterval));
+      workload.generateLoadDuring(() -> runner.injectFaults(kinds, roundCount, faultInterval));
       workload.readBack();
       return runner.hasRecovered();
     }

@@ -1,5 +1,6 @@
 package dev.mailrun.verification;
 
+import dev.mailrun.verification.trace.TrueTime;
 import dev.mailrun.verification.workload.ClusterAccess;
 import dev.mailrun.verification.workload.WorkerPool;
 import dev.mailrun.verification.workload.Workload;
@@ -28,6 +29,9 @@ final class RecordCommand implements Callable<Integer> {
   @Mixin private OutputDirectory directory = new OutputDirectory();
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
 
+  @Option(names = "--duration", paramLabel = "DURATION", description = "Default: 2m.")
+  private Duration duration = Duration.ofMinutes(2);
+
   @Option(
       names = "--worker-kill-interval",
       paramLabel = "DURATION",
@@ -44,22 +48,22 @@ final class RecordCommand implements Callable<Integer> {
     try (var workers = new WorkerPool(directory.createLauncher(), access, trace, workerCount);
         var workload = new Workload(access, settings, trace, output)) {
       workload.waitForWorker();
-      workload.generateLoadDuring(() -> killWorkers(workers, settings.duration()));
+      workload.generateLoadDuring(() -> killWorkersUntilEnd(workers));
       workload.readBack();
     }
     return 0;
   }
 
-  private void killWorkers(WorkerPool workers, Duration duration)
-      throws IOException, InterruptedException {
+  private void killWorkersUntilEnd(WorkerPool workers) throws IOException, InterruptedException {
+    long endMicros = TrueTime.getMicros() + duration.toMillis() * 1_000;
     Duration interval = workerKillInterval;
-    if (interval == null || interval.isZero()) {
-      return;
+    if (interval != null && interval.isPositive()) {
+      RandomGenerator random = RandomGenerator.getDefault();
+      for (long count = duration.dividedBy(interval); count > 0; count--) {
+        Thread.sleep(interval);
+        workers.pickWorker(random).restart();
+      }
     }
-    RandomGenerator random = RandomGenerator.getDefault();
-    for (long count = duration.dividedBy(interval); count > 0; count--) {
-      Thread.sleep(interval);
-      workers.pickWorker(random).restart();
-    }
+    TrueTime.sleepUntilMicros(endMicros);
   }
 }

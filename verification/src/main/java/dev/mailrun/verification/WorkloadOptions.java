@@ -9,9 +9,6 @@ import picocli.CommandLine.Option;
 
 /** The options that size the workload. */
 final class WorkloadOptions {
-  @Option(names = "--duration", paramLabel = "DURATION", description = "Default: 2m.")
-  private Duration duration = Duration.ofMinutes(2);
-
   @Option(
       names = "--scale",
       paramLabel = "FACTOR",
@@ -45,7 +42,7 @@ final class WorkloadOptions {
     for (Scenario scenario : Scenario.values()) {
       rates.put(scenario, rateOverrides.getOrDefault(scenario, scenario.getDefaultRate() * scale));
     }
-    return new WorkloadSettings(duration, rates, stormPeriod, settleTimeout);
+    return new WorkloadSettings(rates, stormPeriod, settleTimeout);
   }
 
   int getWorkerCount() {

@@ -39,8 +39,9 @@ final class SendCheck extends RunCheck {
 
   private void checkAnswer(TraceRecord send) {
     Answer answer = send.getAnswer();
-    findings.countCase(
-        (send.hasHttpNode() ? "sends, HTTP: " : "sends, SDK and handlers: ") + answer);
+    if (!send.getSend().getEvent().getName().startsWith(Conventions.RELAY_PREFIX)) {
+      findings.countCase((send.hasHttpNode() ? "sends, HTTP: " : "sends, SDK: ") + answer);
+    }
     Event stored = run.findEvent(send.getSend().getEvent().getReferenceId());
     if (RunTrace.isAcknowledged(send)) {
       expect(Promise.P1, stored != null, "acknowledged event is lost", send);

@@ -35,7 +35,7 @@ public final class FaultRunner {
   private final WorkloadSettings workload;
   private final FaultLog log;
   private final Random random;
-  private volatile boolean recovered = true;
+  private boolean recovered = true;
 
   public FaultRunner(
       LocalCluster cluster,
@@ -50,22 +50,23 @@ public final class FaultRunner {
     random = new Random(seed);
   }
 
-  /** Injects faults for the duration of the workload, or until the cluster fails to recover. */
-  public void injectFaults(List<FaultKind> kinds, Duration interval)
+  /** Injects {@code roundCount} rounds of faults, unless the cluster fails to recover. */
+  public void injectFaults(List<FaultKind> kinds, int roundCount, Duration interval)
       throws IOException, InterruptedException {
-    long endMillis = TrueTime.getMillis() + workload.duration().toMillis();
-    var round = new ArrayList<FaultKind>();
+    // Every JVM is cold, as after a restart of the whole cluster, so the same limits apply.
+    log.recordFault(MAJORITY, "start of the load", () -> {});
     try {
-      while (TrueTime.getMillis() + interval.toMillis() < endMillis) {
-        if (round.isEmpty()) {
-          round.addAll(kinds);
-          Collections.shuffle(round, random);
+      for (int roundIndex = 0; roundIndex < roundCount; roundIndex++) {
+        var round = new ArrayList<>(kinds);
+        Collections.shuffle(round, random);
+        for (FaultKind kind : round) {
+          Thread.sleep(interval.plusMillis(random.nextInt(1_000)));
+          cluster.waitUntilHealthy();
+          injectFault(kind);
+          cluster.waitUntilHealthy();
         }
-        Thread.sleep(interval.plusMillis(random.nextInt(1_000)));
-        cluster.waitUntilHealthy();
-        injectFault(round.removeLast());
-        cluster.waitUntilHealthy();
       }
+      Thread.sleep(interval);
     } catch (LocalCluster.NoRecoveryException e) {
       recovered = false;
       log.printProgress("FAILED: " + e.getMessage());
@@ -183,6 +184,7 @@ public final class FaultRunner {
   private void corruptDisk(LocalNode node) throws IOException, InterruptedException {
     List<Path> parts = DiskFaults.listParts(node.dataDirectory());
     Path part = parts.get(random.nextInt(parts.size()));
+    cluster.allowOneExit(node);
     var offsets = new Random(random.nextLong());
     crashNode(
         "corrupt-disk: " + part.getFileName() + " of",

@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Server processes on loopback, controlled only through signals, files and the HTTP API. */
@@ -32,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<LocalNode> nodes;
+  private final Set<LocalNode> corruptedNodes = new HashSet<>();
 
   /**
    * Where the nodes are.
@@ -107,6 +110,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** A node stops when it finds a corrupt store. As a supervisor would, restart it then, once. */
+  void allowOneExit(LocalNode node) {
+    corruptedNodes.add(node);
+  }
+
   void killNodes(List<LocalNode> killed) {
     killed.parallelStream().forEach(node -> node.process().kill());
   }
@@ -144,7 +152,10 @@ public final class LocalCluster implements AutoCloseable {
     while (!condition.isMet()) {
       for (LocalNode node : nodes) {
         if (node.process().hasCrashed()) {
-          throw new NoRecoveryException(node + " exited before " + description);
+          if (!corruptedNodes.remove(node)) {
+            throw new NoRecoveryException(node + " exited before " + description);
+          }
+          node.process().restart();
         }
       }
       if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {

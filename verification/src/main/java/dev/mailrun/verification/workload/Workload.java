@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -50,14 +52,20 @@ public final class Workload implements AutoCloseable {
         .readRuns(Stream.of(run.runId()));
   }
 
-  /** Starts runs for the configured duration, and waits for their requests and {@code faults}. */
-  public void generateLoadDuring(Task faults) throws InterruptedException {
-    long startMicros = TrueTime.getMicros();
+  /** Starts runs until {@code faults} returns, and then waits for their requests. */
+  public void generateLoadDuring(Task faults) throws IOException, InterruptedException {
+    var stopped = new CountDownLatch(1);
     try (var runs = new TaskGroup(MAX_ACTIVE_RUN_COUNT);
-        var generators = new TaskGroup(Scenario.values().length + 1)) {
-      generators.startTask(faults);
-      for (Map.Entry<Scenario, Double> rate : settings.rates().entrySet()) {
-        generators.startTask(() -> generateRuns(rate.getKey(), rate.getValue(), startMicros, runs));
+        var generators = new TaskGroup(Scenario.values().length)) {
+      try {
+        for (Map.Entry<Scenario, Double> rate : settings.rates().entrySet()) {
+          if (rate.getValue() > 0) {
+            generators.startTask(() -> generateRuns(rate.getKey(), rate.getValue(), runs, stopped));
+          }
+        }
+        faults.run();
+      } finally {
+        stopped.countDown();
       }
     }
     output.printf("Started %s; skipped %d runs during backlogs%n", runCounts, skippedCount.sum());
@@ -66,7 +74,6 @@ public final class Workload implements AutoCloseable {
   /** Records the final state of every run. The cluster and a worker must be healthy. */
   public void readBack() throws InterruptedException {
     long startMillis = TrueTime.getMillis();
-
     var reader = new FinalStateReader(sdk.client(), trace, settings.settleTimeout());
     for (Scenario scenario : runCounts.keySet()) {
       reader.readRuns(listRunIds(scenario));
@@ -82,33 +89,33 @@ public final class Workload implements AutoCloseable {
     nodes.getFirst().client().shutdownNow();
   }
 
-  private void generateRuns(Scenario scenario, double rate, long startMicros, TaskGroup runs)
+  private void generateRuns(Scenario scenario, double rate, TaskGroup runs, CountDownLatch stopped)
       throws InterruptedException {
-    long dueCount = (long) Math.ceil(rate * settings.duration().toMillis() / 1_000);
-    long endMillis = startMicros / 1_000 + settings.duration().toMillis();
+    long startMicros = TrueTime.getMicros();
     long startedCount = 0;
-    for (long index = 0; index < dueCount; index++) {
-      TrueTime.sleepUntilMicros(startMicros + (long) (index * 1e6 / rate));
+    for (long index = 0; ; index++) {
+      long dueMicros = startMicros + (long) (index * 1e6 / rate);
+      if (stopped.await(dueMicros - TrueTime.getMicros(), TimeUnit.MICROSECONDS)) {
+        runCounts.put(scenario, startedCount);
+        return;
+      }
       long runIndex = startedCount;
-      if (runs.tryStartTask(() -> driveRun(scenario, runIndex, endMillis))) {
+      if (runs.tryStartTask(() -> driveRun(scenario, runIndex))) {
         startedCount++;
       } else {
         skippedCount.increment();
       }
     }
-    runCounts.put(scenario, startedCount);
   }
 
-  private void driveRun(Scenario scenario, long runIndex, long endMillis)
-      throws InterruptedException {
+  private void driveRun(Scenario scenario, long runIndex) throws InterruptedException {
     var run = new RunDriver(getRunId(scenario, runIndex), sdk, nodes, trace);
     switch (scenario) {
       case RACE -> TimeoutScenarios.runRace(run);
       case DUPLICATES -> MailboxScenarios.runDuplicates(run);
       case MAILBOX -> MailboxScenarios.runOrderedMailbox(run);
       case STORM ->
-          TimeoutScenarios.runStorm(
-              run, Math.min(settings.getNextStormMillis(TrueTime.getMillis()), endMillis + 2_000));
+          TimeoutScenarios.runStorm(run, settings.getNextStormMillis(TrueTime.getMillis()));
       case HOT -> MailboxScenarios.runHotRun(run);
       case READS -> MailboxScenarios.runReads(run);
       case FAMILY -> MailboxScenarios.runFamily(run);

@@ -11,14 +11,12 @@ import java.util.Map;
  * @param settleTimeout how long after the workload a run may stay open or unreadable
  */
 public record WorkloadSettings(
-    Duration duration, Map<Scenario, Double> rates, Duration stormPeriod, Duration settleTimeout) {
+    Map<Scenario, Double> rates, Duration stormPeriod, Duration settleTimeout) {
   private static final long MIN_STORM_LEAD_MILLIS = 2_000;
 
   public WorkloadSettings {
-    if (!duration.isPositive() || stormPeriod.toSeconds() < 1) {
-      throw new IllegalArgumentException(
-          "duration must be positive and stormPeriod at least 1 s, but they are %s and %s"
-              .formatted(duration, stormPeriod));
+    if (stormPeriod.toSeconds() < 1) {
+      throw new IllegalArgumentException("stormPeriod must be at least 1 s, but is " + stormPeriod);
     }
     if (!rates.values().stream().allMatch(rate -> rate >= 0 && Double.isFinite(rate))) {
       throw new IllegalArgumentException("rates must not be negative, but are " + rates);
