@@ -137,7 +137,8 @@ final class Leader {
 
   boolean isResponsive(FollowerProgress follower) {
     return !follower.isSuspect()
-        && follower.isReplicating()
+ && !follower.reportsSuspect
+ && follower.isReplicating()
         && follower.getMatchIndex() > 0
         && follower.silentTicks < state.settings.minElectionTicks() / 2;
   }
@@ -213,6 +214,7 @@ final class Leader {
     FollowerProgress follower = findFollower(senderId);
     if (follower != null) {
       follower.silentTicks = 0;
+      follower.reportsSuspect = recoveryId != 0;
       if (recoveryId != 0 && recoveryId != follower.recoveryId) {
         follower.startRecovery(recoveryId, append(Entry.Type.NO_OP, ByteString.EMPTY));
       }

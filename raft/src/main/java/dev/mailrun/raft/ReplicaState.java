@@ -56,7 +56,7 @@ final class ReplicaState {
       memberships.put(entry.index(), Membership.decode(entry.data()));
     }
     membership = memberships.lastEntry().getValue();
-    updateRecoveryId();
+    recoveryId = isSuspect() ? createRecoveryId() : 0;
   }
 
   long getTerm() {
@@ -71,6 +71,7 @@ final class ReplicaState {
     return hardState.suspect();
   }
 
+  /** Returns 0 only once the end of suspect mode is durable. */
   long getRecoveryId() {
     return recoveryId;
   }
@@ -111,18 +112,16 @@ final class ReplicaState {
     if (newState.equals(hardState)) {
       return;
     }
+    if (newState.suspect() && !hardState.suspect()) {
+      recoveryId = createRecoveryId();
+    }
     hardState = newState;
     hardStateSequence = ++writeSequence;
-    updateRecoveryId();
     host.saveHardState(newState);
   }
 
-  private void updateRecoveryId() {
-    if (!hardState.suspect()) {
-      recoveryId = 0;
-    } else if (recoveryId == 0) {
-      recoveryId = random.nextLong(1, Long.MAX_VALUE);
-    }
+  private long createRecoveryId() {
+    return random.nextLong(1, Long.MAX_VALUE);
   }
 
   void append(Entry entry) {
@@ -207,6 +206,9 @@ final class ReplicaState {
 
   void onSynced(long sequence) {
     syncedSequence = Math.max(syncedSequence, sequence);
+    if (!isSuspect() && isHardStateDurable()) {
+      recoveryId = 0;
+    }
     while (!pendingSyncs.isEmpty() && pendingSyncs.getFirst().sequence <= sequence) {
       durableIndex = Math.max(durableIndex, pendingSyncs.removeFirst().lastIndex);
     }

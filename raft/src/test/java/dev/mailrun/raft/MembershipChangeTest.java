@@ -28,6 +28,21 @@ class MembershipChangeTest {
     assertThat(group.get(4).getCommittedCommands()).containsExactly("a");
   }
 
+  /** As a voter it would raise the quorum while it is still unable to vote. */
+  @Test
+  void learnerIsNotResponsiveUntilItKnowsThatItRecovered() {
+    group.dropFilter = envelope -> envelope.payload() instanceof Message.Recovered;
+    leader.proposeMembership(leader.getMembership().withLearner(4));
+    group.runTicks(10);
+    assertThat(leader.getMatchIndex(4)).isEqualTo(leader.getCommitIndex());
+    assertThat(leader.isFollowerResponsive(4)).isFalse();
+
+    group.heal();
+    group.runTicks(2);
+
+    assertThat(leader.isFollowerResponsive(4)).isTrue();
+  }
+
   @Test
   void changeWaitsForPreviousChange() {
     assertThat(leader.proposeMembership(leader.getMembership().without(3))).isPositive();
