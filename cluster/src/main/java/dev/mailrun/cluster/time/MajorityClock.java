@@ -219,7 +219,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
             || samples.getAll().stream().anyMatch(PeerSample::hasSynchronized);
     int voterCount = samples.getVoterCount();
     int countedVoters = anySynchronized ? Math.max(votes.size(), 2) : voterCount;
-    return combineMajority(votes, Math.min(countedVoters, voterCount));
+    OffsetRange range = combineMajority(votes, Math.min(countedVoters, voterCount));
+    // A slow reply agrees with almost any clock, so it must not make a wrong one trusted.
+    boolean tooWide =
+        range != null
+            && steadyClock.getStatus() == CLOCK_STATUS_UNSYNCHRONIZED
+            && range.upper() - range.lower() > settings.maxSkew().toNanos();
+    return tooWide ? null : range;
   }
 
   private @Nullable OffsetRange combineMajority(List<OffsetRange> votes, int voterCount) {
