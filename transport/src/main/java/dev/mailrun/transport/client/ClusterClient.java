@@ -184,6 +184,7 @@ public final class ClusterClient {
       case RESULT_CODE_SLOT_MOVED -> {
         router.requestMapIfNewer(source, response.getMapVersion());
         router.refreshMap();
+        router.rejectNodeWithoutSlot(operation, response.getMapVersion());
         backOff(operation);
       }
       case RESULT_CODE_OVERLOADED -> handleOverload(operation, response);

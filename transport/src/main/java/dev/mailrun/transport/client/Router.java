@@ -113,6 +113,13 @@ final class Router implements NodeConnection.Listener {
     return false;
   }
 
+  /** Moves on from a node that lacks the slot, unless its newer map will correct the route. */
+  void rejectNodeWithoutSlot(Operation operation, long nodeMapVersion) {
+    if (nodeMapVersion <= getMapVersion()) {
+      rejectLeader(operation, 0);
+    }
+  }
+
   /** Sends an attempt to a hinted leader, also if the route is suspended. */
   void redirect(Operation operation) {
     Route route = findRoute(operation.slot);

@@ -268,6 +268,19 @@ class ClusterClientTest {
   }
 
   @Test
+  void leavesAHintedNodeThatNoLongerHasTheSlot() {
+    connect();
+    first.redirectTo(4);
+    cluster.getNode(4).answerWith(RESULT_CODE_SLOT_MOVED);
+    submit(SEND);
+    cluster.advanceMillis(5);
+    assertThat(cluster.getNode(4).requests).isNotEmpty();
+    first.answerWith(RESULT_CODE_ACCEPTED);
+    cluster.advanceMillis(500);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
   void ignoresAnOlderOrIncompleteMap() {
     client.updateMap(FakeCluster.createMap(5, List.of(2)));
     client.updateMap(FakeCluster.createMap(4, List.of(3)));
