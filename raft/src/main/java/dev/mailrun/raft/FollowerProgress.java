@@ -29,7 +29,9 @@ final class FollowerProgress {
   /** The entry that ends the follower's recovery, or 0 if the follower is not suspect. */
   long recoveryIndex;
 
-  /** Whether the last reply had a recovery ID. The follower may not have learned that it recovered. */
+  /**
+   * Whether the last reply had a recovery ID. The follower may not have learned that it recovered.
+   */
   boolean reportsSuspect;
 
   private final ReplicaState state;

@@ -137,8 +137,8 @@ final class Leader {
 
   boolean isResponsive(FollowerProgress follower) {
     return !follower.isSuspect()
- && !follower.reportsSuspect
- && follower.isReplicating()
+        && !follower.reportsSuspect
+        && follower.isReplicating()
         && follower.getMatchIndex() > 0
         && follower.silentTicks < state.settings.minElectionTicks() / 2;
   }

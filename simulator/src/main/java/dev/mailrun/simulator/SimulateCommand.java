@@ -54,6 +54,9 @@ public final class SimulateCommand implements Callable<Integer> {
           "--count, --threads and --max-failures must be positive, and --trace needs --count 1");
     }
     System.setProperty("org.slf4j.simpleLogger.log.dev.mailrun", trace ? "debug" : "off");
+    // A trace names the thread after the simulated time and machine.
+    System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
+    System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
     PrintWriter out = spec.commandLine().getOut();
     return trace ? traceSeed(out) : runSeeds(out);
   }

@@ -97,9 +97,7 @@ final class Simulation {
         () -> ReplicaComparison.haveConverged(cluster.getNodes()),
         PROGRESS_TIMEOUT);
     if (random.nextInt(4) == 0) {
-      cluster
-          .getNodes()
-          .forEach(node -> node.getMachine().getClock().setWallError(Duration.ZERO, 0));
+      faults.correctClocks();
       cluster.getNodes().forEach(SimulatedNode::losePower);
       faults.restartNodes();
     }

@@ -100,11 +100,15 @@ public final class SimulatedCluster {
     long endNanos = scheduler.getNowNanos() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (scheduler.getNowNanos() >= endNanos) {
-        nodes.forEach(node -> node.listReplicas().forEach(status -> scheduler.trace(node, status)));
+        traceReplicas();
         throw new Violation("progress", "timed out after " + timeout + " until " + description);
       }
       scheduler.runFor(POLL_INTERVAL);
     }
+  }
+
+  public void traceReplicas() {
+    nodes.forEach(node -> node.listReplicas().forEach(status -> scheduler.trace(node, status)));
   }
 
   public void executeAdminRequest(

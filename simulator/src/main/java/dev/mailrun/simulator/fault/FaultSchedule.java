@@ -199,6 +199,11 @@ public final class FaultSchedule {
   public void heal(boolean keepOneNodeDown) {
     healed = true;
     boolean hasDataLoss = faults.hasDataLoss();
+    if ((keepOneNodeDown || faults.hasDestroyedNode())
+        && cluster.getNodes().stream().noneMatch(SimulatedNode::isReady)) {
+      // After a restart of all nodes, time resumes only once a majority of wall clocks agree.
+      correctClocks();
+    }
     endActions.forEach(Runnable::run);
     endActions.clear();
     restartNodes();
@@ -210,6 +215,10 @@ public final class FaultSchedule {
           .ifPresent(SimulatedNode::losePower);
     }
     scheduler.trace("HEALTHY");
+  }
+
+  public void correctClocks() {
+    cluster.getNodes().forEach(node -> node.getMachine().getClock().setWallError(Duration.ZERO, 0));
   }
 
   /** Starts every node that is down and was not destroyed. */

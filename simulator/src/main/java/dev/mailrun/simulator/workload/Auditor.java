@@ -5,6 +5,7 @@ import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.StatusRequest;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
@@ -133,6 +134,9 @@ public final class Auditor {
           events.addAll(page.getEventsList());
           if (page.getHasMore()) {
             readEvents(run, events);
+          } else if (events.stream().anyMatch(e -> e.getState() == EventState.EVENT_STATE_UNREAD)) {
+            // The follow-up run has the last event, but its sender has yet to record that.
+            readEvents(run, new ArrayList<>());
           } else {
             readEntries(run, events, new ArrayList<>());
           }
@@ -165,6 +169,7 @@ public final class Auditor {
         result -> {
           ResultCode code = result.getCode();
           if (code != ResultCode.RESULT_CODE_OK && code != ResultCode.RESULT_CODE_RUN_NOT_FOUND) {
+            cluster.traceReplicas();
             throw new Violation(
                 "progress", "a healthy cluster answered " + query + "with " + result);
           }
