@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,12 +9,16 @@ import java.util.List;
  * idle group nor a slow follower can hold the log beyond its size limit.
  */
 final class LogTruncator {
+  private static final long FLUSH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MIN_PERIODIC_FLUSH_BYTES = 512 << 10;
+
   private final HostContext context;
   private final ReplicationSettings.Log settings;
   private final LogWriter writer;
   private final List<Runnable> waiters = new ArrayList<>();
   private boolean flushing;
   private long flushPosition;
+  private long flushNanos;
   private long flushCount;
 
   LogTruncator(HostContext context, LogWriter writer) {
@@ -21,6 +26,7 @@ final class LogTruncator {
     this.settings = context.settings.log();
     this.writer = writer;
     this.flushPosition = context.wal.getStartPosition();
+    this.flushNanos = context.getNanoTime();
   }
 
   long getFlushCount() {
@@ -35,12 +41,12 @@ final class LogTruncator {
 
   void flushIfDue() {
     long endPosition = context.wal.getEndPosition();
-    if (flushing
-        || (waiters.isEmpty() && endPosition - flushPosition < settings.flushIntervalBytes())) {
+    if (flushing || (waiters.isEmpty() && !isReplayTooLong(endPosition - flushPosition))) {
       return;
     }
     flushing = true;
     flushPosition = endPosition;
+    flushNanos = context.getNanoTime();
     List<Runnable> completions = new ArrayList<>();
     context.groups.values().forEach(group -> completions.add(group.beginFlush()));
     completions.addAll(waiters);
@@ -54,6 +60,13 @@ final class LogTruncator {
           completions.forEach(Runnable::run);
           truncate();
         });
+  }
+
+  /** Small commands take far longer to apply again than their size suggests, so age counts too. */
+  private boolean isReplayTooLong(long unflushedBytes) {
+    return unflushedBytes >= settings.flushIntervalBytes()
+        || (unflushedBytes >= MIN_PERIODIC_FLUSH_BYTES
+            && context.getNanoTime() - flushNanos >= FLUSH_PERIOD_NANOS);
   }
 
   private void truncate() {
