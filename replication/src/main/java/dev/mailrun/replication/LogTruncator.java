@@ -1,8 +1,8 @@
 package dev.mailrun.replication;
 
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Flushes the store as the log grows, and releases the log behind the flushed state. Neither an

@@ -16,7 +16,7 @@ public record ReplicationSettings(
           Duration.ofMillis(100),
           RaftSettings.DEFAULT,
           new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 4 << 20),
-          new Apply(8 << 20, 1 << 20, Duration.ofMillis(250), 4 << 20),
+          new Apply(8 << 20, 1 << 20, Duration.ofMillis(400), 4 << 20),
           new Snapshots(1 << 20, 48 << 20, 512 << 20));
 
   /** Sizes so small that a few kilobytes of commands cause truncation and snapshots, for tests. */

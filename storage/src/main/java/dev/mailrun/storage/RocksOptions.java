@@ -21,6 +21,7 @@ import org.rocksdb.WriteOptions;
 /** RocksDB's configuration (journal/rocksdb-tuning.md), and the owner of its native objects. */
 final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int LEVEL0_COMPACTION_FILES = 8;
   private static final double MEMTABLE_BLOOM_RATIO = 0.01;
 
   private final List<AbstractNativeReference> ownedObjects = new ArrayList<>();
@@ -71,6 +72,7 @@ final class RocksOptions implements AutoCloseable {
     ColumnFamilyOptions options =
         own(new ColumnFamilyOptions())
             .setWriteBufferSize(memtableBytes)
+            .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(table);
     if (family == ColumnFamily.RECORDS) {
