@@ -19,7 +19,7 @@ class ServerSettingsTest {
   void aFlagOverridesAVariableWhichOverridesTheFile() throws Exception {
     Path file =
         writeConfig(
-            "\uFEFF# Comment\r\nport = 1000\r\n\r\nzone=file\r\ndata-dir = \"a #1\"\r\nseeds = a, b:1\r\n");
+            "\uFEFF# Comment\r\nport = 1000\r\n\r\nzone=file\r\ndata-dir = \"a #1\"\r\nseeds =\u00A0a, b:1\r\n");
     Map<String, String> environment =
         Map.of(
             "MAILRUN_CONFIG", file.toString(), "MAILRUN_PORT", "2000", "MAILRUN_ZONE", "variable");

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the HTTP API of the first node that accepts a connection. A request that may have reached a
  * node is never repeated, so that a lost answer is reported as unknown and not as a later refusal.
  */
-public final class ApiClient {
+public final class ApiClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(40);
 
@@ -108,6 +108,12 @@ public final class ApiClient {
     }
     throw new ApiException(
         ApiException.UNREACHABLE, "Cannot connect to " + String.join(", ", failures));
+  }
+
+  /** Also closes the clients from {@link #selectNode}. An open client delays the JVM's exit. */
+  @Override
+  public void close() {
+    http.shutdownNow();
   }
 
   public static ObjectNode createObject() {

@@ -41,8 +41,7 @@ abstract class ClientCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
-    try {
-      JsonNode answer = execute(new ApiClient(urls, access.readToken(), access.getCaFile()));
+    try (var client = new ApiClient(urls, access.readToken(), access.getCaFile())) { JsonNode answer = execute(client);
       if (isJsonOutput()) {
         output.println(Terminal.escape(ApiClient.formatJson(answer)));
       } else {

@@ -46,8 +46,8 @@ final class HttpServer {
     this.router = router;
     this.budget = new BufferBudget(settings.maxBufferedBytes());
     this.registry = registry;
-    Gauge.builder("mailrun.http.connections", connections::size).register(registry);
-    Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes).register(registry);
+    Gauge.builder("mailrun.http.connections", connections::size).description("Open HTTP connections").register(registry);
+    Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes).description("Memory for request and response bodies").register(registry);
   }
 
   /** Serves HTTP on a channel that was just accepted. */
@@ -104,7 +104,7 @@ final class HttpServer {
     Counter counter = responseCounters.get(status.code());
     if (counter == null) {
       counter =
-          registry.counter("mailrun.http.responses", "status", status.codeAsText().toString());
+          Counter.builder("mailrun.http.responses").description("HTTP answers").tag("status", status.codeAsText().toString()).register(registry);
       responseCounters.put(status.code(), counter);
     }
     counter.increment();

@@ -17,6 +17,9 @@ import java.util.Set;
 public final class SettingsFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  /** Text that was copied from a web page has these in place of spaces. */
+  private static final String NO_BREAK_SPACE = "\u00A0";
+
   /** One setting and its origin. */
   public record Entry(Path file, int lineNumber, String name, String value) {
     public IllegalArgumentException createError(String message) {
@@ -36,7 +39,7 @@ public final class SettingsFile {
     var entries = new ArrayList<Entry>();
     Set<String> names = new HashSet<>();
     for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index).replace(BYTE_ORDER_MARK, "").strip();
+      String line = lines.get(index).replace(BYTE_ORDER_MARK, "").replace(NO_BREAK_SPACE, " ").strip();
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
