@@ -8,8 +8,10 @@ import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.server.security.CredentialsDirectory;
-import dev.mailrun.server.security.NodeSecurity;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -100,17 +102,26 @@ class SecuredClusterTest {
 
   @Test
   void thePeerPortNeedsTheClustersCertificate() throws Exception {
-    var member = (JdkSslContext) NodeSecurity.load(credentials.getNodeDirectory()).outboundTls();
-    assertThat(exchangePreambles(member.context(), 2)).isTrue();
+    assertThat(exchangePreambles(createNodeContext(credentials), 2)).isTrue();
+    assertThat(exchangePreambles(createNodeContext(otherCredentials), 2)).isFalse();
 
     SSLContext anonymous = ApiClient.createTlsContext(credentials.getCaFile());
     assertThat(exchangePreambles(anonymous, 1)).isTrue();
     assertThat(exchangePreambles(anonymous, 2)).isFalse();
+  }
 
-    Path foreignNode = otherCredentials.getNodeDirectory();
-    Files.writeString(foreignNode.resolve("ca.crt"), Files.readString(credentials.getCaFile()));
-    var foreign = (JdkSslContext) NodeSecurity.load(foreignNode).outboundTls();
-    assertThat(exchangePreambles(foreign.context(), 2)).isFalse();
+  /**
+   * Returns a context that trusts the cluster, and presents the node certificate of {@code owner}.
+   */
+  private static SSLContext createNodeContext(CredentialsDirectory owner) throws IOException {
+    Path node = owner.getNodeDirectory();
+    SslContext context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(credentials.getCaFile().toFile())
+            .keyManager(node.resolve("node.crt").toFile(), node.resolve("node.key").toFile())
+            .build();
+    return ((JdkSslContext) context).context();
   }
 
   @ParameterizedTest

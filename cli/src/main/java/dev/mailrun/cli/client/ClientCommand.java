@@ -41,7 +41,8 @@ abstract class ClientCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
-    try (var client = new ApiClient(urls, access.readToken(), access.getCaFile())) { JsonNode answer = execute(client);
+    try (var client = new ApiClient(urls, access.readToken(), access.getCaFile())) {
+      JsonNode answer = execute(client);
       if (isJsonOutput()) {
         output.println(Terminal.escape(ApiClient.formatJson(answer)));
       } else {

@@ -46,8 +46,12 @@ final class HttpServer {
     this.router = router;
     this.budget = new BufferBudget(settings.maxBufferedBytes());
     this.registry = registry;
-    Gauge.builder("mailrun.http.connections", connections::size).description("Open HTTP connections").register(registry);
-    Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes).description("Memory for request and response bodies").register(registry);
+    Gauge.builder("mailrun.http.connections", connections::size)
+        .description("Open HTTP connections")
+        .register(registry);
+    Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes)
+        .description("Memory for request and response bodies")
+        .register(registry);
   }
 
   /** Serves HTTP on a channel that was just accepted. */
@@ -104,7 +108,10 @@ final class HttpServer {
     Counter counter = responseCounters.get(status.code());
     if (counter == null) {
       counter =
-          Counter.builder("mailrun.http.responses").description("HTTP answers").tag("status", status.codeAsText().toString()).register(registry);
+          Counter.builder("mailrun.http.responses")
+              .description("HTTP answers")
+              .tag("status", status.codeAsText().toString())
+              .register(registry);
       responseCounters.put(status.code(), counter);
     }
     counter.increment();

@@ -39,7 +39,8 @@ public final class SettingsFile {
     var entries = new ArrayList<Entry>();
     Set<String> names = new HashSet<>();
     for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index).replace(BYTE_ORDER_MARK, "").replace(NO_BREAK_SPACE, " ").strip();
+      String line =
+          lines.get(index).replace(BYTE_ORDER_MARK, "").replace(NO_BREAK_SPACE, " ").strip();
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
