@@ -1,12 +1,14 @@
 package dev.mailrun.cli;
 
 import dev.mailrun.bench.BenchCommand;
+import dev.mailrun.cli.client.BackupCommand;
 import dev.mailrun.cli.client.ClusterCommand;
 import dev.mailrun.cli.client.DeadLettersCommand;
 import dev.mailrun.cli.client.DescribeCommand;
 import dev.mailrun.cli.client.EventsCommand;
 import dev.mailrun.cli.client.HistoryCommand;
 import dev.mailrun.cli.client.ListCommand;
+import dev.mailrun.cli.client.RestoreCommand;
 import dev.mailrun.cli.client.ResumeCommand;
 import dev.mailrun.cli.client.RunActionCommand;
 import dev.mailrun.cli.client.SendCommand;
@@ -57,6 +59,8 @@ public final class Main {
           new Subcommand("list", ListCommand.class),
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),
+          new Subcommand("backup", BackupCommand.class),
+          new Subcommand("restore", RestoreCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
           new Subcommand("bench", BenchCommand.class),
           new Subcommand("simulate", SimulateCommand.class),

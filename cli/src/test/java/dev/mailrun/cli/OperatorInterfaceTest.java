@@ -170,7 +170,19 @@ class OperatorInterfaceTest {
     contract.check(http.post("/v1/cluster/nodes/node1/drain", ""), 409);
     contract.check(http.post("/v1/cluster/nodes/missing/remove", ""), 404);
     contract.check(http.post("/v1/cluster/partitions/1/recover", ""), 409);
+    checkBackupOperations(contract);
     assertThat(contract.getUncheckedOperations()).isEmpty();
+  }
+
+  private static void checkBackupOperations(OpenApiContract contract) throws Exception {
+    contract.check(http.requestWithRetry("PUT", "/v1/backups/b", ""), 200);
+    contract.check(http.post("/v1/backups/b/confirm", ""), 409);
+    for (String step : List.of("snapshot", "confirm", "chunks/0")) {
+      contract.check(http.post("/v1/backups/b/" + step, ""), 200);
+    }
+    contract.check(http.requestWithRetry("DELETE", "/v1/backups/b", ""), 200);
+    contract.check(http.post("/v1/restores/b/slots/0/abort", ""), 200);
+    contract.check(http.post("/v1/restores/b/chunks", "not a chunk"), 400);
   }
 
   @Test

@@ -86,6 +86,12 @@ public final class CommandValidator {
       case COMMIT -> checkCommit(command.getCommit());
       case FAIL_TASK -> checkFailure(command.getFailTask().getCause());
       case COMPLETE_DELIVERY -> checkFinalResult(command.getCompleteDelivery().getResult());
+      case RESTORE -> {
+        checkName("backupId", command.getRestore().getBackupId());
+        check(
+            Restore.isWellFormed(command.getRunId(), command.getRestore()),
+            "The restore step has an unknown action, item kind or record format");
+      }
       case RESUME, ACKNOWLEDGE_DEAD_LETTER, EXPIRE, PURGE -> {}
       case KIND_NOT_SET -> throw createInvalid("The command has no known kind");
     }

@@ -48,6 +48,7 @@ public final class PartitionEngine {
   private final SlotRange slots;
   private final RunCache cache;
   private final RunListener listener;
+  private final Restore restore;
   private LogContext context;
   private long startedRunCount;
 
@@ -72,6 +73,7 @@ public final class PartitionEngine {
     this.slots = slots;
     this.cache = cache;
     this.listener = listener;
+    this.restore = new Restore(slots, cache, stored.getRestore());
     this.context = new LogContext(stored.getLogTime(), stored.getLogTime(), policy);
     this.startedRunCount = stored.getStartedRunCount();
   }
@@ -101,6 +103,11 @@ public final class PartitionEngine {
     return context.policy();
   }
 
+  /** Returns whether runs may be incomplete, so that no query or due work may touch them. */
+  public boolean isRestoring() {
+    return restore.isInProgress();
+  }
+
   /** Applies a command of the current batch to the pinned handle of its run. */
   public CommandResult apply(RunHandle handle, Command command) {
     if (!slots.contains(handle.getSlot())) {
@@ -109,7 +116,11 @@ public final class PartitionEngine {
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
     CommandResult result;
-    if (run != null && command.hasPurge()) {
+    if (command.hasRestore()) {
+      result = restore.applyStep(handle, command.getRestore(), startedRunCount > 0, context);
+    } else if (restore.isInProgress()) {
+      result = Restore.IN_PROGRESS;
+    } else if (run != null && command.hasPurge()) {
       commitChange(handle, Retention.purgeRun(run, context) ? null : run);
       result = Results.OK;
     } else if (run == null || !run.isVisible()) {
@@ -163,6 +174,7 @@ public final class PartitionEngine {
         .setLogTime(context.now())
         .setPolicy(context.policy())
         .setStartedRunCount(startedRunCount)
+        .setRestore(restore.getProgress())
         .build()
         .toByteString();
   }

@@ -11,7 +11,7 @@ import dev.mailrun.protocol.RunStatus;
 
 /** The decoded, mutable state of one run. The classes that implement commands operate on it. */
 final class Run {
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
 
   final String runId;
   final RunRecord.Builder record;

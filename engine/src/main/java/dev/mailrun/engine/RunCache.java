@@ -85,13 +85,16 @@ final class RunCache {
     return store.get(Table.RUNS, runKey);
   }
 
+  RunItems openItems(RunHandle handle) {
+    return new RunItems(handle.getKey(), writeBuffer);
+  }
+
   Run decodeRun(RunHandle handle, byte[] encoded) {
-    return Run.decode(
-        handle.getRunId(), encoded, new RunItems(handle.getKey(), writeBuffer), limits);
+    return Run.decode(handle.getRunId(), encoded, openItems(handle), limits);
   }
 
   Run createRun(RunHandle handle) {
-    return Run.createEmpty(handle.getRunId(), new RunItems(handle.getKey(), writeBuffer), limits);
+    return Run.createEmpty(handle.getRunId(), openItems(handle), limits);
   }
 
   void addDirty(RunHandle handle) {

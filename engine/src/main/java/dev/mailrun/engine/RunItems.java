@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.RunRow;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +62,15 @@ final class RunItems {
   }
 
   void put(Kind kind, long number, byte[] value) {
-    buffer.write(kind.table, encodeKey(kind, encodeNumber(number)), value);
+    put(kind, encodeNumber(number), value);
   }
 
   void put(Kind kind, String name, byte[] value) {
-    buffer.write(kind.table, encodeKey(kind, name.getBytes(UTF_8)), value);
+    put(kind, name.getBytes(UTF_8), value);
+  }
+
+  void put(Kind kind, byte[] suffix, byte[] value) {
+    buffer.write(kind.table, encodeKey(kind, suffix), value);
   }
 
   void delete(Kind kind, long number) {
@@ -78,6 +83,26 @@ final class RunItems {
 
   static byte[] encodeNumber(long number) {
     return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  static @Nullable Kind findKind(int formatId) {
+    for (Kind kind : Kind.values()) {
+      if (kind.formatId == formatId) {
+        return kind;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the backup row of an item key, without its value. */
+  static RunRow.Builder decodeKey(byte[] key) {
+    int runIdOffset = RunKeys.SLOT_BYTES + Short.BYTES;
+    int runIdLength = ByteBuffer.wrap(key).getShort(RunKeys.SLOT_BYTES);
+    int kindOffset = runIdOffset + runIdLength;
+    return RunRow.newBuilder()
+        .setRunId(new String(key, runIdOffset, runIdLength, UTF_8))
+        .setItemKind(key[kindOffset])
+        .setItemKey(ByteString.copyFrom(key, kindOffset + 1, key.length - kindOffset - 1));
   }
 
   private byte[] encodeKey(Kind kind, byte[] suffix) {

@@ -14,6 +14,7 @@ import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
+import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.partition.IndexGauges;
 import dev.mailrun.server.partition.NodeTime;
 import dev.mailrun.server.partition.PartitionContext;
@@ -106,6 +107,11 @@ public final class Node {
   /** Returns the number of commands that all replicas have applied since the node started. */
   public long getAppliedCommandCount() {
     return partitions.getCommandCount();
+  }
+
+  /** Starts this node's part in a backup. The previous session must be closed. */
+  public BackupSession openBackupSession(String backupId) {
+    return new BackupSession(backupId, partitions);
   }
 
   public ClusterMember getClusterMember() {

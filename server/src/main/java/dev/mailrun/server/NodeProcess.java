@@ -102,7 +102,12 @@ public final class NodeProcess implements AutoCloseable {
                 loop, System::currentTimeMillis, random, networks, storage, registry, this::halt));
     newNode.start();
     HttpApi.start(
-        new HttpApi.Environment(loop, newNode.getClient(), newNode.getClusterMember(), registry),
+        new HttpApi.Environment(
+            loop,
+            newNode.getClient(),
+            newNode.getClusterMember(),
+            registry,
+            newNode::openBackupSession),
         settings.httpListenAddress(),
         settings.http(),
         security);

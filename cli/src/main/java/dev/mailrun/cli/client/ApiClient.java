@@ -82,6 +82,12 @@ public final class ApiClient implements AutoCloseable {
     return new ApiClient(http, List.of(urls.get(index)), token);
   }
 
+  /** Returns a client for the node at {@code host:port}, with the scheme of the first URL. */
+  ApiClient selectAddress(String address) {
+    String scheme = URI.create(urls.getFirst()).getScheme();
+    return new ApiClient(http, List.of(checkUrl(scheme + "://" + address)), token);
+  }
+
   /** Returns the JSON body of a successful answer, or throws an {@link ApiException}. */
   public JsonNode call(ApiRequest request) throws IOException, InterruptedException {
     return parseJson(callForBytes(request));

@@ -5,6 +5,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.netty.Addresses;
@@ -17,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Connects the HTTP API to a running node. */
 public final class HttpApi {
@@ -25,7 +27,8 @@ public final class HttpApi {
       NettyEventLoop loop,
       ClusterClient client,
       ClusterMember member,
-      PrometheusMeterRegistry registry) {}
+      PrometheusMeterRegistry registry,
+      Function<String, BackupSession> backupSessions) {}
 
   private record ClusterRunService(ClusterClient client, Duration timeout) implements RunService {
     @Override
@@ -53,7 +56,8 @@ public final class HttpApi {
             member.getAdmin(),
             member::isReady,
             environment.registry(),
-            security.webhooks());
+            security.webhooks(),
+            environment.backupSessions());
     InetSocketAddress parsed = Addresses.parse(address);
     var resolved =
         new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());

@@ -1,11 +1,13 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.Webhook;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Every route of a node. A new route is added here and to {@code openapi.yaml}. */
@@ -17,7 +19,8 @@ final class RouteTable {
       ClusterAdmin admin,
       BooleanSupplier readiness,
       PrometheusMeterRegistry registry,
-      Map<String, Webhook> webhooks) {
+      Map<String, Webhook> webhooks,
+      Function<String, BackupSession> backupSessions) {
     var sendRoutes = new SendRoutes(runs);
     return Stream.of(
             sendRoutes.getRoutes(),
@@ -27,6 +30,8 @@ final class RouteTable {
             new RunListRoutes(runs).getRoutes(),
             new DeadLetterRoutes(runs).getRoutes(),
             new ClusterRoutes(admin).getRoutes(),
+            new BackupRoutes(backupSessions).getRoutes(),
+            new RestoreRoutes(runs).getRoutes(),
             new MonitoringRoutes(readiness, registry).getRoutes(),
             List.of(
                 StaticResources.createRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))

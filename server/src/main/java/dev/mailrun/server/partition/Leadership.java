@@ -136,7 +136,9 @@ public final class Leadership {
   }
 
   void poll() {
-    services.forEach(Service::poll);
+    if (!engine.isRestoring()) {
+      services.forEach(Service::poll);
+    }
     proposer.proposeQueued();
   }
 

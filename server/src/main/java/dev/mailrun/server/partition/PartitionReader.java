@@ -35,23 +35,46 @@ public final class PartitionReader {
   }
 
   private void read(Query query, int waitMillis, Consumer<QueryResult> callback) {
-    if (!leadership.isActive()) {
-      callback.accept(NOT_LEADER);
-      return;
+    confirmLeadership(
+        confirmed -> {
+          if (!confirmed) {
+            callback.accept(NOT_LEADER);
+          } else if (leadership.getEngine().isRestoring()) {
+            callback.accept(Results.toQueryResult(Results.RESTORING));
+          } else if (query.hasListRuns() || query.hasListDeadLetters()) {
+            afterCheckpoint(() -> list(query, callback));
+          } else {
+            readRun(query, waitMillis, callback);
+          }
+        });
+  }
+
+  /** Reports true once every entry that was committed before this call has been applied. */
+  void confirmLeadership(Consumer<Boolean> callback) {
+    if (leadership.isActive()) {
+      leadership
+          .getReplica()
+          .confirmRead(confirmed -> callback.accept(confirmed && leadership.isActive()));
+    } else {
+      callback.accept(false);
     }
-    leadership
-        .getReplica()
-        .confirmRead(
-            confirmed -> {
-              if (!confirmed || !leadership.isActive()) {
-                callback.accept(NOT_LEADER);
-              } else if (query.hasListRuns() || query.hasListDeadLetters()) {
-                awaitingCheckpointStart.add(() -> list(query, callback));
-                leadership.getReplica().requestCheckpoint();
-              } else {
-                readRun(query, waitMillis, callback);
-              }
-            });
+  }
+
+  /** Reports true once the store shows whole runs, with all entries committed before this call. */
+  void awaitCheckpoint(Consumer<Boolean> callback) {
+    confirmLeadership(
+        confirmed -> {
+          if (confirmed && !leadership.getEngine().isRestoring()) {
+            afterCheckpoint(() -> callback.accept(leadership.isActive()));
+          } else {
+            callback.accept(false);
+          }
+        });
+  }
+
+  private void afterCheckpoint(Runnable action) {
+    awaitingCheckpointStart.add(action);
+    leadership.getReplica().requestCheckpoint();
   }
 
   private void readRun(Query query, int waitMillis, Consumer<QueryResult> callback) {

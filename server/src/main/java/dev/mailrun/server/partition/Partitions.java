@@ -24,6 +24,7 @@ public final class Partitions implements StateMachine.Factory {
   private final List<Leadership> leaderships = new ArrayList<>();
   private final List<Consumer<Leadership>> leadershipListeners = new ArrayList<>();
 
+  private final DeliveryGate deliveryGate = new DeliveryGate();
   private long commandCount;
 
   public Partitions(PartitionContext context, long cacheBytes) {
@@ -91,6 +92,10 @@ public final class Partitions implements StateMachine.Factory {
 
   public PartitionContext getContext() {
     return context;
+  }
+
+  public DeliveryGate getDeliveryGate() {
+    return deliveryGate;
   }
 
   RunLoader getLoader() {

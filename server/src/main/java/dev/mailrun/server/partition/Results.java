@@ -16,6 +16,10 @@ public final class Results {
       create(ResultCode.RESULT_CODE_DISK_FULL, "The node's disk is nearly full");
   public static final CommandResult UNAVAILABLE =
       create(ResultCode.RESULT_CODE_UNAVAILABLE, "The partition cannot append to its log now");
+  public static final CommandResult DELIVERIES_BLOCKED =
+      create(ResultCode.RESULT_CODE_UNAVAILABLE, "A backup is taking its snapshots");
+  static final CommandResult RESTORING =
+      create(ResultCode.RESULT_CODE_UNAVAILABLE, "A backup is being restored");
   public static final CommandResult UNKNOWN =
       create(ResultCode.RESULT_CODE_UNKNOWN, "The leader changed before the command was applied");
   public static final CommandResult TASK_LOST =

@@ -27,7 +27,7 @@ public final class AdmissionControl {
 
   /** Returns the refusal, or null if the caller must later call {@link #releaseCommand}. */
   @Nullable CommandResult admitCommand(Command command) {
-    if (diskNearlyFull && (command.hasSend() || command.hasStart())) {
+    if (diskNearlyFull && (command.hasSend() || command.hasStart() || command.hasRestore())) {
       return Results.DISK_FULL;
     }
     if (commandCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {

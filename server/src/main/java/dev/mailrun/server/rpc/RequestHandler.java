@@ -50,7 +50,7 @@ public final class RequestHandler {
           case KIND_NOT_SET -> request.hasQuery() ? handleQuery(session, request) : MALFORMED;
           case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
           case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
-          case START, SEND, CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER ->
+          case START, SEND, CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER, RESTORE ->
               handleCommand(session, request);
         };
     if (refusal != null) {
@@ -76,10 +76,18 @@ public final class RequestHandler {
       recordSend(command, refusal, arrivalNanos);
       return refusal;
     }
+    boolean isDelivery = CommandValidator.isOutboxCommand(command);
+    if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
+      admission.releaseCommand(command);
+      return Results.DELIVERIES_BLOCKED;
+    }
     leadership.submit(
         command,
         result -> {
           admission.releaseCommand(command);
+          if (isDelivery) {
+            partitions.getDeliveryGate().releaseDelivery();
+          }
           recordSend(command, result, arrivalNanos);
           respond(session, request, result);
         });

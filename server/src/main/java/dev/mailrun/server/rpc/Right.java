@@ -13,7 +13,7 @@ public enum Right {
   READ,
   /** Cancels, terminates and resumes runs, acknowledges dead letters and manages the cluster. */
   ADMIN,
-  /** Delivers the commands of an outbox. Only nodes have it. */
+  /** Delivers the commands of an outbox and the steps of a restore. Only nodes have it. */
   NODE;
 
   /** Returns the right that {@code command} needs. */
@@ -22,7 +22,7 @@ public enum Right {
       case START, SEND -> CommandValidator.isOutboxCommand(command) ? NODE : SEND;
       case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER -> ADMIN;
       case COMMIT, FAIL_TASK -> WORKER;
-      case EXPIRE, PURGE, COMPLETE_DELIVERY, KIND_NOT_SET -> NODE;
+      case EXPIRE, PURGE, COMPLETE_DELIVERY, RESTORE, KIND_NOT_SET -> NODE;
     };
   }
 

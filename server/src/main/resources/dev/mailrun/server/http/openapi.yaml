@@ -448,6 +448,126 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backups/{backupId}:
+    put:
+      operationId: openBackupSession
+      summary: Block deliveries to this node for a backup
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+      responses:
+        "200":
+          description: The slots that this node leads.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupSession"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: closeBackupSession
+      summary: Release this node's snapshot
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+      responses:
+        "200":
+          description: The session is closed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backups/{backupId}/snapshot:
+    post:
+      operationId: takeBackupSnapshot
+      summary: Take this node's snapshot, once all sessions are open
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+      responses:
+        "200":
+          description: The snapshot is taken.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupSession"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backups/{backupId}/confirm:
+    post:
+      operationId: confirmBackupSnapshot
+      summary: Confirm leadership and unblock deliveries, once all snapshots are taken
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+      responses:
+        "200":
+          description: The snapshot is valid.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupSession"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backups/{backupId}/chunks/{index}:
+    post:
+      operationId: readBackupChunk
+      summary: Read the next chunk of this node's snapshot
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+        - {name: index, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: A mailrun.v1.BackupChunk, which is empty after the last row.
+          content: {"application/x-protobuf": {}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/{backupId}/slots/{slot}/{action}:
+    post:
+      operationId: changeRestorePhase
+      summary: Check, begin, finish or abort the restore of one partition
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+        - {name: slot, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 16383}}
+        - name: action
+          in: path
+          required: true
+          schema: {type: string, enum: [check, begin, finish, abort]}
+        - {name: backupTime, in: query, schema: {type: integer}}
+        - {name: stateMachineVersion, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: The first slot after the partition.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RestoreStep"}
+        "400":
+          description: The request is malformed, or the cluster cannot take this backup.
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/{backupId}/chunks:
+    post:
+      operationId: loadBackupChunk
+      summary: Load a chunk, once the restore of all partitions has begun
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+      requestBody:
+        content: {"application/x-protobuf": {}}
+      responses:
+        "200":
+          description: All rows are durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "400":
+          description: The request is malformed, or the cluster cannot take this backup.
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
   /health/ready:
     get:
       operationId: checkReadiness
@@ -498,6 +618,12 @@ components:
     bearer: {type: http, scheme: bearer}
     urlToken: {type: apiKey, in: query, name: token, description: Only for send-only tokens.}
   parameters:
+    backupId:
+      name: backupId
+      in: path
+      required: true
+      description: The backup, as named by "mailrun backup".
+      schema: {type: string}
     runId:
       name: runId
       in: path
@@ -602,7 +728,27 @@ components:
       properties:
         outcome:
           type: string
-          enum: [started, already_exists, cancel_requested, terminated, resumed, acknowledged]
+          enum: [started, already_exists, cancel_requested, terminated, resumed, acknowledged,
+            closed, loaded]
+    BackupSession:
+      type: object
+      required: [time, slotRanges]
+      properties:
+        time: {type: integer}
+        slotRanges:
+          type: array
+          items: {$ref: "#/components/schemas/SlotRange"}
+    SlotRange:
+      type: object
+      required: [firstSlot, endSlot]
+      properties:
+        firstSlot: {type: integer}
+        endSlot: {type: integer}
+    RestoreStep:
+      type: object
+      required: [endSlot]
+      properties:
+        endSlot: {type: integer}
     Accepted:
       type: object
       required: [outcome, sequence]

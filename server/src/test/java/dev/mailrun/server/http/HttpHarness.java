@@ -58,7 +58,10 @@ final class HttpHarness implements RunService, AutoCloseable {
             },
             () -> false,
             registry,
-            security.webhooks());
+            security.webhooks(),
+            _ -> {
+              throw new IllegalStateException("This test has no partitions");
+            });
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     listener =
         callOnLoop(() -> new HttpListener(loop, address, routes, settings, security, registry));

@@ -1,0 +1,152 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.protocol.Slots;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+
+/**
+ * Coordinates the backup sessions of all nodes that lead a partition. The backup is consistent
+ * because each step ends on every node before the next one starts on any.
+ */
+final class BackupAttempt {
+  static final String INTERRUPTED = "backup_interrupted";
+
+  private static final int MAX_CHUNKS_IN_MEMORY = 16;
+
+  private final String backupId = UUID.randomUUID().toString();
+  private final Semaphore chunkPermits = new Semaphore(MAX_CHUNKS_IN_MEMORY, true);
+  private final JsonNode cluster;
+  private final List<ApiClient> leaders;
+
+  BackupAttempt(ApiClient client) throws IOException, InterruptedException {
+    cluster = client.call(ApiRequest.of("GET", "v1", "cluster"));
+    Set<Integer> leaderIds =
+        cluster
+            .path("partitions")
+            .valueStream()
+            .map(partition -> partition.path("leaderNodeId").asInt())
+            .collect(Collectors.toSet());
+    leaders =
+        cluster
+            .path("nodes")
+            .valueStream()
+            .filter(node -> leaderIds.contains(node.path("id").asInt()))
+            .map(node -> client.selectAddress(node.path("httpAddress").asText()))
+            .toList();
+  }
+
+  /** Writes the backup and returns its manifest. After a failure, no file exists. */
+  ObjectNode writeBackup(Path file) throws IOException, InterruptedException {
+    try (var writer = new BackupFile.Writer(file)) {
+      // Connecting first keeps the TLS handshakes out of the time that deliveries are blocked.
+      callLeaders(ApiRequest.of("GET", "health", "live"));
+      ObjectNode manifest = takeSnapshots();
+      ParallelCalls.runForEach(leaders, leader -> downloadChunks(leader, writer));
+      writer.finish(manifest);
+      return manifest;
+    } finally {
+      ParallelCalls.runForEach(leaders, this::closeSession);
+    }
+  }
+
+  private ObjectNode takeSnapshots() throws IOException, InterruptedException {
+    List<JsonNode> opened = callLeaders(ApiRequest.of("PUT", "v1", "backups", backupId));
+    checkSlotCoverage(opened);
+    callLeaders(ApiRequest.of("POST", "v1", "backups", backupId, "snapshot"));
+    List<JsonNode> confirmed =
+        callLeaders(ApiRequest.of("POST", "v1", "backups", backupId, "confirm"));
+    return ApiClient.createObject()
+        .put("backupId", backupId)
+        .put("clusterId", cluster.path("clusterId").asText())
+        .put("stateMachineVersion", cluster.path("stateMachineVersion").asInt())
+        .put("windowStart", getTimes(opened).getFirst())
+        .put("windowEnd", getTimes(confirmed).getLast());
+  }
+
+  private static List<Long> getTimes(List<JsonNode> sessions) {
+    return sessions.stream()
+        .filter(session -> !session.path("slotRanges").isEmpty())
+        .map(session -> session.path("time").asLong())
+        .sorted()
+        .toList();
+  }
+
+  private static void checkSlotCoverage(List<JsonNode> sessions) {
+    List<JsonNode> ranges =
+        sessions.stream()
+            .flatMap(session -> session.path("slotRanges").valueStream())
+            .sorted(Comparator.comparingInt(range -> range.path("firstSlot").asInt()))
+            .toList();
+    int nextSlot = 0;
+    for (JsonNode range : ranges) {
+      if (range.path("firstSlot").asInt() != nextSlot) {
+        throw createCoverageFailure(Math.min(nextSlot, range.path("firstSlot").asInt()));
+      }
+      nextSlot = range.path("endSlot").asInt();
+    }
+    if (nextSlot != Slots.COUNT) {
+      throw createCoverageFailure(nextSlot);
+    }
+  }
+
+  private static ApiException createCoverageFailure(int slot) {
+    return new ApiException(INTERRUPTED, "Slot " + slot + " does not have exactly one leader");
+  }
+
+  /** Returns the number of chunks. */
+  private long downloadChunks(ApiClient leader, BackupFile.Writer writer)
+      throws IOException, InterruptedException {
+    for (long index = 0; ; index++) {
+      chunkPermits.acquire();
+      try {
+        byte[] chunk =
+            leader.callForBytes(ApiRequest.of("POST", "v1", "backups", backupId, "chunks", index));
+        if (chunk.length == 0) {
+          return index;
+        }
+        writer.writeChunk(chunk);
+      } finally {
+        chunkPermits.release();
+      }
+    }
+  }
+
+  /** Returns whether the node confirmed. Otherwise its session, if it has one, times out. */
+  private boolean closeSession(ApiClient leader) throws IOException, InterruptedException {
+    try {
+      leader.call(ApiRequest.of("DELETE", "v1", "backups", backupId));
+      return true;
+    } catch (ApiException e) {
+      return false;
+    }
+  }
+
+  /** Waits for all nodes even if one fails, so that no request can arrive after the clean-up. */
+  private List<JsonNode> callLeaders(ApiRequest request) throws IOException, InterruptedException {
+    var failures = new ConcurrentLinkedQueue<ApiException>();
+    List<JsonNode> answers =
+        ParallelCalls.runForEach(
+            leaders,
+            leader -> {
+              try {
+                return leader.call(request);
+              } catch (ApiException e) {
+                failures.add(e);
+                return e.getProblem();
+              }
+            });
+    if (!failures.isEmpty()) {
+      throw failures.remove();
+    }
+    return answers;
+  }
+}

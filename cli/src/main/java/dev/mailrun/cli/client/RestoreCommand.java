@@ -1,0 +1,101 @@
+package dev.mailrun.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.protocol.Slots;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mailrun restore}. Every request is idempotent, so the command can be run again. */
+@Command(description = "Load a backup into a newly formed cluster.")
+public final class RestoreCommand extends ClientCommand {
+  /** The rows of this many chunks are fewer than the commands that one node admits. */
+  private static final int CONCURRENT_UPLOADS = 3;
+
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  @Parameters(paramLabel = "FILE", description = "A file that 'mailrun backup' wrote.")
+  private Path file = Path.of("");
+
+  @Option(names = "--verify-only", description = "Check the file, and contact no cluster.")
+  private boolean verifyOnly;
+
+  @Override
+  JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    JsonNode manifest = BackupFile.verifyFile(file);
+    if (verifyOnly) {
+      return manifest;
+    }
+    beginRestore(client, manifest);
+    printNotice(
+        "Loading "
+            + manifest.path("runCount")
+            + " runs. The cluster is unavailable until this command succeeds; if it fails, run it"
+            + " again.");
+    try (var reader = new BackupFile.Reader(file)) {
+      ParallelCalls.runForEach(
+          Collections.nCopies(CONCURRENT_UPLOADS, reader),
+          shared -> uploadChunks(client, manifest, shared));
+    }
+    changePartitions(client, manifest, "finish");
+    return manifest;
+  }
+
+  @Override
+  void printText(JsonNode manifest, PrintWriter output) {
+    BackupCommand.MANIFEST_COLUMNS.printRecord(output, manifest);
+    output.println(verifyOnly ? "The backup is complete." : "The backup has been restored.");
+  }
+
+  /** The check keeps a restore into the wrong cluster from closing its empty partitions. */
+  private static void beginRestore(ApiClient client, JsonNode manifest)
+      throws IOException, InterruptedException {
+    try {
+      changePartitions(client, manifest, "check");
+      changePartitions(client, manifest, "begin");
+    } catch (ApiException e) {
+      if (e.getCode().equals("invalid_argument")) {
+        changePartitions(client, manifest, "abort");
+      }
+      throw e;
+    }
+  }
+
+  /** Visits the partitions in slot order. Both halves of a later split inherit the change. */
+  private static void changePartitions(ApiClient client, JsonNode manifest, String action)
+      throws IOException, InterruptedException {
+    String backupId = manifest.path("backupId").asText();
+    int slot = 0;
+    while (slot < Slots.COUNT) {
+      ApiRequest request =
+          ApiRequest.of("POST", "v1", "restores", backupId, "slots", slot, action)
+              .withParameter("backupTime", manifest.path("windowEnd"))
+              .withParameter("stateMachineVersion", manifest.path("stateMachineVersion"));
+      slot = callWithRetry(client, request).required("endSlot").asInt();
+    }
+  }
+
+  /** Returns the number of chunks that this caller has uploaded. */
+  private static long uploadChunks(ApiClient client, JsonNode manifest, BackupFile.Reader reader)
+      throws IOException, InterruptedException {
+    ApiRequest request =
+        ApiRequest.of("POST", "v1", "restores", manifest.path("backupId").asText(), "chunks");
+    long chunkCount = 0;
+    for (byte[] chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+      callWithRetry(client, request.withBody("application/x-protobuf", chunk));
+      chunkCount++;
+    }
+    return chunkCount;
+  }
+
+  private static JsonNode callWithRetry(ApiClient client, ApiRequest request)
+      throws IOException, InterruptedException {
+    return Polling.retryCall(RETRY_TIMEOUT, RETRY_DELAY, () -> client.call(request));
+  }
+}

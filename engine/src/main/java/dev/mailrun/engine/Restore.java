@@ -1,0 +1,135 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_BEGUN;
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_FINISHED;
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_LOADING;
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_NONE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.engine.format.RestorePhase;
+import dev.mailrun.engine.format.RestoreProgress;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.RestoreAction;
+import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SlotRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a backup into a partition that has never had a run. From BEGIN to FINISH the partition
+ * refuses every other command as unavailable, so rows may arrive in any order and any number of
+ * times, and no sender is told that a run which is still to be loaded does not exist.
+ */
+final class Restore {
+  static final CommandResult IN_PROGRESS =
+      Results.createRefusal(RESULT_CODE_UNAVAILABLE, "A backup is being restored");
+
+  private final RunCache cache;
+  private final CommandResult success;
+  private RestorePhase phase;
+  private String backupId;
+
+  Restore(SlotRange slots, RunCache cache, RestoreProgress progress) {
+    this.cache = cache;
+    this.success = Results.OK.toBuilder().setEndSlot(slots.endSlot()).build();
+    this.phase = progress.getPhase();
+    this.backupId = progress.getBackupId();
+  }
+
+  /** Returns whether {@code step} can be applied to {@code runId} without an exception. */
+  static boolean isWellFormed(String runId, RestoreStep step) {
+    RunRow row = step.getRow();
+    return switch (step.getAction()) {
+      case RESTORE_ACTION_UNSPECIFIED, UNRECOGNIZED -> false;
+      case RESTORE_ACTION_LOAD_ROW ->
+          row.getRunId().equals(runId)
+              && (row.getItemKind() == 0
+                  ? isSupportedRecord(row)
+                  : RunItems.findKind(row.getItemKind()) != null);
+      default -> true;
+    };
+  }
+
+  private static boolean isSupportedRecord(RunRow row) {
+    try {
+      return RunRecord.parseFrom(row.getValue()).getFormatVersion() == Run.FORMAT_VERSION;
+    } catch (InvalidProtocolBufferException e) {
+      return false;
+    }
+  }
+
+  boolean isInProgress() {
+    return phase == RESTORE_PHASE_BEGUN || phase == RESTORE_PHASE_LOADING;
+  }
+
+  RestoreProgress getProgress() {
+    return RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId).build();
+  }
+
+  CommandResult applyStep(RunHandle handle, RestoreStep step, boolean hadRuns, LogContext context) {
+    if (!step.getBackupId().equals(backupId)) {
+      return applyStepOfNewBackup(step, hadRuns, context);
+    }
+    if (step.getAction() == RestoreAction.RESTORE_ACTION_LOAD_ROW && isInProgress()) {
+      phase = RESTORE_PHASE_LOADING;
+      loadRow(handle, step.getRow());
+    } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
+      phase = RESTORE_PHASE_FINISHED;
+    } else if (step.getAction() == RestoreAction.RESTORE_ACTION_ABORT
+        && phase == RESTORE_PHASE_BEGUN) {
+      phase = RESTORE_PHASE_NONE;
+      backupId = "";
+    }
+    return success;
+  }
+
+  private CommandResult applyStepOfNewBackup(
+      RestoreStep step, boolean hadRuns, LogContext context) {
+    String obstacle =
+        switch (step.getAction()) {
+          case RESTORE_ACTION_CHECK, RESTORE_ACTION_BEGIN -> findObstacle(step, hadRuns, context);
+          case RESTORE_ACTION_ABORT -> null;
+          default -> "The restore of backup " + step.getBackupId() + " has not begun";
+        };
+    if (obstacle != null) {
+      return Results.createRefusal(RESULT_CODE_INVALID_ARGUMENT, obstacle);
+    }
+    if (step.getAction() == RestoreAction.RESTORE_ACTION_BEGIN) {
+      phase = RESTORE_PHASE_BEGUN;
+      backupId = step.getBackupId();
+    }
+    return success;
+  }
+
+  private @Nullable String findObstacle(RestoreStep step, boolean hadRuns, LogContext context) {
+    if (phase != RESTORE_PHASE_NONE) {
+      return "The cluster holds backup " + backupId + "; restore into a newly formed cluster";
+    }
+    if (hadRuns) {
+      return "The cluster has had runs; restore into a newly formed cluster";
+    }
+    if (step.getStateMachineVersion() > context.policy().getStateMachineVersion()) {
+      return "The backup has state machine version "
+          + step.getStateMachineVersion()
+          + ", but the cluster has version "
+          + context.policy().getStateMachineVersion();
+    }
+    if (step.getBackupTime() > context.now()) {
+      return "Cluster time is " + (step.getBackupTime() - context.now()) + " ms before the backup";
+    }
+    return null;
+  }
+
+  private void loadRow(RunHandle handle, RunRow row) {
+    RunItems.Kind kind = RunItems.findKind(row.getItemKind());
+    byte[] value = row.getValue().toByteArray();
+    if (kind == null) {
+      handle.update(cache.decodeRun(handle, value));
+    } else {
+      cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.mailrun.server.partition;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Admits the commands that outboxes deliver to this node, except while a backup blocks them. */
+public final class DeliveryGate {
+  private final List<Runnable> drainCallbacks = new ArrayList<>();
+  private boolean blocked;
+  private int inFlightCount;
+
+  /** Returns true if the caller may proceed, and must later call {@link #releaseDelivery}. */
+  public boolean admitDelivery() {
+    if (!blocked) {
+      inFlightCount++;
+    }
+    return !blocked;
+  }
+
+  public void releaseDelivery() {
+    if (--inFlightCount == 0 && !drainCallbacks.isEmpty()) {
+      List<Runnable> callbacks = List.copyOf(drainCallbacks);
+      drainCallbacks.clear();
+      callbacks.forEach(Runnable::run);
+    }
+  }
+
+  void setBlocked(boolean blocked) {
+    this.blocked = blocked;
+  }
+
+  /** Runs {@code callback} once every admitted delivery has been answered. */
+  void afterDrain(Runnable callback) {
+    if (inFlightCount == 0) {
+      callback.run();
+    } else {
+      drainCallbacks.add(callback);
+    }
+  }
+}
