@@ -270,13 +270,11 @@ class ClusterClientTest {
   @Test
   void leavesAHintedNodeThatNoLongerHasTheSlot() {
     connect();
-    first.redirectTo(4);
-    cluster.getNode(4).answerWith(RESULT_CODE_SLOT_MOVED);
+    first.redirectTo(2);
+    second.answerWith(RESULT_CODE_SLOT_MOVED);
     submit(SEND);
-    cluster.advanceMillis(5);
-    assertThat(cluster.getNode(4).requests).isNotEmpty();
-    first.answerWith(RESULT_CODE_ACCEPTED);
     cluster.advanceMillis(500);
+    assertThat(second.requests).isNotEmpty();
     assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
   }
 
