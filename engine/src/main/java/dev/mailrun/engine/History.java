@@ -39,6 +39,10 @@ final class History {
             record.getHistoryBuilder(), items, RunItems.Kind.HISTORY_ENTRY, limits.listBytes());
   }
 
+  boolean hasSpilled() {
+    return entries.getSpilledCount() > 0;
+  }
+
   boolean hasOpenEntry() {
     return record.hasOpenWait() || record.hasOpenDelivery();
   }

@@ -52,6 +52,10 @@ final class Mailbox {
     return events.size();
   }
 
+  boolean hasSpilled() {
+    return events.getSpilledCount() > 0;
+  }
+
   StoredEvent getEvent(long sequence) {
     return StoredMessages.parse(StoredEvent.parser(), events.get(sequence - 1));
   }

@@ -153,7 +153,27 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     return run == null || !run.hasHandlerWork()
         ? null
-        : Tasks.buildTask(run, cachedGeneration, cachedPosition);
+        : Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
+  }
+
+  /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */
+  public @Nullable ItemPrefetch createTaskPrefetch(
+      RunHandle handle, int cachedGeneration, int cachedPosition) {
+    Run run = handle.getRun();
+    if (run == null || !run.hasHandlerWork() || !run.hasExternalItems()) {
+      return null;
+    }
+    int firstPosition = Tasks.getFirstPosition(run, cachedGeneration, cachedPosition);
+    // The copy's history may end before firstPosition, which then means "no entries".
+    return handle.createPrefetch(copy -> Tasks.buildTask(copy, firstPosition));
+  }
+
+  /** Returns a prefetch for {@link #query}, or null if the query needs no store read. */
+  public @Nullable ItemPrefetch createQueryPrefetch(RunHandle handle, Query query) {
+    Run run = handle.getRun();
+    return run == null || !run.hasExternalItems()
+        ? null
+        : handle.createPrefetch(copy -> RunQueries.answerQuery(copy, query));
   }
 
   /** Returns the first message in the run's outbox, or null if it is empty. */

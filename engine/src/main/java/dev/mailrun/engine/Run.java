@@ -57,6 +57,11 @@ final class Run {
     return !record.getDeleting();
   }
 
+  /** Returns whether an event, history entry or payload may be outside the record. */
+  boolean hasExternalItems() {
+    return record.getLastExternalId() > 0 || mailbox.hasSpilled() || history.hasSpilled();
+  }
+
   boolean isClosed() {
     return record.getFinalStatusValue() != 0;
   }

@@ -97,6 +97,10 @@ final class RunCache {
     return Run.createEmpty(handle.getRunId(), openItems(handle), limits);
   }
 
+  void runWithItems(Map<ItemKey, byte @Nullable []> values, Runnable action) {
+    writeBuffer.runWithItems(values, action);
+  }
+
   void addDirty(RunHandle handle) {
     checkPinned(handle);
     handle.pinCount++;
@@ -123,7 +127,7 @@ final class RunCache {
 
   void onWritesStored() {
     requireNonNull(inFlightHandles, "onWritesStored was called without drainWrites")
-        .forEach(this::unpin);
+        .forEach(RunHandle::onWritesStored);
     inFlightHandles = null;
     writeBuffer.onWritesStored();
   }

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.RunStatus;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ public final class RunHandle {
 
   /** The index entries of {@link #encoded}; present exactly while the handle is dirty. */
   private @Nullable IndexEntries storedIndexEntries;
+
+  private int storedCheckpointCount;
 
   int pinCount;
   @Nullable RunHandle older;
@@ -138,6 +142,25 @@ public final class RunHandle {
     }
     storedIndexEntries = null;
     dropDecodedState();
+  }
+
+  /** Releases the pin that the handle took when it became dirty. */
+  void onWritesStored() {
+    storedCheckpointCount++;
+    unpin();
+  }
+
+  int getStoredCheckpointCount() {
+    return storedCheckpointCount;
+  }
+
+  /** Returns null if the run is newer than the last checkpoint, so that all of it is in memory. */
+  @Nullable ItemPrefetch createPrefetch(Consumer<Run> operation) {
+    return encoded == null ? null : new ItemPrefetch(this, encoded, operation);
+  }
+
+  void runWithItems(Map<ItemKey, byte @Nullable []> values, Runnable action) {
+    cache.runWithItems(values, action);
   }
 
   void dropDecodedState() {

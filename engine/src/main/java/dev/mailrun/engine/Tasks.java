@@ -24,14 +24,17 @@ final class Tasks {
 
   private Tasks() {}
 
-  static Task.Builder buildTask(Run run, int cachedGeneration, int cachedPosition) {
-    RunRecord.Builder record = run.record;
-    int historyLength = run.history.getLength();
+  /** Returns the first history position that a worker with a cached handler lacks. */
+  static int getFirstPosition(Run run, int cachedGeneration, int cachedPosition) {
     boolean cacheUsable =
-        cachedGeneration == record.getGeneration()
+        cachedGeneration == run.record.getGeneration()
             && cachedPosition >= 0
-            && cachedPosition <= historyLength;
-    int firstPosition = cacheUsable ? cachedPosition : 0;
+            && cachedPosition <= run.history.getLength();
+    return cacheUsable ? cachedPosition : 0;
+  }
+
+  static Task.Builder buildTask(Run run, int firstPosition) {
+    RunRecord.Builder record = run.record;
     Task.Builder task =
         Task.newBuilder()
             .setRunId(run.runId)
@@ -39,7 +42,7 @@ final class Tasks {
             .setInstanceId(record.getInstanceId())
             .setGeneration(record.getGeneration())
             .setStartedAt(record.getStartedAt())
-            .setHistoryLength(historyLength)
+            .setHistoryLength(run.history.getLength())
             .setFirstPosition(firstPosition)
             .addAllHistory(run.history.readPage(firstPosition, Integer.MAX_VALUE, true));
     if (record.hasInput()) {

@@ -3,7 +3,6 @@ package dev.mailrun.engine;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class WriteBuffer {
   private static final long ENTRY_OVERHEAD_BYTES = 112;
 
-  private record Key(Table table, ByteBuffer bytes) {}
-
   private final KeyValueReader store;
-  private Map<Key, WriteBatch.Mutation> dirty = new LinkedHashMap<>();
-  private Map<Key, WriteBatch.Mutation> inFlight = new LinkedHashMap<>();
+  private Map<ItemKey, WriteBatch.Mutation> dirty = new LinkedHashMap<>();
+  private Map<ItemKey, WriteBatch.Mutation> inFlight = new LinkedHashMap<>();
+  private Map<ItemKey, byte @Nullable []> prefetched = Map.of();
   private long dirtyBytes;
 
   WriteBuffer(KeyValueReader store) {
@@ -27,18 +25,29 @@ final class WriteBuffer {
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
-    var bufferKey = new Key(table, ByteBuffer.wrap(key));
+    var bufferKey = new ItemKey(table, key);
     WriteBatch.Mutation mutation = dirty.get(bufferKey);
     if (mutation == null) {
       mutation = inFlight.get(bufferKey);
     }
-    return mutation != null ? mutation.value() : store.get(table, key);
+    if (mutation != null) {
+      return mutation.value();
+    }
+    byte[] value = prefetched.get(bufferKey);
+    return value != null ? value : store.get(table, key);
+  }
+
+  /** Runs {@code action} with {@code values} in place of the store reads of their keys. */
+  void runWithItems(Map<ItemKey, byte @Nullable []> values, Runnable action) {
+    prefetched = values;
+    action.run();
+    prefetched = Map.of();
   }
 
   /** Buffers a put, or a delete if {@code value} is null. */
   void write(Table table, byte[] key, byte @Nullable [] value) {
     var mutation = new WriteBatch.Mutation(table, key, value);
-    WriteBatch.Mutation replaced = dirty.put(new Key(table, ByteBuffer.wrap(key)), mutation);
+    WriteBatch.Mutation replaced = dirty.put(new ItemKey(table, key), mutation);
     dirtyBytes += estimateBytes(mutation) - (replaced == null ? 0 : estimateBytes(replaced));
   }
 

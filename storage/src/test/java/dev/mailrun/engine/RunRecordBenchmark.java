@@ -1,6 +1,7 @@
 package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
@@ -16,47 +17,57 @@ import dev.mailrun.storage.RocksStateStore;
 import dev.mailrun.storage.StoreSettings;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
- * Measures one replica's CPU time per shipment send and its commit, on RocksDB with cold runs. It
- * produced the figures of journal/run-record.md. Arguments: a new directory, the run count, payload
- * bytes, the inline limit in bytes, and the number of commands between checkpoints.
+ * Measures CPU time per shipment send and its commit, on RocksDB with cold runs, for
+ * journal/engine-cpu.md. A completed run is replaced by a new one. Arguments: a new directory, the
+ * live run count, the send count and the payload bytes.
  */
 final class RunRecordBenchmark implements RunListener {
   private static final List<String> EVENT_NAMES = List.of("payment", "customs", "delivered");
+  private static final int COMMANDS_PER_CHECKPOINT = 4_000;
 
   /** Keeps a run from its send to its commit, but not until its next send. */
   private static final long CACHE_BYTES = 1 << 20;
 
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
   private final RocksStateStore store;
   private final PartitionEngine engine;
-  private final int checkpointInterval;
+  private final int payloadBytes;
   private final SplittableRandom random = new SplittableRandom(1);
+  private final int[] runNumbers;
+  private final int[] eventCounts;
+  private int startedRunCount;
   private long commandCount;
-  private long mutationCount;
-  private long writtenBytes;
-  private long storeWriteNanos;
+  private Totals totals = new Totals();
 
-  private RunRecordBenchmark(RocksStateStore store, int inlineBytes, int checkpointInterval) {
-    int listBytes = Math.max(InlineLimits.DEFAULT.listBytes(), 4 * inlineBytes);
-    var limits = new InlineLimits(inlineBytes, listBytes, InlineLimits.DEFAULT.nameCount());
+  private static final class Totals {
+    long mutationCount;
+    long writtenBytes;
+    long taskBytes;
+    long engineNanos;
+    long engineAllocatedBytes;
+    long readNanos;
+    long writeNanos;
+  }
+
+  private RunRecordBenchmark(RocksStateStore store, int liveRunCount, int payloadBytes) {
     this.store = store;
-    this.engine =
-        new PartitionEngine(
-            SlotRange.ALL, ByteString.EMPTY, new RunCache(store, CACHE_BYTES, limits), this);
-    this.checkpointInterval = checkpointInterval;
+    this.engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, CACHE_BYTES, this);
+    this.payloadBytes = payloadBytes;
+    this.runNumbers = new int[liveRunCount];
+    this.eventCounts = new int[liveRunCount];
   }
 
   public static void main(String[] arguments) {
     Path directory = Path.of(arguments[0]);
     try (var store = RocksStateStore.open(directory, StoreSettings.DEFAULT)) {
-      new RunRecordBenchmark(store, Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]))
-          .measureShipments(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+      new RunRecordBenchmark(store, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]))
+          .measureSends(Integer.parseInt(arguments[2]));
     }
     RocksStateStore.destroy(directory);
   }
@@ -67,110 +78,153 @@ final class RunRecordBenchmark implements RunListener {
   @Override
   public void onClosed(RunHandle run) {}
 
-  private void measureShipments(int runCount, int payloadBytes) {
-    List<String> runIds =
-        new ArrayList<>(
-            IntStream.range(0, runCount).mapToObj(index -> "shipment-" + index).toList());
-    for (String runId : runIds) {
-      apply(
-          Command.newBuilder()
-              .setRunId(runId)
-              .setStart(StartRun.newBuilder().setWorkflow("shipment")));
-      executeTask(runId, 0);
-    }
-    flush();
-    System.out.printf("idle_bytes_per_run=%d ", store.estimateSizeBytes(SlotRange.ALL) / runCount);
-    mutationCount = 0;
-    writtenBytes = 0;
-    storeWriteNanos = 0;
-    long startProcessNanos = getProcessCpuNanos();
-    long startThreadNanos = getThreadCpuNanos();
-    for (int index = 0; index < EVENT_NAMES.size(); index++) {
-      Collections.shuffle(runIds, random);
-      for (String runId : runIds) {
-        sendEvent(runId, EVENT_NAMES.get(index), payloadBytes);
-        executeTask(runId, index + 1);
+  private void measureSends(int sendCount) {
+    for (int index = 0; index < runNumbers.length; index++) {
+      startRun(index);
+      while (eventCounts[index] < index % EVENT_NAMES.size()) {
+        sendEvent(index);
       }
     }
-    flush();
-    double sendCount = (double) runCount * EVENT_NAMES.size();
+    store.flush();
+    totals = new Totals();
+    long startProcessNanos = getProcessCpuNanos();
+    long startThreadNanos = getThreadCpuNanos();
+    for (int count = 0; count < sendCount; count++) {
+      sendEvent(random.nextInt(runNumbers.length));
+    }
+    store.flush();
+    long threadNanos = getThreadCpuNanos() - startThreadNanos;
+    double divisor = sendCount * 1000.0;
     System.out.printf(
-        "process_us=%.1f thread_us=%.1f store_write_us=%.1f writes=%.2f written_bytes=%.0f%n",
-        (getProcessCpuNanos() - startProcessNanos) / sendCount / 1000,
-        (getThreadCpuNanos() - startThreadNanos) / sendCount / 1000,
-        storeWriteNanos / sendCount / 1000,
-        mutationCount / sendCount,
-        writtenBytes / sendCount);
+        "engine_us=%.1f read_us=%.1f write_us=%.1f background_us=%.1f keys=%.2f bytes=%d"
+            + " engine_allocated_bytes=%d task_bytes=%d store_mib=%d%n",
+        totals.engineNanos / divisor,
+        totals.readNanos / divisor,
+        totals.writeNanos / divisor,
+        (getProcessCpuNanos() - startProcessNanos - threadNanos) / divisor,
+        (double) totals.mutationCount / sendCount,
+        totals.writtenBytes / sendCount,
+        totals.engineAllocatedBytes / sendCount,
+        totals.taskBytes / sendCount,
+        store.estimateSizeBytes(SlotRange.ALL) >> 20);
   }
 
-  private void sendEvent(String runId, String name, int payloadBytes) {
+  private void startRun(int index) {
+    runNumbers[index] = startedRunCount++;
+    eventCounts[index] = 0;
+    var input = createJson("{\"paymentTimeoutMs\":3600000,\"customsTimeoutMs\":3600000}");
+    var start =
+        StartRun.newBuilder()
+            .setWorkflow("shipment")
+            .setRequestToken(random.nextLong())
+            .setInput(input);
+    applyWithTask(index, Command.newBuilder().setStart(start), createCommit(0, ""));
+  }
+
+  private void sendEvent(int index) {
     byte[] data = new byte[payloadBytes];
     random.nextBytes(data);
+    String referenceId = "evt_" + Long.toHexString(random.nextLong());
     var send =
         SendEvent.newBuilder()
-            .setName(name)
-            .setReferenceId(Long.toHexString(random.nextLong()))
-            .setPayload(Payload.newBuilder().setData(ByteString.copyFrom(data)));
-    apply(Command.newBuilder().setRunId(runId).setSend(send));
+            .setName(EVENT_NAMES.get(eventCounts[index]++))
+            .setReferenceId(referenceId)
+            .setPayload(
+                Payload.newBuilder()
+                    .setData(ByteString.copyFrom(data))
+                    .setContentType("application/octet-stream"));
+    applyWithTask(
+        index, Command.newBuilder().setSend(send), createCommit(eventCounts[index], referenceId));
+    if (eventCounts[index] == EVENT_NAMES.size()) {
+      startRun(index);
+    }
   }
 
-  /** Builds the task as a leader does, and commits a step and the next wait or the completion. */
-  private void executeTask(String runId, int readEventCount) {
+  /** Returns a step and the next wait or the completion. */
+  private CommitTask.Builder createCommit(int eventCount, String referenceId) {
+    var commit = CommitTask.newBuilder();
+    String milestone =
+        "{\"name\":\"payment\",\"timedOut\":false,\"sequence\":1,\"referenceId\":\""
+            + referenceId
+            + "\",\"payloadChecksum\":"
+            + random.nextInt()
+            + ",\"handledAtMicros\":"
+            + getTime() * 1000
+            + "}";
+    if (eventCount > 0) {
+      commit.addEntriesBuilder().getStepBuilder().setName("book").setResult(createJson(milestone));
+    }
+    if (eventCount == EVENT_NAMES.size()) {
+      return commit.setComplete(createJson(milestone.repeat(eventCount)));
+    }
+    commit
+        .addEntriesBuilder()
+        .getWaitBuilder()
+        .addNames(EVENT_NAMES.get(eventCount))
+        .setTimeoutMs(3_600_000);
+    return commit;
+  }
+
+  /** Prefetches the run, applies {@code command}, builds the task and applies its commit. */
+  private void applyWithTask(int index, Command.Builder command, CommitTask.Builder commit) {
+    String runId = "shipment-" + runNumbers[index];
+    Command firstCommand = command.setRunId(runId).build();
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    long startNanos = System.nanoTime();
     RunHandle run = engine.pinRun(runId);
-    Task.Builder task = engine.buildTask(run, 0, 0);
+    long readStartNanos = System.nanoTime();
+    run.completeLoad(store.get(Table.RUNS, run.getKey()));
+    long readNanos = System.nanoTime() - readStartNanos;
+    apply(run, firstCommand);
+    Task task = engine.buildTask(run, 0, 0).build();
+    totals.taskBytes += task.toByteArray().length;
+    commit.setInstanceId(task.getInstanceId()).setPosition(task.getHistoryLength());
+    apply(run, Command.newBuilder().setRunId(runId).setCommit(commit).build());
     run.unpin();
-    var commit =
-        CommitTask.newBuilder()
-            .setInstanceId(task.getInstanceId())
-            .setPosition(task.getHistoryLength());
-    var result = Payload.newBuilder().setData(ByteString.copyFromUtf8("{\"booking\":123456}"));
-    if (readEventCount > 0) {
-      commit.addEntriesBuilder().getStepBuilder().setName("book-carrier").setResult(result);
+    totals.readNanos += readNanos;
+    totals.engineNanos += System.nanoTime() - startNanos - readNanos;
+    totals.engineAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+    if (commandCount % COMMANDS_PER_CHECKPOINT == 0) {
+      writeCheckpoint();
     }
-    if (readEventCount < EVENT_NAMES.size()) {
-      commit
-          .addEntriesBuilder()
-          .getWaitBuilder()
-          .addNames(EVENT_NAMES.get(readEventCount))
-          .setTimeoutMs(3_600_000);
-    } else {
-      commit.setComplete(result);
-    }
-    apply(Command.newBuilder().setRunId(runId).setCommit(commit));
   }
 
-  private void apply(Command.Builder command) {
-    long now = 1_800_000_000_000L + commandCount / 80;
-    engine.beginBatch(CommandBatch.newBuilder().setEarliest(now).setLatest(now).build());
-    RunHandle run = engine.pinRun(command.getRunId());
-    CommandResult result = engine.apply(run, command.build());
-    run.unpin();
+  private void apply(RunHandle run, Command command) {
+    commandCount++;
+    engine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(getTime()).setLatest(getTime()).build());
+    CommandResult result = engine.apply(run, command);
     if (!result.getMessage().isEmpty()) {
       throw new IllegalStateException("A command was refused: " + result.getMessage());
-    }
-    if (++commandCount % checkpointInterval == 0) {
-      writeCheckpoint();
     }
   }
 
   private void writeCheckpoint() {
     var batch = new WriteBatch();
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    long startNanos = System.nanoTime();
     engine.drainWrites(batch);
-    long startNanos = getThreadCpuNanos();
+    totals.engineNanos += System.nanoTime() - startNanos;
+    totals.engineAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+    long writeStartNanos = getThreadCpuNanos();
+    batch.sort();
     store.write(batch);
-    storeWriteNanos += getThreadCpuNanos() - startNanos;
+    totals.writeNanos += getThreadCpuNanos() - writeStartNanos;
     engine.onWritesStored();
-    mutationCount += batch.getMutations().size();
-    writtenBytes += batch.getSizeBytes();
+    totals.mutationCount += batch.getMutations().size();
+    totals.writtenBytes += batch.getSizeBytes();
   }
 
-  private void flush() {
-    writeCheckpoint();
-    store.flush();
+  private long getTime() {
+    return 1_800_000_000_000L + commandCount / 100;
+  }
+
+  private static Payload createJson(String json) {
+    return Payload.newBuilder().setData(ByteString.copyFromUtf8(json)).build();
   }
 
   private static long getThreadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   private static long getProcessCpuNanos() {

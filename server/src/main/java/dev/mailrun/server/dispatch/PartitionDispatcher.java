@@ -1,5 +1,6 @@
 package dev.mailrun.server.dispatch;
 
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the runnable runs of one leadership to workers, each run to at most one. Whenever an
@@ -81,6 +83,22 @@ final class PartitionDispatcher implements Leadership.Service {
 
   boolean isAssigned(String runId) {
     return assignmentsByRunId.containsKey(runId);
+  }
+
+  /** Like {@link Leadership#loadRun}, and also loads the history and payloads of the run's task. */
+  void loadTask(String runId, Consumer<RunHandle> callback) {
+    leadership.loadRun(
+        runId, run -> leadership.loadItems(createTaskPrefetch(run), () -> callback.accept(run)));
+  }
+
+  private @Nullable ItemPrefetch createTaskPrefetch(RunHandle run) {
+    if (!leadership.isActive()) {
+      return null;
+    }
+    CachedHandler cached = cachedHandlers.get(run.getRunId());
+    return cached == null
+        ? leadership.getEngine().createTaskPrefetch(run, 0, 0)
+        : leadership.getEngine().createTaskPrefetch(run, cached.generation(), cached.position());
   }
 
   /** Sends the run's task to {@code candidate}, or to the worker that has its handler cached. */

@@ -117,7 +117,7 @@ final class WorkflowQueue {
       return;
     }
     loadingCount++;
-    leadership.loadRun(
+    dispatcher.loadTask(
         runId,
         run -> {
           if (loadingCount-- == MAX_LOADING) {

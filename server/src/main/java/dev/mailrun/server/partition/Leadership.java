@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
@@ -114,6 +115,19 @@ public final class Leadership {
     } else {
       owner.getLoader().prefetch(run);
       owner.getLoader().afterLoads(() -> callback.accept(run));
+      owner.requestLoads();
+    }
+  }
+
+  /**
+   * Runs {@code action} once the items of a task are in memory, which is at once if {@code
+   * prefetch} is null. The run must stay pinned until then, and the leadership may have ended.
+   */
+  public void loadItems(@Nullable ItemPrefetch prefetch, Runnable action) {
+    if (prefetch == null) {
+      action.run();
+    } else {
+      owner.getLoader().prefetchItems(prefetch, action);
       owner.requestLoads();
     }
   }

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
@@ -80,18 +81,45 @@ public final class PartitionReader {
   private void readRun(Query query, int waitMillis, Consumer<QueryResult> callback) {
     leadership.loadRun(
         query.getRunId(),
-        run -> {
-          if (!leadership.isActive()) {
-            callback.accept(NOT_LEADER);
-          } else if (waitMillis > 0 && run.exists() && !run.isClosed()) {
-            new CloseWatcher(query, callback).start(waitMillis);
-          } else if (isOverdue(run)) {
-            expireAndRead(query, callback);
-          } else {
-            callback.accept(leadership.getEngine().query(run, query));
-          }
-          run.unpin();
-        });
+        run ->
+            loadItems(
+                run,
+                query,
+                () -> {
+                  answerQuery(run, query, waitMillis, callback);
+                  run.unpin();
+                }));
+  }
+
+  /** A query can read thousands of items, so it avoids the executor that commands wait for. */
+  private void loadItems(RunHandle run, Query query, Runnable action) {
+    ItemPrefetch prefetch =
+        leadership.isActive() ? leadership.getEngine().createQueryPrefetch(run, query) : null;
+    if (prefetch == null) {
+      action.run();
+      return;
+    }
+    PartitionContext context = leadership.getContext();
+    context
+        .scanExecutor()
+        .execute(
+            () -> {
+              prefetch.readItems(context.store());
+              context.loop().execute(() -> prefetch.runWithItems(action));
+            });
+  }
+
+  private void answerQuery(
+      RunHandle run, Query query, int waitMillis, Consumer<QueryResult> callback) {
+    if (!leadership.isActive()) {
+      callback.accept(NOT_LEADER);
+    } else if (waitMillis > 0 && run.exists() && !run.isClosed()) {
+      new CloseWatcher(query, callback).start(waitMillis);
+    } else if (isOverdue(run)) {
+      expireAndRead(query, callback);
+    } else {
+      callback.accept(leadership.getEngine().query(run, query));
+    }
   }
 
   private boolean isOverdue(RunHandle run) {

@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import java.util.ArrayList;
@@ -7,12 +8,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads cold run records off the loop, in one batch per turn for all partitions. Batches complete
- * in order, so a callback that is queued behind a load runs after it.
+ * Reads cold run records and their items off the loop, in one batch per turn for all partitions.
+ * Batches complete in order, so a callback that is queued behind a load runs after it.
  */
 final class RunLoader {
   private final PartitionContext context;
   private List<RunHandle> runs = new ArrayList<>();
+  private List<ItemPrefetch> itemPrefetches = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean readInFlight;
 
@@ -25,6 +27,12 @@ final class RunLoader {
     if (!run.isLoaded() && run.beginLoad()) {
       runs.add(run);
     }
+  }
+
+  /** Reads the items of {@code prefetch}, then runs {@code action} with them. */
+  void prefetchItems(ItemPrefetch prefetch, Runnable action) {
+    itemPrefetches.add(prefetch);
+    callbacks.add(() -> prefetch.runWithItems(action));
   }
 
   /** Runs {@code callback} once every run that was prefetched so far is loaded. */
@@ -42,7 +50,9 @@ final class RunLoader {
     }
     List<RunHandle> batch = runs;
     List<Runnable> batchCallbacks = callbacks;
+    List<ItemPrefetch> batchPrefetches = itemPrefetches;
     runs = new ArrayList<>();
+    itemPrefetches = new ArrayList<>();
     callbacks = new ArrayList<>();
     List<byte[]> keys = new ArrayList<>(batch.size());
     for (RunHandle run : batch) {
@@ -54,6 +64,7 @@ final class RunLoader {
         .execute(
             () -> {
               List<byte @Nullable []> values = context.store().getAll(Table.RUNS, keys);
+              batchPrefetches.forEach(prefetch -> prefetch.readItems(context.store()));
               context.loop().execute(() -> completeRead(batch, values, batchCallbacks));
             });
   }

@@ -1,0 +1,70 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the items that an operation needs outside a run's record, off the engine's thread. It finds
+ * them by executing the operation on a private copy of the run as of its last checkpoint.
+ *
+ * <p>A prefetch never changes a result: the operation reads buffered writes first, and reads from
+ * the store whatever was not prefetched.
+ */
+public final class ItemPrefetch {
+  private final RunHandle handle;
+  private final byte[] encodedRecord;
+  private final Consumer<Run> operation;
+  private final int storedCheckpointCount;
+  private final Map<ItemKey, byte @Nullable []> values = new HashMap<>();
+
+  ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
+    this.handle = handle;
+    this.encodedRecord = encodedRecord;
+    this.operation = operation;
+    this.storedCheckpointCount = handle.getStoredCheckpointCount();
+  }
+
+  /** Reads the items. It blocks, and may run on any thread. */
+  public void readItems(KeyValueReader store) {
+    var items = new RunItems(handle.getKey(), new WriteBuffer(new RecordingReader(store)));
+    try {
+      operation.accept(Run.decode(handle.getRunId(), encodedRecord, items, InlineLimits.DEFAULT));
+    } catch (RunItems.MissingItemException e) {
+      // The store is at another checkpoint than the record. The values so far are still valid.
+    }
+  }
+
+  /**
+   * Runs {@code action} on the engine's thread, with the values of {@link #readItems} in place of
+   * store reads. The run must have stayed pinned since the prefetch was created.
+   */
+  public void runWithItems(Runnable action) {
+    // A checkpoint that was stored meanwhile may have changed an item after it was read.
+    boolean current = handle.getStoredCheckpointCount() == storedCheckpointCount;
+    handle.runWithItems(current ? values : Map.of(), action);
+  }
+
+  private final class RecordingReader implements KeyValueReader {
+    private final KeyValueReader store;
+
+    RecordingReader(KeyValueReader store) {
+      this.store = store;
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      byte[] value = store.get(table, key);
+      values.put(new ItemKey(table, key), value);
+      return value;
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] endKey) {
+      return store.openCursor(table, endKey);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.Commands.createPayload;
+import static dev.mailrun.engine.Commands.createSend;
+import static dev.mailrun.engine.Commands.createWait;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ItemPrefetchTest {
+  private static final int EVENT_COUNT = 100;
+  private static final Query LIST_EVENTS =
+      Query.newBuilder().setListEvents(ListEvents.getDefaultInstance()).build();
+
+  private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
+  private final TestRun run = partition.startRun("shipment-1");
+
+  @Test
+  void shortRunNeedsNoPrefetch() {
+    run.send("a", "r0");
+    RunHandle handle = evictAndPin();
+
+    assertThat(partition.engine.createTaskPrefetch(handle, 0, 0)).isNull();
+    assertThat(partition.engine.createQueryPrefetch(handle, LIST_EVENTS)).isNull();
+  }
+
+  @Test
+  void prefetchedTaskNeedsNoStoreRead() {
+    sendLargeEvents();
+    readEvents();
+    Task expected = run.buildTask(0, 0).build();
+    RunHandle handle = evictAndPin();
+    ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 0);
+    prefetch.readItems(partition.store);
+    assertThat(partition.store.readCount).isGreaterThan(EVENT_COUNT);
+    partition.store.readCount = 0;
+
+    Task task = callWithItems(prefetch, () -> partition.engine.buildTask(handle, 0, 0).build());
+
+    assertThat(task).isEqualTo(expected);
+    assertThat(partition.store.readCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeAfterThePrefetchIsVisible(boolean stored) {
+    sendLargeEvents();
+    RunHandle handle = evictAndPin();
+    ItemPrefetch prefetch = partition.engine.createQueryPrefetch(handle, LIST_EVENTS);
+    prefetch.readItems(partition.store);
+    readEvents();
+    if (stored) {
+      partition.writeCheckpoint();
+    }
+
+    assertThat(
+            callWithItems(prefetch, () -> partition.engine.query(handle, LIST_EVENTS))
+                .getEventsList())
+        .hasSize(EVENT_COUNT)
+        .extracting(MailboxEvent::getState)
+        .containsOnly(EVENT_STATE_READ);
+  }
+
+  @Test
+  void prefetchToleratesItemsThatAreNotStoredYet() {
+    sendLargeEvents();
+    partition.beginCheckpoint();
+    RunHandle handle = partition.engine.pinRun(run.runId());
+    ItemPrefetch prefetch = partition.engine.createQueryPrefetch(handle, LIST_EVENTS);
+    prefetch.readItems(partition.store);
+
+    assertThat(
+            callWithItems(prefetch, () -> partition.engine.query(handle, LIST_EVENTS))
+                .getEventsList())
+        .hasSize(EVENT_COUNT);
+  }
+
+  private void sendLargeEvents() {
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      run.send(createSend("a", "r" + index).setPayload(createPayload("x".repeat(1500) + index)));
+    }
+  }
+
+  private void readEvents() {
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      run.openWait(createWait("a"));
+    }
+  }
+
+  private RunHandle evictAndPin() {
+    partition.restart(SlotRange.ALL);
+    partition.store.readCount = 0;
+    return partition.engine.pinRun(run.runId());
+  }
+
+  private static <T> T callWithItems(ItemPrefetch prefetch, Supplier<T> operation) {
+    List<T> results = new ArrayList<>();
+    prefetch.runWithItems(() -> results.add(operation.get()));
+    return results.getFirst();
+  }
+}
