@@ -62,11 +62,10 @@ final class DevDirectory implements Closeable {
       throw new CommandException(formedFile + " does not have format version " + FORMAT_VERSION);
     }
     int nodeCount = formed.path("nodeCount").asInt();
-    int basePort = formed.path("basePort").asInt();
-    if (layout.nodes().count() < nodeCount || layout.basePort() != basePort) {
+
+    if (layout.nodes().count() < nodeCount) {
       throw new IllegalArgumentException(
-          "The cluster in %s needs --base-port %d and at least --nodes %d"
-              .formatted(layout.directory(), basePort, nodeCount));
+          "The cluster in %s needs at least --nodes %d".formatted(layout.directory(), nodeCount));
     }
   }
 
@@ -75,8 +74,7 @@ final class DevDirectory implements Closeable {
         formedFile,
         ApiClient.createObject()
             .put("version", FORMAT_VERSION)
-            .put("nodeCount", layout.nodes().count())
-            .put("basePort", layout.basePort()));
+            .put("nodeCount", layout.nodes().count()));
   }
 
   void writeClusterFile(List<ChildProcess> nodes, List<ChildProcess> workers) throws IOException {
