@@ -1,5 +1,7 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,14 +61,15 @@ public final class Dispatcher {
 
   /** Attaches a worker, or returns null if the node would exceed {@link #MAX_WORKFLOWS}. */
   public @Nullable WorkerSession attach(WorkerSession.Link link, WorkerHello hello) {
-    var session = new WorkerSession(link, hello);
-    for (String workflow : new LinkedHashSet<>(hello.getWorkflowsList())) {
-      WorkerPool pool = getOrCreatePool(workflow);
-      if (pool == null) {
-        return null;
-      }
-      session.pools.add(pool);
+    Set<String> workflows = new LinkedHashSet<>(hello.getWorkflowsList());
+    // Pools are never removed, so a refused worker must not create any.
+    long newPoolCount =
+        workflows.stream().filter(name -> !poolsByWorkflow.containsKey(name)).count();
+    if (poolsByWorkflow.size() + newPoolCount > MAX_WORKFLOWS) {
+      return null;
     }
+    var session = new WorkerSession(link, hello);
+    workflows.forEach(workflow -> session.pools.add(requireNonNull(getOrCreatePool(workflow))));
     for (WorkerPool pool : session.pools) {
       if (!pool.hasBuild(hello.getBuildId())) {
         partitions.forEach(

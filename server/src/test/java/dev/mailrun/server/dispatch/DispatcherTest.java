@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import java.util.ArrayList;
@@ -52,6 +53,34 @@ class DispatcherTest {
 
     assertThat(staleResult.get().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
     assertThat(currentResult.get().getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void releasedTaskCannotCommitAheadOfItsNextHolder() {
+    harness.submit(createStart("run"));
+    var former = new TestWorker(harness, "build", 1);
+    Task stale = former.takeTasksAfter(50).getFirst();
+    harness.dispatcher.release(former.session, stale.getToken());
+    assertThat(new TestWorker(harness, "build", 1).takeTasksAfter(50)).hasSize(1);
+
+    var staleResult = former.commit(createCompletion(stale));
+    harness.advanceMillis(50);
+
+    assertThat(staleResult.get().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
+  void workerWithTooManyWorkflowsUsesUpNoneOfTheLimit() {
+    var link = new TestWorker(harness, "build", 0);
+    var oversized = WorkerHello.newBuilder();
+    for (int index = 0; index < Dispatcher.MAX_WORKFLOWS; index++) {
+      oversized.addWorkflows("workflow-" + index);
+    }
+    var valid = WorkerHello.newBuilder().addWorkflows("other");
+
+    assertThat(harness.dispatcher.attach(link, oversized.build())).isNull();
+    assertThat(harness.dispatcher.attach(link, valid.build())).isNotNull();
   }
 
   @Test
