@@ -1,0 +1,97 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.Entry;
+import dev.mailrun.raft.HardState;
+import dev.mailrun.replication.proto.LogRecord;
+import dev.mailrun.storage.MemoryDisk;
+import dev.mailrun.storage.WalRecovery;
+import dev.mailrun.storage.WalSettings;
+import dev.mailrun.storage.WriteAheadLog;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Checks that each field survives a power loss. Random faults rarely reveal a forgotten vote: the
+ * voter has to restart between the requests of two candidates in one term.
+ */
+class DurableGroupStateTest {
+  private static final int GROUP_ID = 7;
+
+  private final DurableGroupState state = new DurableGroupState(GROUP_ID, false);
+
+  @Test
+  void termAndVoteSurviveAPowerLoss() {
+    state.setHardState(new HardState(5, 2, false));
+
+    assertThat(writeAndRecover().getHardState()).isEqualTo(new HardState(5, 2, false));
+  }
+
+  @Test
+  void suspectFlagSurvivesAPowerLoss() {
+    state.setSuspect(true);
+
+    assertThat(writeAndRecover().isSuspect()).isTrue();
+  }
+
+  @Test
+  void entriesAndTheCommitIndexSurviveAPowerLoss() {
+    appendEntries(3);
+    state.advanceCommitIndex(2);
+
+    DurableGroupState recovered = writeAndRecover();
+
+    assertThat(recovered.getCommitIndex()).isEqualTo(2);
+    assertThat(recovered.log.getCachedEntries(1, Integer.MAX_VALUE))
+        .hasSize(3)
+        .isEqualTo(state.log.getCachedEntries(1, Integer.MAX_VALUE));
+  }
+
+  @Test
+  void indexOfTheLastRecoverySurvivesAPowerLoss() {
+    state.setSuspect(true);
+    appendEntries(3);
+    state.setSuspect(false);
+
+    DurableGroupState recovered = writeAndRecover();
+
+    assertThat(recovered.mayHaveLostChild(3)).isTrue();
+    assertThat(recovered.mayHaveLostChild(4)).isFalse();
+  }
+
+  @Test
+  void slotsOfADiscardedStateSurviveAPowerLoss() {
+    state.onStateDiscarded(new SlotRange(0, 100), 0);
+
+    assertThat(writeAndRecover().provesNeverHosted(new SlotRange(50, 100))).isTrue();
+  }
+
+  private void appendEntries(int count) {
+    for (int index = 1; index <= count; index++) {
+      state.log.append(
+          new Entry(index, 1, Entry.Type.COMMAND, ByteString.copyFromUtf8("" + index)));
+    }
+  }
+
+  private DurableGroupState writeAndRecover() {
+    var disk = new MemoryDisk();
+    var random = new SplittableRandom(1);
+    WriteAheadLog wal =
+        WalRecovery.replay(disk, (_, _) -> {})
+            .openLog(new WalSettings(16 << 10, 2), Runnable::run, random);
+    var batch = new RecordBatch(wal.getEndPosition());
+    state.writeTo(batch);
+    batch.appendTo(wal);
+    disk.losePower(random);
+
+    var recovered = new DurableGroupState(GROUP_ID, false);
+    WalRecovery.replay(
+        disk,
+        (position, data) ->
+            recovered.replay(position, Records.parse(LogRecord.parser(), data).getGroup()));
+    return recovered;
+  }
+}
