@@ -8,10 +8,14 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,13 +39,9 @@ class RocksStateStoreTest extends StateStoreContract {
     ChildProcess.start(CrashingWriter.class, directory).close();
     assertThat(directory).isDirectoryNotContaining("glob:**.so");
     try (StateStore store = openStore()) {
-      byte[] counter = store.get(Table.REPLICAS, COUNTER_KEY);
       // Full memtables caused flushes after the explicit one, and the last writes are lost.
-      assertThat(ByteBuffer.wrap(counter).getInt())
+      assertThat(readCounter(store))
           .isStrictlyBetween(CrashingWriter.FLUSHED_COUNT, CrashingWriter.WRITE_COUNT);
-      for (Table table : Table.values()) {
-        assertThat(store.get(table, COUNTER_KEY)).as("%s", table).isEqualTo(counter);
-      }
     }
   }
 
@@ -77,6 +77,32 @@ class RocksStateStoreTest extends StateStoreContract {
   }
 
   @Test
+  void truncatedManifestIsCorruptionOrAnEarlierWriteInAllTables(@TempDir Path copies)
+      throws IOException {
+    for (int counter = 1; counter <= 3; counter++) {
+      try (StateStore store = openStore()) {
+        store.write(createCounterBatch(counter));
+      }
+    }
+    String manifest = Files.readString(directory.resolve("CURRENT")).strip();
+    byte[] contents = Files.readAllBytes(directory.resolve(manifest));
+    Set<Integer> counters = new HashSet<>();
+    for (int length = contents.length; length >= 0; length -= 11) {
+      Path copy = Files.createDirectory(copies.resolve("length-" + length));
+      for (String name : new FileSystemDisk(directory).list("")) {
+        Files.copy(directory.resolve(name), copy.resolve(name));
+      }
+      Files.write(copy.resolve(manifest), Arrays.copyOf(contents, length));
+      try (StateStore store = RocksStateStore.open(copy, SMALL_SETTINGS)) {
+        counters.add(readCounter(store));
+      } catch (CorruptionException e) {
+        counters.add(-1);
+      }
+    }
+    assertThat(counters).containsExactlyInAnyOrder(-1, 2, 3);
+  }
+
+  @Test
   void useAfterCloseIsAnExceptionNotNativeCrash() {
     StateStore store = openStore();
     StateStore.Snapshot snapshot = store.openSnapshot();
@@ -89,6 +115,23 @@ class RocksStateStoreTest extends StateStoreContract {
     cursor.close();
     snapshot.close();
     store.close();
+  }
+
+  private static WriteBatch createCounterBatch(int counter) {
+    WriteBatch batch = new WriteBatch();
+    for (Table table : Table.values()) {
+      batch.put(table, COUNTER_KEY, encodeKey(counter));
+    }
+    return batch;
+  }
+
+  /** Returns the counter, which must be the same in all tables. */
+  private static int readCounter(StateStore store) {
+    byte[] counter = store.get(Table.REPLICAS, COUNTER_KEY);
+    for (Table table : Table.values()) {
+      assertThat(store.get(table, COUNTER_KEY)).as("%s", table).isEqualTo(counter);
+    }
+    return ByteBuffer.wrap(counter).getInt();
   }
 
   private List<byte[]> writeValues(Table table) {
@@ -131,10 +174,7 @@ class RocksStateStoreTest extends StateStoreContract {
     public static void main(String[] args) throws IOException {
       StateStore store = RocksStateStore.open(Path.of(args[0]), SMALL_SETTINGS);
       for (int counter = 1; counter <= WRITE_COUNT; counter++) {
-        WriteBatch batch = new WriteBatch();
-        for (Table table : Table.values()) {
-          batch.put(table, COUNTER_KEY, encodeKey(counter));
-        }
+        WriteBatch batch = createCounterBatch(counter);
         batch.put(Table.RUNS, encodeKey(counter), new byte[4000]);
         store.write(batch);
         if (counter == FLUSHED_COUNT) {

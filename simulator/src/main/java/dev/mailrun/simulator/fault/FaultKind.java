@@ -27,6 +27,8 @@ public enum FaultKind {
   RESTORED_VOLUME,
   CORRUPT_FILE,
   LOST_STORE,
+  /** Rolls back the store but not the log, as a truncated RocksDB manifest does. */
+  RESTORED_STORE,
   DESTROY_NODE,
   CLOCK_JUMP,
   CLOCK_DRIFT,

@@ -89,7 +89,8 @@ public final class FaultSchedule {
         .limit(random.nextInt(2, 8))
         .forEach(kinds::add);
     Latency time = new Latency(0, period.toNanos());
-    for (FaultKind kind : List.of(FaultKind.RESTORED_FILES, FaultKind.RESTORED_VOLUME)) {
+    for (FaultKind kind :
+        List.of(FaultKind.RESTORED_FILES, FaultKind.RESTORED_VOLUME, FaultKind.RESTORED_STORE)) {
       for (SimulatedNode node :
           kinds.contains(kind) ? faults.listNodes() : List.<SimulatedNode>of()) {
         faults.takeBackup(kind, node);

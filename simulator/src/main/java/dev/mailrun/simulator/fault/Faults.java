@@ -108,7 +108,8 @@ final class Faults {
       case FULL_DISK -> fillDisk(node);
       case FAILED_SYNC -> failSyncs(node);
       case EMPTY_DISK -> replaceStorage(node, NodeStorage::createEmpty);
-      case RESTORED_FILES, RESTORED_OLD_VOLUME, RESTORED_VOLUME -> restoreBackup(kind, node);
+      case RESTORED_FILES, RESTORED_OLD_VOLUME, RESTORED_VOLUME, RESTORED_STORE ->
+          restoreBackup(kind, node);
       case CORRUPT_FILE -> replaceStorage(node, () -> corruptFile(node.getStorage()));
       case LOST_STORE -> replaceStorage(node, () -> node.getStorage().withEmptyStore());
       case DESTROY_NODE -> destroy(node);
@@ -247,7 +248,15 @@ final class Faults {
 
   private Runnable restoreBackup(FaultKind kind, SimulatedNode node) {
     NodeStorage backup = getBackups(kind).remove(node);
-    return backup == null ? SKIPPED : replaceStorage(node, () -> backup);
+    if (backup == null) {
+      return SKIPPED;
+    }
+    return replaceStorage(
+        node,
+        () ->
+            kind == FaultKind.RESTORED_STORE
+                ? new NodeStorage(node.getStorage().disk(), backup.store())
+                : backup);
   }
 
   private NodeStorage corruptFile(NodeStorage storage) {
