@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Checks finished runs during the load, before a short retention period removes them. */
 public final class EarlyChecker implements AutoCloseable {
-  private static final int CONCURRENCY = 512;
+  private static final int CONCURRENCY = 4_096;
 
   private final Verifier verifier;
   private final ShipmentLedger ledger;

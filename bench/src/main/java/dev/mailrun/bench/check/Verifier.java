@@ -38,7 +38,7 @@ public final class Verifier {
     void run() throws Mismatch;
   }
 
-  private static final int CONCURRENCY = 1_024;
+  private static final int CONCURRENCY = 4_096;
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final ReferenceId LAST_EVENT_ID = ReferenceId.of("end-of-benchmark");
 

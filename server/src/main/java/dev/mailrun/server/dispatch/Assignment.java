@@ -10,6 +10,7 @@ import dev.mailrun.protocol.TaskToken;
 /** A task that a worker holds. It pins the run, and exists only in the leader's memory. */
 final class Assignment {
   final PartitionDispatcher dispatcher;
+  final WorkerPool pool;
   final WorkerSession worker;
   final RunHandle run;
   final TaskToken token;
@@ -26,8 +27,14 @@ final class Assignment {
   /** The worker can no longer commit. The run is free once no command is in flight. */
   boolean revoked;
 
-  Assignment(PartitionDispatcher dispatcher, WorkerSession worker, RunHandle run, Task task) {
+  Assignment(
+      PartitionDispatcher dispatcher,
+      WorkerPool pool,
+      WorkerSession worker,
+      RunHandle run,
+      Task task) {
     this.dispatcher = dispatcher;
+    this.pool = pool;
     this.worker = worker;
     this.run = run;
     this.token = task.getToken();

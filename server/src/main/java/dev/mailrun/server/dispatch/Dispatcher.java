@@ -34,16 +34,32 @@ public final class Dispatcher {
   private final List<PartitionDispatcher> partitions = new ArrayList<>();
   private long taskCounter;
   private int workerCount;
+  private int delayedRunCount;
 
   public Dispatcher(TurnScheduler turns, NodeMetrics metrics) {
     this.turns = turns;
-    turns.addStage(
-        TurnScheduler.Phase.SEND, () -> poolsByWorkflow.values().forEach(WorkerPool::endTurn));
+    turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
     metrics.addGauge("mailrun.workers", "Attached workers", () -> workerCount);
     metrics.addGauge(
         "mailrun.tasks.assigned",
         "Tasks that workers hold",
         () -> partitions.stream().mapToInt(PartitionDispatcher::getAssignmentCount).sum());
+  }
+
+  private void endTurn() {
+    poolsByWorkflow.values().forEach(WorkerPool::endTurn);
+    delayedRunCount = 0;
+    for (PartitionDispatcher partition : partitions) {
+      delayedRunCount += partition.countDelayedRuns();
+    }
+  }
+
+  /**
+   * Returns how many woken runs waited, at the end of the last turn, because this node commits
+   * tasks too slowly. Runs that wait for slow or absent workers do not count.
+   */
+  public int getDelayedRunCount() {
+    return delayedRunCount;
   }
 
   public void onLeadershipStart(Leadership leadership) {

@@ -81,6 +81,24 @@ final class PartitionDispatcher implements Leadership.Service {
     }
   }
 
+  @Override
+  public boolean hasHandlerBacklog() {
+    for (WorkflowQueue queue : queuesByWorkflow.values()) {
+      if (queue.hasHandlerBacklog()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int countDelayedRuns() {
+    int count = 0;
+    for (WorkflowQueue queue : queuesByWorkflow.values()) {
+      count += queue.countDelayedRuns();
+    }
+    return count;
+  }
+
   boolean isAssigned(String runId) {
     return assignmentsByRunId.containsKey(runId);
   }
@@ -102,7 +120,7 @@ final class PartitionDispatcher implements Leadership.Service {
   }
 
   /** Sends the run's task to {@code candidate}, or to the worker that has its handler cached. */
-  boolean assign(RunHandle run, WorkerSession candidate) {
+  boolean assign(RunHandle run, WorkerPool pool, WorkerSession candidate) {
     CachedHandler cached = cachedHandlers.remove(run.getRunId());
     if (cached == null || !cached.worker().canTakeTask(false)) {
       cached = new CachedHandler(candidate, 0, 0);
@@ -123,7 +141,8 @@ final class PartitionDispatcher implements Leadership.Service {
             .setIsolated(lossCounts.getOrDefault(run.getRunId(), 0) >= ISOLATION_THRESHOLD)
             .build();
     WorkerSession worker = cached.worker();
-    var assignment = new Assignment(this, worker, run, task);
+    var assignment = new Assignment(this, pool, worker, run, task);
+    pool.addAssignedTasks(1);
     assignmentsByRunId.put(run.getRunId(), assignment);
     worker.assignmentsByCounter.put(task.getToken().getCounter(), assignment);
     worker.addCredits(-1);
@@ -139,10 +158,12 @@ final class PartitionDispatcher implements Leadership.Service {
       boolean handlerCached,
       Consumer<CommandResult> callback) {
     assignment.commandsInFlight++;
+    assignment.pool.addCommittingTasks(1);
     leadership.submit(
         command,
         result -> {
           assignment.commandsInFlight--;
+          assignment.pool.addCommittingTasks(-1);
           if (result.getCode() == ResultCode.RESULT_CODE_OK && command.hasCommit()) {
             onCommitted(assignment, command.getCommit(), handlerCached);
           }
@@ -183,6 +204,7 @@ final class PartitionDispatcher implements Leadership.Service {
     assignment.worker.assignmentsByCounter.remove(assignment.token.getCounter());
     RunHandle run = assignment.run;
     if (assignment.commandsInFlight == 0 && assignmentsByRunId.remove(run.getRunId(), assignment)) {
+      assignment.pool.addAssignedTasks(-1);
       if (leadership.isActive()) {
         enqueue(Table.RUNNABLE, run, run.getDueTime(Table.RUNNABLE), true);
         enqueue(Table.PARKED, run, run.getDueTime(Table.PARKED), false);

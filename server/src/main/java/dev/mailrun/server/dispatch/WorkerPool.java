@@ -11,11 +11,19 @@ import org.jspecify.annotations.Nullable;
 final class WorkerPool {
   private static final int TASKS_PER_BATCH = 128;
 
+  /** Workers are the bottleneck if a smaller share of their tasks waits for the log. */
+  private static final double MIN_COMMITTING_SHARE = 0.2;
+
+  private static final double SMOOTHING_FACTOR = 0.05;
+
   final String workflow;
   private final List<WorkerSession> sessions = new ArrayList<>();
   private int currentIndex;
   private int batchSize;
   private boolean starved;
+  private int assignedCount;
+  private int committingCount;
+  private double committingShare;
 
   WorkerPool(String workflow) {
     this.workflow = workflow;
@@ -59,9 +67,27 @@ final class WorkerPool {
 
   /** Ends the current batch, so that the next turn uses the next worker. */
   void endTurn() {
+    double share = assignedCount == 0 ? 0 : (double) committingCount / assignedCount;
+    committingShare += SMOOTHING_FACTOR * (share - committingShare);
     if (batchSize > 0) {
       advance();
     }
+  }
+
+  void addAssignedTasks(int change) {
+    assignedCount += change;
+  }
+
+  void addCommittingTasks(int change) {
+    committingCount += change;
+  }
+
+  /**
+   * Returns whether credits are held by tasks that wait for this node's log. If so, less other work
+   * on this node makes handlers faster. If not, the workers are slow or absent, and it does not.
+   */
+  boolean isLimitedByCommits() {
+    return committingShare > MIN_COMMITTING_SHARE;
   }
 
   /** Notes that a run is due and no worker can take it. */

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class WorkflowQueue {
   private static final int LIVE_CAPACITY = 4_096;
   private static final int LIVE_PER_TURN = 512;
-  private static final int BACKLOG_PER_TURN = 32;
+  private static final int SWEPT_PER_TURN = 32;
   private static final int PARKED_PER_TURN = 2;
-  private static final int MAX_LOADING = 128;
+  private static final int MAX_LOADING = 256;
 
-  /** In one of this many turns the backlog goes first and may use every credit. */
-  private static final int BACKLOG_PRIORITY_PERIOD = 4;
+  /** This fraction of the backlog's quota goes before live runs, and may use every credit. */
+  private static final int BACKLOG_PRIORITY_DIVISOR = 4;
 
   private static final long END_OF_TIME = Long.MAX_VALUE - 1;
 
@@ -32,7 +32,6 @@ final class WorkflowQueue {
   private final DueQueue parked;
   private @Nullable ParkedSweep sweep;
   private int loadingCount;
-  private int turnCount;
 
   /** One pass over all parked runs, whatever their retry time, for workers of a new build. */
   private record ParkedSweep(DueQueue queue, String buildId) {}
@@ -62,21 +61,28 @@ final class WorkflowQueue {
 
   void poll() {
     long now = leadership.getTime();
-    boolean backlogFirst = ++turnCount % BACKLOG_PRIORITY_PERIOD == 0;
-    if (backlogFirst) {
-      dispatchDueRuns(backlog, now, BACKLOG_PER_TURN, false, null);
-    }
+    int quota = leadership.getPacer().getQuota();
+    dispatchDueRuns(backlog, now, quota / BACKLOG_PRIORITY_DIVISOR, false, null);
     dispatchLiveRuns();
-    if (!backlogFirst) {
-      dispatchDueRuns(backlog, now, BACKLOG_PER_TURN, true, null);
-    }
+    dispatchDueRuns(backlog, now, quota, true, null);
     dispatchDueRuns(parked, now, PARKED_PER_TURN, true, null);
     if (sweep != null) {
-      dispatchDueRuns(sweep.queue(), END_OF_TIME, BACKLOG_PER_TURN, true, sweep.buildId());
+      dispatchDueRuns(sweep.queue(), END_OF_TIME, SWEPT_PER_TURN, true, sweep.buildId());
       if (sweep.queue().isExhausted() || !pool.hasBuild(sweep.buildId())) {
         sweep = null;
       }
     }
+  }
+
+  /** Returns the number of live runs that wait because this node commits tasks too slowly. */
+  int countDelayedRuns() {
+    return pool.isLimitedByCommits() ? live.size() : 0;
+  }
+
+  boolean hasHandlerBacklog() {
+    return pool.isLimitedByCommits()
+        && backlog.getSize() > MAX_LOADING
+        && backlog.hasDueRun(leadership.getTime());
   }
 
   private void dispatchLiveRuns() {
@@ -144,7 +150,7 @@ final class WorkflowQueue {
       return false;
     }
     pool.countTask();
-    return dispatcher.assign(run, worker);
+    return dispatcher.assign(run, pool, worker);
   }
 
   void forEachQueue(Consumer<DueQueue> action) {

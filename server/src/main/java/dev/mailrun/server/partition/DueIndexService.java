@@ -13,19 +13,17 @@ import java.util.function.Consumer;
 abstract class DueIndexService implements Leadership.Service {
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  /** Limits that keep a burst of due runs from delaying live traffic. */
-  record Pace(int maxPerTurn, int maxInFlight) {}
+  /** A command takes about this many turns from the load of its run to its result. */
+  private static final int TURNS_IN_FLIGHT = 4;
 
   final Leadership leadership;
   private final Table table;
-  private final Pace pace;
   private final DueQueue queue;
   private final Set<String> runIdsInFlight = new HashSet<>();
 
-  DueIndexService(Leadership leadership, Table table, Pace pace) {
+  DueIndexService(Leadership leadership, Table table) {
     this.leadership = leadership;
     this.table = table;
-    this.pace = pace;
     this.queue = new DueQueue(leadership, table, "");
   }
 
@@ -34,6 +32,9 @@ abstract class DueIndexService implements Leadership.Service {
    * and is handled again if it is still due.
    */
   abstract void handle(RunHandle run, Completion onDone);
+
+  /** Returns how many runs this turn may start, which is at least 1. */
+  abstract int getRunsPerTurn();
 
   /** Ends the handling of a run. */
   interface Completion {
@@ -50,8 +51,9 @@ abstract class DueIndexService implements Leadership.Service {
   @Override
   public final void poll() {
     long now = leadership.getTime();
-    int budget = pace.maxPerTurn();
-    while (runIdsInFlight.size() < pace.maxInFlight() && queue.hasDueRun(now)) {
+    int budget = getRunsPerTurn();
+    int maxInFlight = TURNS_IN_FLIGHT * budget;
+    while (runIdsInFlight.size() < maxInFlight && queue.hasDueRun(now)) {
       if (budget-- == 0) {
         leadership.getContext().turns().requestTurn();
         break;

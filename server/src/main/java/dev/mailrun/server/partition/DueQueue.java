@@ -90,6 +90,11 @@ public final class DueQueue {
     return !heap.isEmpty() && heap.element().dueTime() <= now;
   }
 
+  /** Returns the number of runs in memory, whether or not they are due. */
+  public int getSize() {
+    return heap.size();
+  }
+
   /** Removes the earliest run. The caller has checked {@link #hasDueRun}. */
   public String removeFirst() {
     return heap.remove().runId();

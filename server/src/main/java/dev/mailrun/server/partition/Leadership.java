@@ -39,6 +39,10 @@ public final class Leadership {
     /** Calls {@code action} for each queue that the service has. */
     void forEachQueue(Consumer<DueQueue> action);
 
+    default boolean hasHandlerBacklog() {
+      return false;
+    }
+
     default void onLogTime(long logTime) {}
 
     default void onEnd() {}
@@ -67,6 +71,20 @@ public final class Leadership {
 
   public PartitionReader getReader() {
     return reader;
+  }
+
+  public Pacer getPacer() {
+    return owner.getPacer();
+  }
+
+  /** Returns whether runs are becoming runnable faster than this node commits their tasks. */
+  boolean hasHandlerBacklog() {
+    for (Service service : services) {
+      if (service.hasHandlerBacklog()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public long getTerm() {
@@ -140,7 +158,12 @@ public final class Leadership {
     for (Service service : services) {
       service.onLogTime(engine.getLogTime());
     }
-    return proposer.takeProposal(index);
+    Proposer.Proposal proposal = proposer.takeProposal(index);
+    if (proposal != null) {
+      long nowNanos = getContext().loop().getNanoTime();
+      getPacer().recordEntry(proposal.callbacks().size(), proposal.proposedNanos(), nowNanos);
+    }
+    return proposal;
   }
 
   void onDue(Table index, RunHandle run, long dueTime) {

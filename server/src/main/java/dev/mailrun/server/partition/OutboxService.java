@@ -12,13 +12,19 @@ import dev.mailrun.protocol.CompleteDelivery;
  * recorded; the receiver deduplicates it.
  */
 final class OutboxService extends DueIndexService {
-  private static final Pace PACE = new Pace(64, 256);
+  private static final int RUNS_PER_TURN = 64;
 
   private final CommandRouter router;
 
   OutboxService(Leadership leadership, CommandRouter router) {
-    super(leadership, Table.OUTBOX, PACE);
+    super(leadership, Table.OUTBOX);
     this.router = router;
+  }
+
+  /** Deliveries are live traffic, so the pacer does not slow them. */
+  @Override
+  int getRunsPerTurn() {
+    return RUNS_PER_TURN;
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Partitions implements StateMachine.Factory {
   private final PartitionContext context;
   private final RunLoader loader;
+  private final Pacer pacer;
   private final long cacheBytes;
   private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
   private final List<Partition> partitions = new ArrayList<>();
@@ -30,6 +31,8 @@ public final class Partitions implements StateMachine.Factory {
   public Partitions(PartitionContext context, long cacheBytes) {
     this.context = context;
     this.loader = new RunLoader(context);
+    this.pacer = new Pacer(context.loop().getNanoTime());
+    context.metrics().addGauge("mailrun.pacer.quota", "Background runs per turn", pacer::getQuota);
     this.cacheBytes = cacheBytes;
   }
 
@@ -96,6 +99,10 @@ public final class Partitions implements StateMachine.Factory {
 
   public DeliveryGate getDeliveryGate() {
     return deliveryGate;
+  }
+
+  Pacer getPacer() {
+    return pacer;
   }
 
   RunLoader getLoader() {

@@ -27,7 +27,8 @@ final class Proposer {
   private static final long BLOCKED_RETRY_MILLIS = 5;
 
   /** A proposed entry, with one callback per command. */
-  record Proposal(CommandBatch batch, List<Consumer<CommandResult>> callbacks) {}
+  record Proposal(
+      CommandBatch batch, List<Consumer<CommandResult>> callbacks, long proposedNanos) {}
 
   private record QueuedCommand(Command command, Consumer<CommandResult> callback) {}
 
@@ -94,7 +95,7 @@ final class Proposer {
     for (int count = 0; count < callbacks.size(); count++) {
       queue.removeFirst();
     }
-    proposalsByIndex.put(index, new Proposal(batch, callbacks));
+    proposalsByIndex.put(index, new Proposal(batch, callbacks, context.loop().getNanoTime()));
     return true;
   }
 

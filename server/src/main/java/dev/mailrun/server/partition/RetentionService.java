@@ -7,10 +7,13 @@ import dev.mailrun.protocol.PurgeRun;
 
 /** Deletes the data of closed runs after their retention, more slowly than timeouts are written. */
 final class RetentionService extends DueIndexService {
-  private static final Pace PACE = new Pace(16, 48);
-
   RetentionService(Leadership leadership) {
-    super(leadership, Table.RETENTION, PACE);
+    super(leadership, Table.RETENTION);
+  }
+
+  @Override
+  int getRunsPerTurn() {
+    return leadership.getPacer().getQuota() / 2;
   }
 
   @Override

@@ -13,8 +13,6 @@ import java.util.TreeMap;
  * deadline; the commands proposed here only write the outcomes, and so can be paced.
  */
 final class TimerService extends DueIndexService {
-  private static final Pace PACE = new Pace(32, 128);
-
   /** Decision times are kept for the lateness metric at this resolution. */
   private static final long DECISION_RESOLUTION_MILLIS = 10;
 
@@ -26,11 +24,17 @@ final class TimerService extends DueIndexService {
   private long lastSampledLogTime;
 
   TimerService(Leadership leadership) {
-    super(leadership, Table.TIMERS, PACE);
+    super(leadership, Table.TIMERS);
   }
 
   static Command createExpiry(String runId) {
     return Command.newBuilder().setRunId(runId).setExpire(ExpireWait.getDefaultInstance()).build();
+  }
+
+  /** A timeout that is recorded long before its task is sent costs another read and write. */
+  @Override
+  int getRunsPerTurn() {
+    return leadership.hasHandlerBacklog() ? 1 : leadership.getPacer().getQuota();
   }
 
   @Override

@@ -25,12 +25,17 @@ public final class AdmissionControl {
     this.diskNearlyFull = diskNearlyFull;
   }
 
-  /** Returns the refusal, or null if the caller must later call {@link #releaseCommand}. */
-  @Nullable CommandResult admitCommand(Command command) {
+  /**
+   * Returns the refusal, or null if the caller must later call {@link #releaseCommand}.
+   *
+   * @param delayedRunCount the runs that earlier commands woke and that wait for this node. They
+   *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
+   */
+  @Nullable CommandResult admitCommand(Command command, int delayedRunCount) {
     if (diskNearlyFull && (command.hasSend() || command.hasStart() || command.hasRestore())) {
       return Results.DISK_FULL;
     }
-    if (commandCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {
+    if (commandCount + delayedRunCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {
       return Results.OVERLOADED;
     }
     commandCount++;

@@ -71,7 +71,7 @@ public final class RequestHandler {
       return partition == null ? Results.SLOT_MOVED : Results.NOT_LEADER;
     }
     long arrivalNanos = session.getLastFrameNanos();
-    refusal = admission.admitCommand(command);
+    refusal = admission.admitCommand(command, dispatcher.getDelayedRunCount());
     if (refusal != null) {
       recordSend(command, refusal, arrivalNanos);
       return refusal;

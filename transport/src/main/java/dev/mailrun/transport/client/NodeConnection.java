@@ -59,6 +59,9 @@ public final class NodeConnection {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
   private static final int PING_AFTER_TICKS = 2;
 
+  /** A node has hundreds of mostly idle workers, and each heartbeat costs it three packets. */
+  private static final int HEARTBEAT_TICKS = 5;
+
   /** A frame takes no further request once it has reached this size. */
   private static final int FRAME_BYTES = 256 << 10;
 
@@ -221,8 +224,9 @@ public final class NodeConnection {
       closeAsUnavailable("no answer for " + silenceTimeoutTicks * TICK_NANOS / 1_000_000 + " ms");
       return;
     }
-    boolean heartbeatDue = heartbeatsEnabled && ++ticksSinceSend >= PING_AFTER_TICKS;
-    if (heartbeatDue || (ticksSinceReceive >= PING_AFTER_TICKS && !pingOutstanding)) {
+    int pingTicks = heartbeatsEnabled ? HEARTBEAT_TICKS : PING_AFTER_TICKS;
+    boolean heartbeatDue = heartbeatsEnabled && ++ticksSinceSend >= HEARTBEAT_TICKS;
+    if (heartbeatDue || (ticksSinceReceive >= pingTicks && !pingOutstanding)) {
       ping();
     }
     scheduleTick();
