@@ -157,6 +157,8 @@ class OperatorInterfaceTest {
             "/v1/cluster",
             "/health/ready",
             "/health/live",
+            "/",
+            "/console/main.js",
             "/metrics")) {
       contract.check(http.get(path), 200);
     }

@@ -52,12 +52,19 @@ public final class TestHttp {
 
   private final HttpClient client;
   private final String url;
+  private final String token;
 
   public TestHttp(String url) {
     this(PLAIN_CLIENT, url);
   }
 
   public TestHttp(HttpClient client, String url) {
+    this(client, url, "");
+  }
+
+  /** Presents {@code token} with every request, unless it is empty. */
+  public TestHttp(HttpClient client, String url, String token) {
+    this.token = token;
     this.client = client;
     this.url = url;
   }
@@ -69,6 +76,9 @@ public final class TestHttp {
         HttpRequest.newBuilder(URI.create(url + target))
             .timeout(TestCluster.TIMEOUT)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
     if (headers.length > 0) {
       request.headers(headers);
     }

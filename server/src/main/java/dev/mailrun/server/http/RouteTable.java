@@ -33,6 +33,7 @@ final class RouteTable {
             new BackupRoutes(backupSessions).getRoutes(),
             new RestoreRoutes(runs).getRoutes(),
             new MonitoringRoutes(readiness, registry).getRoutes(),
+            new ConsoleRoutes().getRoutes(),
             List.of(
                 StaticResources.createRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))
         .flatMap(List::stream)

@@ -9,7 +9,11 @@ import java.io.UncheckedIOException;
 
 /** Serves files that are packaged with the server. They hold no data, so they need no token. */
 final class StaticResources {
-  private static final String POLICY = "default-src 'self'; frame-ancestors 'none'";
+  /** Permits only the node's own files, and makes every attempt to parse a string as HTML fail. */
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
 
   private StaticResources() {}
 

@@ -603,6 +603,29 @@ paths:
           description: The text exposition format.
           content: {"text/plain": {}}
         default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      operationId: readConsole
+      summary: Read the page of the web console
+      security: []
+      responses:
+        "200":
+          description: The page, which holds no data.
+          content: {"text/html": {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /console/{file}:
+    get:
+      operationId: readConsoleFile
+      summary: Read a script, style sheet or image of the web console
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The file.
+          content: {"*/*": {}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Problem"}
   /openapi.yaml:
     get:
       operationId: readOpenApi

@@ -1,0 +1,272 @@
+package dev.mailrun.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.server.security.CredentialsDirectory;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** The web console in Chromium, on a secured node. Screenshots go to target/screenshots. */
+final class ConsoleTest {
+  private static final String MARKUP =
+      "<img src=x onerror='window.injected=1'></script><i id=injected>&amp;/?#%2F +ü";
+
+  @TempDir static Path directory;
+  private static Browser browser;
+  private static CredentialsDirectory credentials;
+  private static TestCluster cluster;
+  private static TestHttp http;
+
+  @BeforeAll
+  static void startBrowserAndCluster() throws Exception {
+    browser = new Browser(directory.resolve("profile"));
+    credentials = new CredentialsDirectory(directory.resolve("credentials"));
+    credentials.generate(List.of(), CredentialsDirectory.DEFAULT_VALIDITY);
+    cluster = TestCluster.start(directory, 1, 1, credentials, List.of());
+    HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(ApiClient.createTlsContext(credentials.getCaFile()))
+            .build();
+    http = new TestHttp(client, cluster.getLayout().getHttpUrl(0), readToken("admin"));
+  }
+
+  @AfterEach
+  void checkBrowserLog(TestInfo test) throws Exception {
+    String name = test.getTestMethod().orElseThrow().getName();
+    browser.saveScreenshot(Path.of("target", "screenshots", name + ".png"));
+    assertThat(browser.readProblems()).isEmpty();
+  }
+
+  @AfterAll
+  static void stopBrowserAndCluster() {
+    try (Browser _ = browser;
+        TestCluster _ = cluster) {
+      // Either is null if the set-up was skipped or failed.
+    }
+  }
+
+  @Test
+  void signInNeedsAValidTokenAndChangesNeedTheirRight() throws Exception {
+    http.startWaits("protected", "{'name': 'a'}");
+    openSignIn("#/run?id=protected");
+    browser.typeText("[name=token]", "wrong", Keys.ENTER);
+    browser.waitForText(".alert", "unauthenticated");
+    browser.typeText("[name=token]", readToken("send"), Keys.ENTER);
+    browser.waitForText(".alert", "lacks the right 'read'");
+    browser.typeText("[name=token]", readToken("read"), Keys.ENTER);
+    browser.clickLabel("main", "Cancel");
+    browser.clickLabel("dialog", "Cancel run");
+    browser.waitForText("dialog .alert", "lacks the right 'admin'");
+    assertThat(http.describeRun("protected").path("status").asText()).isEqualTo("running");
+    browser.clickLabel("dialog", "Close");
+    browser.clickLabel("header", "Sign out");
+    browser.waitForText("main", "Access token");
+    assertThat(browser.executeScript("return sessionStorage.length + localStorage.length"))
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void clusterViewChartsRatesAndLatency() throws Exception {
+    http.startWaits("busy", "{'name': 'never'}");
+    signIn("#/cluster");
+    browser.waitForText("h1", "healthy");
+    browser.waitForText("tbody tr", "node1 active");
+    Browser.retryUntil(
+        "the charts show the sends",
+        () -> {
+          cluster.runCommand(
+              "send",
+              "busy",
+              "scan",
+              "--ca-file=" + credentials.getCaFile(),
+              "--token-file=" + credentials.getTokenFile("send"));
+          List<String> legends = browser.readTexts(".legend");
+          return legends.size() == 4
+              && legends.get(1).matches("accepted ?(?!0 )[0-9].*")
+              && legends.get(2).matches("p50 ?[0-9.]+ m?s p99 ?[0-9.]+ m?s");
+        });
+    assertThat(browser.executeScript("return document.querySelector('.chart path').outerHTML"))
+        .asString()
+        .containsPattern("d=\"M[0-9.]+ [0-9.]+");
+  }
+
+  @Test
+  void searchFiltersAndPages() throws Exception {
+    for (int index = 0; index < 60; index++) {
+      http.startRun("paged-" + index, "paged", "{}");
+    }
+    http.post("/v1/runs/paged-7/terminate", "");
+    signIn("#/runs");
+    browser.typeText("[name=workflow]", "paged", Keys.ENTER);
+    browser.clickLabel("main", "Load more");
+    browser.waitForText(".footer", "60 in total");
+    assertThat(browser.readTexts("tbody a")).hasSize(60).doesNotHaveDuplicates();
+    browser.typeText("[name=status]", "cancelled");
+    browser.clickLabel("main", "Search");
+    browser.waitForText(".footer", "1 in total");
+    assertThat(browser.readTexts("tbody a")).containsExactly("paged-7");
+    browser.typeText("[name=started]", "over a day ago");
+    browser.clickLabel("main", "Search");
+    browser.waitForText(".footer", "No run matches");
+    browser.typeText("#open-run input", "missing", Keys.ENTER);
+    browser.waitForText(".alert", "run_not_found");
+  }
+
+  @Test
+  void timelineShowsALatePaymentThatCanBeResent() throws Exception {
+    http.startWaits("order-17", "{'name': 'payment', 'timeoutMs': 1}", "{'name': 'customs'}");
+    TestCluster.waitUntil(
+        "the payment has timed out",
+        () -> http.describeRun("order-17").at("/openWait/names/0").asText().equals("customs"));
+    http.send("order-17", "payment", "evt_1", "{\"amount\": 4200}");
+    http.send("order-17", "customs", "evt_2", "{}");
+    http.waitForClose("order-17");
+    signIn("#/dead-letters");
+    browser.clickLabel("tbody", "order-17");
+    browser.waitForText(".late", "after the deadline");
+    assertThat(browser.readTexts(".timeline .title"))
+        .containsExactly(
+            "Run started",
+            "Wait for payment",
+            "No event for payment timeout",
+            "Wait for customs",
+            "#1 payment dead letter",
+            "#2 customs read",
+            "Read #2 customs received",
+            "Run closed completed");
+
+    browser.clickLabel(".timeline", "Re-send");
+    browser.typeText("dialog [name=runId]", "refund-17");
+    browser.typeText("dialog [name=workflow]", "refund", Keys.ENTER);
+    browser.waitForText("#notice", "accepted as event #1");
+    browser.waitForText(".mailbox .title", "#1 payment acknowledged");
+    assertThat(http.get("/v1/runs/refund-17/events/1/payload").text()).contains("4200");
+    assertThat(http.describeRun("order-17").path("deadLetterCount").asInt()).isZero();
+  }
+
+  @Test
+  void sendsAndCancels() throws Exception {
+    http.startWaits("manual", "{'name': 'approval'}", "{'name': 'never'}");
+    http.waitForOpenWait("manual");
+    signIn("#/run?id=manual");
+    browser.clickLabel("main", "Send event");
+    browser.typeText("dialog [name=payload]", "{not json");
+    browser.clickLabel("dialog", "Send");
+    browser.waitForText("dialog .alert", "JSON");
+    browser.typeText("dialog [name=payload]", "{\"id\": 12345678901234567890}");
+    browser.clickLabel("dialog", "Send");
+    browser.waitForText(".timeline", "Read #1 approval");
+    browser.clickLabel(".mailbox", "Payload");
+    browser.waitForText("pre", "{\"id\": 12345678901234567890}");
+
+    browser.clickLabel("main", "Cancel");
+    browser.typeText("dialog [name=reason]", "Entered twice", Keys.ENTER);
+    browser.waitForText("#notice", "cancel requested");
+    assertThat(http.waitForClose("manual").path("status").asText()).isEqualTo("cancelled");
+    browser.clickLabel("main", "Refresh");
+    browser.waitForText(".failure", "Entered twice");
+  }
+
+  @Test
+  void markupInPayloadsIdsAndNamesStaysText() throws Exception {
+    String path = TestHttp.getRunPath(MARKUP);
+    http.startRun(MARKUP, MARKUP, "{\"note\": \"" + MARKUP + "\", \"id\": 9007199254740993}");
+    signIn("#/runs?workflow=" + TestHttp.encode(MARKUP));
+    waitForMarkup("tbody td:nth-child(2)");
+    browser.clickLabel("tbody", MARKUP);
+    waitForMarkup("h1");
+    waitForMarkup("pre");
+    browser.waitForText("pre", "9007199254740993");
+
+    browser.clickLabel("main", "Send event");
+    waitForMarkup("dialog h2");
+    for (String field : List.of("eventName", "referenceId", "payload")) {
+      browser.typeText("dialog [name=" + field + "]", MARKUP);
+    }
+    browser.typeText("dialog [name=contentType]", "text/html", Keys.ENTER);
+    waitForMarkup(".mailbox .title");
+    assertThat(http.listEventField(MARKUP, "referenceId")).containsExactly(MARKUP);
+    assertThat(http.get(path + "/events/1/payload").text()).isEqualTo(MARKUP);
+    browser.clickLabel("main", "Terminate");
+    browser.typeText("dialog [name=reason]", MARKUP, Keys.ENTER);
+    waitForMarkup(".failure");
+
+    browser.clickLabel("nav", "Dead letters");
+    waitForMarkup("tbody td:nth-child(4)");
+    browser.clickLabel("tbody", "Payload");
+    waitForMarkup("tbody pre");
+    browser.saveScreenshot(Path.of("target", "screenshots", "deadLetterWithMarkup.png"));
+    browser.clickLabel("tbody", "Acknowledge");
+    browser.clickLabel("dialog", "Acknowledge event");
+    browser.waitForText(".footer", "no dead letters");
+  }
+
+  @Test
+  void binaryPayloadIsShownInHexadecimal() throws Exception {
+    http.startRun("binary", "idle", "{}");
+    http.request("POST", "/v1/runs/binary/events/a", new byte[] {0, (byte) 0xff, '<'});
+    http.request("POST", "/v1/runs/binary/events/b", "x".repeat(1 << 20).getBytes(UTF_8));
+    signIn("#/run?id=binary");
+    browser.clickLabel(".mailbox", "Payload");
+    browser.waitForText("pre", "00 ff 3c");
+    browser.clickLabel(".mailbox + .mailbox", "Payload");
+    browser.waitForText("pre i", "1028576 more characters");
+  }
+
+  @Test
+  void policyForbidsParsingTextAsMarkup() throws Exception {
+    signIn("#/runs");
+    assertThatThrownBy(() -> browser.executeScript("document.body.innerHTML = '<p>'"))
+        .hasMessageContaining("TrustedHTML");
+    assertThat(browser.readProblems()).anyMatch(problem -> problem.contains("TrustedHTML"));
+  }
+
+  @Test
+  void nodeWithoutCredentialsNeedsNoSignInAndItsFailureIsShown() throws Exception {
+    try (TestCluster open = TestCluster.start(directory.resolve("open"), 1, 0)) {
+      open.getHttp(0).startRun("run", "idle", "{}");
+      browser.openUrl(open.getLayout().getHttpUrl(0) + "/#/run?id=run");
+      browser.clickLabel("main", "Send event");
+      browser.typeText("dialog [name=eventName]", "a", Keys.ENTER);
+      browser.waitForText(".mailbox", "unread");
+      browser.clickLabel("nav", "Cluster");
+      browser.waitForText("tbody", "node1");
+      open.getNode(0).kill();
+      browser.waitForText(".alert", "The node did not answer");
+    }
+  }
+
+  private static void waitForMarkup(String selector) throws Exception {
+    browser.waitForText(selector, MARKUP);
+    assertThat(browser.executeScript("return window.injected ?? null")).isNull();
+  }
+
+  private static void openSignIn(String fragment) {
+    String url = cluster.getLayout().getHttpUrl(0);
+    browser.openUrl(url);
+    browser.executeScript("sessionStorage.clear()");
+    browser.openUrl(url + "/" + fragment);
+  }
+
+  private static void signIn(String fragment) throws Exception {
+    openSignIn(fragment);
+    browser.typeText("[name=token]", readToken("admin"), Keys.ENTER);
+    browser.waitForText("#sign-out", "Sign out");
+  }
+
+  private static String readToken(String name) throws Exception {
+    return Files.readString(credentials.getTokenFile(name)).strip();
+  }
+}

@@ -1,0 +1,75 @@
+// Calls the HTTP API of the node that served the page. The token stays in this browser tab.
+
+const TOKEN_KEY = 'mailrun.token';
+const REQUEST_TIMEOUT_MS = 30_000;
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+export function setToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function clearToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+/**
+ * Returns the successful response for the path of `segments`, or throws an error with the node's
+ * explanation. A 401 also raises the window event "unauthenticated".
+ */
+export async function sendRequest(segments, {method = 'GET', query = {}, headers = {}, body} = {}) {
+  const parameters = Object.entries(query)
+    .filter(([, value]) => value != null && value !== '')
+    .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
+  const url = segments.map(encodeSegment).join('/') + (parameters.length ? `?${parameters.join('&')}` : '');
+  const authorization = hasToken() && {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`};
+  const request = new Request(url, {
+    method,
+    body,
+    headers: {...headers, ...authorization},
+    cache: 'no-store',
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const response = await fetch(request).catch(() => {
+    const doubt = method === 'GET' ? '' : ' The request may or may not have taken effect.';
+    throw new Error(`The node did not answer.${doubt}`);
+  });
+  if (response.ok) {
+    return response;
+  }
+  if (response.status === 401) {
+    dispatchEvent(new Event('unauthenticated'));
+  }
+  const problem = await response.json().catch(() => ({detail: 'Unexpected answer', code: response.status}));
+  throw new Error(`${problem.detail} (${problem.code})`);
+}
+
+export async function requestJson(segments, options) {
+  const response = await sendRequest(segments, options);
+  return JSON.parse(await response.text(), keepDigits);
+}
+
+export function postJson(segments, fields = {}) {
+  const headers = {'Content-Type': 'application/json'};
+  return requestJson(segments, {method: 'POST', headers, body: JSON.stringify(fields)});
+}
+
+/** Returns the byte string that makes fetch send `text` as UTF-8 in a header. */
+export function encodeHeaderValue(text) {
+  return String.fromCharCode(...new TextEncoder().encode(text));
+}
+
+/** Keeps the source of a number that a double would change, such as a 64-bit ID in a payload. */
+function keepDigits(key, value, context) {
+  return typeof value === 'number' && String(value) !== context.source ? JSON.rawJSON(context.source) : value;
+}
+
+function encodeSegment(segment) {
+  // Browsers resolve these as path steps even when they are percent-encoded.
+  if (segment === '.' || segment === '..') {
+    throw new Error(`A browser cannot address the name "${segment}". Use the command line.`);
+  }
+  return encodeURIComponent(segment);
+}

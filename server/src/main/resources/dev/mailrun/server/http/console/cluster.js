@@ -1,0 +1,133 @@
+// The cluster view: health, charts, partitions and nodes, refreshed while it is shown.
+
+import {requestJson} from './api.js';
+import {createChart} from './chart.js';
+import {
+  createAlert, createBadge, createCard, createElement, createHeading, createName, createSvgElement,
+  createTable, getTone,
+} from './dom.js';
+import {formatDuration, formatNumber, formatSize} from './format.js';
+import {computeQuantile, computeRate, scrapeMetrics} from './metrics.js';
+
+const REFRESH_INTERVAL_MS = 2000;
+const SAMPLE_RETENTION_MS = 300_000;
+const MAX_NODE_ROWS = 100;
+const SLOT_COUNT = 16_384;
+
+const CHARTS = [
+  {title: 'Commands per second', scope: 'cluster', series: {all: 'load'}, format: formatNumber},
+  {
+    title: 'Sends per second',
+    scope: 'this node',
+    series: {accepted: 'accepted', duplicate: 'duplicate', refused: 'refused'},
+    format: formatNumber,
+  },
+  {title: 'Send latency', scope: 'this node', series: {p50: 'ackP50', p99: 'ackP99'}, format: formatDuration},
+  {title: 'Timer lateness', scope: 'this node', series: {p50: 'timerP50', p99: 'timerP99'}, format: formatDuration},
+];
+
+const NODE_COLUMNS = {
+  Node: (node) => createName(node.name),
+  State: (node) => createBadge(node.state),
+  Zone: (node) => createName(node.zone),
+  Address: (node) => createName(node.httpAddress),
+  Replicas: (node) => formatNumber(node.replicaCount),
+  Leads: (node) => formatNumber(node.leaderCount),
+  'Commands/s led': (node) => formatNumber(node.leaderLoad),
+  Size: (node) => formatSize(node.sizeBytes),
+};
+
+let samples = [];
+
+export async function createClusterView({signal}) {
+  const status = createElement('div');
+  const body = createElement('div.stack');
+  let previousMetrics;
+  async function refresh() {
+    if (signal.aborted) {
+      return;
+    }
+    try {
+      const [cluster, metrics] = await Promise.all([requestJson(['v1', 'cluster']), scrapeMetrics()]);
+      if (previousMetrics) {
+        addSample(cluster, previousMetrics, metrics);
+      }
+      previousMetrics = metrics;
+      body.replaceChildren(...createSections(cluster, metrics.values));
+      status.replaceChildren();
+    } catch (error) {
+      status.replaceChildren(createAlert(error.message));
+    }
+    body.classList.toggle('stale', status.hasChildNodes());
+    setTimeout(refresh, REFRESH_INTERVAL_MS);
+  }
+  await refresh();
+  return [status, body];
+}
+
+function addSample(cluster, previous, current) {
+  samples = samples.filter((sample) => current.time - sample.time < SAMPLE_RETENTION_MS);
+  samples.push({
+    time: current.time,
+    load: cluster.partitions.reduce((sum, partition) => sum + partition.load, 0),
+    accepted: computeRate(previous, current, /^mailrun_sends_total\{outcome="accepted"/),
+    duplicate: computeRate(previous, current, /^mailrun_sends_total\{outcome="duplicate"/),
+    refused: computeRate(previous, current, /^mailrun_sends_total\{outcome="(?!accepted|duplicate)/),
+    ackP50: computeQuantile(previous, current, 'mailrun_send_ack', 0.5),
+    ackP99: computeQuantile(previous, current, 'mailrun_send_ack', 0.99),
+    timerP50: computeQuantile(previous, current, 'mailrun_timer_lateness', 0.5),
+    timerP99: computeQuantile(previous, current, 'mailrun_timer_lateness', 0.99),
+  });
+}
+
+function createSections(cluster, gauges) {
+  const {nodes, partitions} = cluster;
+  const liveNodeCount = nodes.filter((node) => node.state !== 'dead').length;
+  const healthyCount = partitions.filter((partition) => partition.health === 'healthy').length;
+  const createGauge = (label, name) => createTile(label, formatNumber(gauges.get(name) ?? 0), 'this node');
+  return [
+    createHeading(['Cluster', createBadge(getHealth(cluster))], createElement('span.muted', {}, createName(cluster.clusterId))),
+    createElement(
+      'div.tiles',
+      {},
+      createTile('Live nodes', `${liveNodeCount} / ${nodes.length}`, 'cluster'),
+      createTile('Healthy partitions', `${healthyCount} / ${partitions.length}`, 'cluster'),
+      createGauge('Workers', 'mailrun_workers'),
+      createGauge('Backlog', 'mailrun_backlog'),
+      createGauge('Parked runs', 'mailrun_parked_runs'),
+      createGauge('Dead letters', 'mailrun_dead_letters'),
+    ),
+    createElement('div.charts', {}, CHARTS.map((chart) => createChart(chart, samples))),
+    createCard(['Partitions', createElement('small', {}, `replication factor ${cluster.replicationFactor}`)], createSlotMap(partitions)),
+    createNodeCard(nodes),
+  ];
+}
+
+function getHealth({nodes, partitions, controllerAvailable, settled}) {
+  if (partitions.some(({health}) => health === 'unavailable')) {
+    return 'unavailable';
+  }
+  if (!controllerAvailable || nodes.some(({state}) => state === 'dead') || partitions.some(({health}) => health !== 'healthy')) {
+    return 'degraded';
+  }
+  return settled ? 'healthy' : 'rebalancing';
+}
+
+function createTile(label, value, scope) {
+  return createElement('div.card.tile', {}, createElement('span', {}, label), createElement('b', {}, value), createElement('small', {}, scope));
+}
+
+function createSlotMap(partitions) {
+  const bars = partitions.map(({id, firstSlot, endSlot, health, leaderNodeId, replicaNodeIds}) => createSvgElement(
+    'rect',
+    {class: getTone(health), x: firstSlot, width: (endSlot - firstSlot) * 0.97, height: 1},
+    createSvgElement('title', {}, `Partition ${id}: ${health}, slots ${firstSlot}–${endSlot - 1}, leader ${leaderNodeId || 'unknown'}, replicas ${replicaNodeIds.join(', ')}`),
+  ));
+  return createSvgElement('svg', {class: 'slots', viewBox: `0 0 ${SLOT_COUNT} 1`, preserveAspectRatio: 'none'}, bars);
+}
+
+function createNodeCard(nodes) {
+  const shown = nodes.toSorted((first, second) => (first.state === 'active') - (second.state === 'active')).slice(0, MAX_NODE_ROWS);
+  const remark = shown.length < nodes.length && `${shown.length} of ${nodes.length}, inactive ones first`;
+  return createCard(['Nodes', createElement('small', {}, remark)], createTable(NODE_COLUMNS, shown));
+}

@@ -1,0 +1,23 @@
+// The list of dead letters.
+
+import {createDeadLetterActions} from './actions.js';
+import {createElement, createHeading, createName, createRunLink} from './dom.js';
+import {formatTime} from './format.js';
+import {createPagedTable} from './paged-table.js';
+import {createEventPayload} from './payload.js';
+
+export async function createDeadLetterView({reload}) {
+  const columns = {
+    Run: (letter) => createRunLink(letter.runId),
+    Workflow: (letter) => createName(letter.workflow),
+    Event: (letter) => [createName(letter.name), ` #${letter.sequence}`, createEventPayload(letter.runId, letter.sequence)],
+    'Reference ID': (letter) => createName(letter.referenceId),
+    'Accepted (UTC)': (letter) => formatTime(letter.acceptedAt),
+    Actions: (letter) => createDeadLetterActions(letter.runId, letter, reload),
+  };
+  const table = await createPagedTable({
+    segments: ['v1', 'dead-letters'], field: 'deadLetters', columns, emptyMessage: 'There are no dead letters.',
+  });
+  const explanation = 'Accepted events that no handler acted on before their run closed';
+  return [createHeading('Dead letters', createElement('span.muted', {}, explanation)), table];
+}

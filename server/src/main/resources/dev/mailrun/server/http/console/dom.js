@@ -1,0 +1,93 @@
+// Builds elements. Strings become text nodes and are never parsed as markup.
+
+/** Creates an element from "tag.class1.class2", its properties and its children. */
+export function createElement(selector, properties = {}, ...children) {
+  const [tag, ...classes] = selector.split('.');
+  const element = Object.assign(document.createElement(tag), properties);
+  element.classList.add(...classes);
+  element.append(...children.flat().filter((child) => child != null && child !== false));
+  return element;
+}
+
+export function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS('http://www.w3.org/2000/svg', tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, value);
+  }
+  element.append(...children.flat());
+  return element;
+}
+
+/** Isolates users' text, so that its direction controls cannot reorder its surroundings. */
+export function createName(text) {
+  return createElement('bdi.name', {}, text);
+}
+
+export function createRunLink(runId) {
+  return createElement('a', {href: getRunHash(runId)}, createName(runId));
+}
+
+export function getRunHash(runId) {
+  return `#/run?${new URLSearchParams({id: runId})}`;
+}
+
+const TONES = {
+  good: ['active', 'healthy', 'completed', 'read', 'received', 'accepted', 'started'],
+  info: ['running', 'unread', 'waiting', 'forwarded', 'pending'],
+  warning: ['draining', 'degraded', 'rebalancing', 'parked', 'cancelling', 'timeout', 'retrying'],
+  bad: ['dead', 'unavailable', 'failed', 'dead_letter'],
+};
+
+export function getTone(state) {
+  return Object.keys(TONES).find((tone) => TONES[tone].includes(state)) ?? 'neutral';
+}
+
+export function createBadge(state) {
+  return createElement(`span.badge.${getTone(state)}`, {}, state.replaceAll('_', ' '));
+}
+
+export function createButton(label, onclick, style = 'plain') {
+  return createElement(`button.${style}`, {type: 'button', onclick}, label);
+}
+
+export function createField(label, control) {
+  return createElement('label', {}, createElement('span', {}, label), control);
+}
+
+export function createHeading(title, ...controls) {
+  return createElement('div.heading', {}, createElement('h1', {}, title), ...controls);
+}
+
+export function createCard(title, ...children) {
+  return createElement('section.card', {}, title && createElement('h2', {}, title), ...children);
+}
+
+export function createAlert(message) {
+  return createElement('p.alert', {role: 'alert'}, message);
+}
+
+/** `columns` maps each title to a function from an item to the content of its cell. */
+export function createTable(columns, items) {
+  const titles = Object.keys(columns).map((title) => createElement('th', {}, title));
+  return createElement(
+    'table',
+    {},
+    createElement('thead', {}, createElement('tr', {}, titles)),
+    createElement('tbody', {}, items.map((item) => createRow(columns, item))),
+  );
+}
+
+export function createRow(columns, item) {
+  const cells = Object.values(columns).map((render) => createElement('td', {}, render(item)));
+  return createElement('tr', {}, cells);
+}
+
+const NOTICE_DURATION_MS = 6000;
+let noticeTimer;
+
+export function showNotice(message) {
+  const notice = document.getElementById('notice');
+  Object.assign(notice, {textContent: message, hidden: false});
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_DURATION_MS);
+}

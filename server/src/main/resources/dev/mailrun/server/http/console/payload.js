@@ -1,0 +1,56 @@
+// Shows payloads as text, whatever their content type claims.
+
+import {sendRequest} from './api.js';
+import {createAlert, createElement} from './dom.js';
+import {formatSize} from './format.js';
+
+const MAX_SHOWN_CHARACTERS = 20_000;
+
+/** Returns a disclosure that fetches the payload when it is opened. */
+export function createEventPayload(runId, sequence) {
+  const content = createElement('div');
+  const ontoggle = async ({newState}) => {
+    if (newState === 'open') {
+      content.replaceChildren(await fetchPayload(runId, sequence).catch((error) => createAlert(error.message)));
+    }
+  };
+  return createElement('details', {ontoggle}, createElement('summary', {}, 'Payload'), content);
+}
+
+/** Returns the payload that the API embedded as `field` of `owner`, or null if there is none. */
+export function createEmbeddedPayload(owner, field) {
+  const base64 = owner[`${field}Base64`];
+  if (base64) {
+    return createBytesView(Uint8Array.from(atob(base64), (character) => character.charCodeAt(0)), owner[`${field}ContentType`]);
+  }
+  return owner[field] == null ? null : createTextView(JSON.stringify(owner[field], null, 2));
+}
+
+export function createDisclosure(label, content) {
+  return content && createElement('details', {}, createElement('summary', {}, label), content);
+}
+
+export function createTextView(text) {
+  const omittedCount = text.length - MAX_SHOWN_CHARACTERS;
+  const remark = omittedCount > 0 && createElement('i', {}, `\n… ${omittedCount} more characters`);
+  return createElement('pre', {}, text.slice(0, MAX_SHOWN_CHARACTERS), remark);
+}
+
+async function fetchPayload(runId, sequence) {
+  const response = await sendRequest(['v1', 'runs', runId, 'events', sequence, 'payload']);
+  return createBytesView(new Uint8Array(await response.arrayBuffer()), response.headers.get('Content-Type'));
+}
+
+function createBytesView(bytes, contentType) {
+  const description = createElement('small', {}, `${contentType}, ${formatSize(bytes.length)}`);
+  return createElement('div', {}, createTextView(decodeBytes(bytes)), description);
+}
+
+/** Returns the text of valid UTF-8, and otherwise a hexadecimal dump. */
+function decodeBytes(bytes) {
+  try {
+    return new TextDecoder('utf-8', {fatal: true}).decode(bytes);
+  } catch {
+    return Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join(' ');
+  }
+}
