@@ -167,10 +167,15 @@ public final class SimulatedCluster {
         .sum();
   }
 
-  /** Returns whether every group has a leader that knows {@code nodeId} to be in sync or absent. */
-  public boolean isInSyncOrRemoved(int nodeId) {
+  /**
+   * Returns whether every group has a leader, and either lacks {@code member} or has refilled it. A
+   * paused leader's view is stale, so it does not count.
+   */
+  public boolean isInSyncOrRemoved(SimulatedNode member, int nodeId) {
+    List<Integer> groupIds = member.listReplicas().stream().map(ReplicaStatus::groupId).toList();
     List<ReplicaStatus> leaders =
         nodes.stream()
+            .filter(node -> node.getProcess() != null && !node.getProcess().isPaused())
             .flatMap(node -> node.listReplicas().stream())
             .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
             .toList();
@@ -180,6 +185,9 @@ public final class SimulatedCluster {
     return slotCount == Slots.COUNT + 1
         && leaders.stream().map(ReplicaStatus::groupId).distinct().count() == leaders.size()
         && leaders.stream().noneMatch(ReplicaStatus::changePending)
+        && leaders.stream()
+            .allMatch(
+                status -> !status.voters().contains(nodeId) || groupIds.contains(status.groupId()))
         && leaders.stream()
             .flatMap(status -> status.followers().stream())
             .allMatch(follower -> follower.nodeId() != nodeId || follower.caughtUp());

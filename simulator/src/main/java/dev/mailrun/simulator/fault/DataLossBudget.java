@@ -51,6 +51,6 @@ final class DataLossBudget {
             damaged ->
                 damaged.getKey().getUptime().compareTo(MIN_UPTIME) >= 0
                     && damaged.getKey().listReplicas().stream().noneMatch(ReplicaStatus::suspect)
-                    && cluster.isInSyncOrRemoved(damaged.getValue()));
+                    && cluster.isInSyncOrRemoved(damaged.getKey(), damaged.getValue()));
   }
 }
