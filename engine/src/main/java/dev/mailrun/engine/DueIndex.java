@@ -38,8 +38,11 @@ public final class DueIndex {
   }
 
   static byte[] encodeKey(byte[] runKey, String workflow, long dueTime) {
-    return RunKeys.appendRunId(
-        encodeSeekKey(RunKeys.decodeSlot(runKey), workflow, dueTime), runKey);
+    int runIdLength = runKey.length - RunKeys.SLOT_BYTES;
+    return allocateKey(RunKeys.decodeSlot(runKey), workflow, Long.BYTES + runIdLength)
+        .putLong(Math.max(dueTime, 0))
+        .put(runKey, RunKeys.SLOT_BYTES, runIdLength)
+        .array();
   }
 
   private static ByteBuffer allocateKey(int slot, String workflow, int suffixLength) {

@@ -92,16 +92,23 @@ final class History {
     if (stored.getEventSequencesCount() == 0) {
       return filterPayload(entry, includePayloads);
     }
+    HistoryEntry.Builder resolved = HistoryEntry.newBuilder().setRecordedAt(entry.getRecordedAt());
+    List<MailboxEvent> events = loadEvents(stored, includePayloads);
+    return entry.hasWait()
+        ? resolved.setWait(entry.getWait().toBuilder().addAllEvents(events)).build()
+        : resolved
+            .setCloseMailbox(entry.getCloseMailbox().toBuilder().addAllEvents(events))
+            .build();
+  }
+
+  private List<MailboxEvent> loadEvents(StoredEntry stored, boolean includePayloads) {
     List<MailboxEvent> events = new ArrayList<>(stored.getEventSequencesCount());
-    for (long sequence : stored.getEventSequencesList()) {
+    for (int index = 0; index < stored.getEventSequencesCount(); index++) {
+      long sequence = stored.getEventSequences(index);
       events.add(
           mailbox.toMailboxEvent(sequence, mailbox.getEvent(sequence), includePayloads).build());
     }
-    return entry.hasWait()
-        ? entry.toBuilder().setWait(entry.getWait().toBuilder().addAllEvents(events)).build()
-        : entry.toBuilder()
-            .setCloseMailbox(entry.getCloseMailbox().toBuilder().addAllEvents(events))
-            .build();
+    return events;
   }
 
   /** Returns at most {@code maxEntryCount} entries, and at least one if any exists. */

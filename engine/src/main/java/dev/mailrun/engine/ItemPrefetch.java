@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the items that an operation needs outside a run's record, off the engine's thread. It finds
- * them by executing the operation on a private copy of the run as of its last checkpoint.
+ * them by executing the operation on a private copy of the run as it was last encoded.
  *
  * <p>A prefetch never changes a result: the operation reads buffered writes first, and reads from
  * the store whatever was not prefetched.

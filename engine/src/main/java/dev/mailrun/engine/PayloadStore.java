@@ -10,6 +10,8 @@ import java.util.zip.CRC32C;
 
 /** Stores each payload of a run once: inline if it is small, and otherwise in PAYLOADS. */
 final class PayloadStore {
+  private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
+
   private final RunRecord.Builder record;
   private final RunItems items;
   private final int maxInlineBytes;
@@ -22,7 +24,10 @@ final class PayloadStore {
 
   StoredPayload store(Payload payload) {
     ByteString data = payload.getData();
-    var stored = StoredPayload.newBuilder().setContentType(payload.getContentType());
+    StoredPayload.Builder stored =
+        payload.getContentType().equals(BINARY_CONTENT_TYPE)
+            ? StoredPayload.newBuilder().setBinary(true)
+            : StoredPayload.newBuilder().setContentType(payload.getContentType());
     if (fitsInline(data.size())) {
       return stored.setData(data).build();
     }
@@ -38,7 +43,7 @@ final class PayloadStore {
     long externalId = stored.getExternalId();
     return Payload.newBuilder()
         .setData(externalId == 0 ? stored.getData() : loadExternal(externalId))
-        .setContentType(stored.getContentType())
+        .setContentType(stored.getBinary() ? BINARY_CONTENT_TYPE : stored.getContentType())
         .build();
   }
 

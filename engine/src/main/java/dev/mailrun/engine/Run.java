@@ -5,9 +5,10 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLING;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.RunStatus;
+import java.io.IOException;
 
 /** The decoded, mutable state of one run. The classes that implement commands operate on it. */
 final class Run {
@@ -34,8 +35,8 @@ final class Run {
   static Run decode(String runId, byte[] encoded, RunItems items, InlineLimits limits) {
     RunRecord.Builder record = RunRecord.newBuilder();
     try {
-      record.mergeFrom(encoded);
-    } catch (InvalidProtocolBufferException e) {
+      record.mergeFrom(StoredMessages.openInput(UnsafeByteOperations.unsafeWrap(encoded)));
+    } catch (IOException e) {
       throw new IllegalStateException("A run record of " + encoded.length + " bytes is corrupt", e);
     }
     if (record.getFormatVersion() != FORMAT_VERSION) {

@@ -58,6 +58,9 @@ final class RunCache {
   void unpin(RunHandle handle) {
     checkPinned(handle);
     if (--handle.pinCount > 0) {
+      if (handle.pinCount == 1) {
+        handle.encodeIfSuspended();
+      }
       return;
     }
     if (!handle.isLoaded()) {

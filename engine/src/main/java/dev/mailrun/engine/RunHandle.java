@@ -22,15 +22,18 @@ public final class RunHandle {
   private boolean loadBegun;
   private boolean loaded;
 
-  /** The record as of the last checkpoint, or null if the run did not exist. */
+  /** The record as it was last loaded or encoded, or null if the run did not exist. */
   private byte @Nullable [] encoded;
+
+  /** Whether {@link #run} has changes that {@link #encoded} lacks. */
+  private boolean encodingStale;
 
   /** Present only while the handle is in use, so that an idle entry is a few flat objects. */
   private @Nullable Run run;
 
   private @Nullable IndexEntries indexEntries;
 
-  /** The index entries of {@link #encoded}; present exactly while the handle is dirty. */
+  /** The index entries of the last checkpoint; present exactly while the handle is dirty. */
   private @Nullable IndexEntries storedIndexEntries;
 
   private int storedCheckpointCount;
@@ -106,42 +109,67 @@ public final class RunHandle {
 
   IndexEntries getIndexEntries() {
     if (indexEntries == null) {
-      if (!loaded) {
-        completeLoad(cache.readRecord(key));
-      }
-      run = encoded == null ? null : cache.decodeRun(this, encoded);
-      indexEntries = IndexEntries.derive(run);
+      indexEntries = IndexEntries.derive(getRun());
     }
     return indexEntries;
   }
 
   @Nullable Run getRun() {
-    getIndexEntries();
+    if (!loaded) {
+      completeLoad(cache.readRecord(key));
+    }
+    if (run == null && encoded != null) {
+      run = cache.decodeRun(this, encoded);
+    }
     return run;
   }
 
-  /** Records that the run was modified, created, or deleted if {@code updatedRun} is null. */
+  /**
+   * Records that the run was modified, created, or deleted if {@code updatedRun} is null. The
+   * caller has called {@link #getIndexEntries} before the modification.
+   */
   void update(@Nullable Run updatedRun) {
     if (storedIndexEntries == null) {
-      storedIndexEntries = getIndexEntries();
+      storedIndexEntries = requireNonNull(indexEntries);
       cache.addDirty(this);
     }
     run = updatedRun;
+    encodingStale = updatedRun != null;
+    if (updatedRun == null) {
+      encoded = null;
+    }
     indexEntries = IndexEntries.derive(updatedRun);
+  }
+
+  /**
+   * Encodes a dirty run that no task is about to use. Its objects are then still in the processor's
+   * cache, and are garbage before a collection has to copy them.
+   */
+  void encodeIfSuspended() {
+    if (storedIndexEntries != null && getIndexEntries().dispatchTime() == IndexEntries.ABSENT) {
+      encodeRun();
+    }
   }
 
   /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
   void drainWrites(WriteBatch batch) {
     getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
-    if (run == null) {
-      encoded = null;
+    encodeRun();
+    if (encoded == null) {
       batch.delete(Table.RUNS, key);
     } else {
-      encoded = run.encode();
       batch.put(Table.RUNS, key, encoded);
     }
     storedIndexEntries = null;
-    dropDecodedState();
+    indexEntries = null;
+  }
+
+  private void encodeRun() {
+    if (encodingStale) {
+      encoded = requireNonNull(run).encode();
+      encodingStale = false;
+    }
+    run = null;
   }
 
   /** Releases the pin that the handle took when it became dirty. */
@@ -154,7 +182,7 @@ public final class RunHandle {
     return storedCheckpointCount;
   }
 
-  /** Returns null if the run is newer than the last checkpoint, so that all of it is in memory. */
+  /** Returns null if the run has never been encoded, so that all of it is in memory. */
   @Nullable ItemPrefetch createPrefetch(Consumer<Run> operation) {
     return encoded == null ? null : new ItemPrefetch(this, encoded, operation);
   }

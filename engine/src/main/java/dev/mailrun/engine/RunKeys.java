@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.protocol.Slots;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** The key of a run in RUNS and DEAD_LETTERS: the slot, then the run ID in UTF-8. */
 final class RunKeys {
@@ -32,13 +31,5 @@ final class RunKeys {
 
   static String decodeRunId(byte[] runKey) {
     return new String(runKey, SLOT_BYTES, runKey.length - SLOT_BYTES, UTF_8);
-  }
-
-  /** Returns {@code prefix} followed by the run ID of {@code runKey}. */
-  static byte[] appendRunId(byte[] prefix, byte[] runKey) {
-    int runIdLength = runKey.length - SLOT_BYTES;
-    byte[] key = Arrays.copyOf(prefix, prefix.length + runIdLength);
-    System.arraycopy(runKey, SLOT_BYTES, key, prefix.length, runIdLength);
-    return key;
   }
 }

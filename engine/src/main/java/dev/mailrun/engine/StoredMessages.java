@@ -1,6 +1,7 @@
 package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 
@@ -8,9 +9,16 @@ import com.google.protobuf.Parser;
 final class StoredMessages {
   private StoredMessages() {}
 
+  /** Opens an input whose {@code bytes} fields refer to {@code bytes} instead of copying it. */
+  static CodedInputStream openInput(ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    return input;
+  }
+
   static <T> T parse(Parser<T> parser, ByteString bytes) {
     try {
-      return parser.parseFrom(bytes);
+      return parser.parseFrom(openInput(bytes));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(
           "A stored message of " + bytes.size() + " bytes is corrupt", e);

@@ -74,8 +74,8 @@ final class Tasks {
     }
     updateAttributes(run, commit);
     boolean lastEntryResolved = false;
-    for (HistoryEntry entry : commit.getEntriesList()) {
-      lastEntryResolved = appendEntry(run, entry, context);
+    for (int index = 0; index < commit.getEntriesCount(); index++) {
+      lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
     }
     endGeneration(run, commit, context.now());
     boolean overQuota = parkIfOverQuota(run, context);

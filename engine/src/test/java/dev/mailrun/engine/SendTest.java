@@ -22,6 +22,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SendTest extends EngineTestBase {
   @Test
@@ -108,12 +109,13 @@ class SendTest extends EngineTestBase {
     assertThat(other.exists()).isFalse();
   }
 
-  @Test
-  void payloadKeepsItsBytesAndContentType() {
+  @ParameterizedTest
+  @ValueSource(strings = {"image/png", "application/octet-stream", ""})
+  void payloadKeepsItsBytesAndContentType(String contentType) {
     byte[] data = new byte[Limits.MAX_PAYLOAD_BYTES];
     new Random(1).nextBytes(data);
     Payload payload =
-        Payload.newBuilder().setData(ByteString.copyFrom(data)).setContentType("image/png").build();
+        Payload.newBuilder().setData(ByteString.copyFrom(data)).setContentType(contentType).build();
 
     run.send(createSend("a/b%c+d: é", "r1").setPayload(payload));
 
