@@ -10,10 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compiles the Java blocks of docs/workflows.md, which are the members of one class. */
+/** Compiles the Java blocks of a page, which are the members of one class. */
 final class ManualTest {
   private static final String HEADER =
       """
@@ -25,9 +26,10 @@ final class ManualTest {
       class Manual {
       """;
 
-  @Test
-  void everyJavaBlockCompiles(@TempDir Path directory) throws IOException {
-    String manual = Files.readString(Path.of("..", "docs", "workflows.md"));
+  @ParameterizedTest
+  @ValueSource(strings = {"README.md", "docs/workflows.md"})
+  void everyJavaBlockCompiles(String page, @TempDir Path directory) throws IOException {
+    String manual = Files.readString(Path.of("..", page));
     List<String> blocks =
         Pattern.compile("```java\n(.*?)```", Pattern.DOTALL)
             .matcher(manual)
