@@ -15,6 +15,7 @@ import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
@@ -40,7 +41,7 @@ public final class CommandValidator {
     }
 
     CommandResult toResult() {
-      return Results.createRefusal(code, requireNonNull(getMessage()));
+      return Results.create(code, requireNonNull(getMessage()));
     }
   }
 

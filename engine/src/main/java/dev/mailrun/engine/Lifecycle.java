@@ -41,13 +41,13 @@ final class Lifecycle {
   static CommandResult repeatStart(Run run, StartRun start) {
     boolean isRetry =
         start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
-    return Results.createBuilder(isRetry ? RESULT_CODE_STARTED : RESULT_CODE_ALREADY_EXISTS, run)
+    return RunResults.createBuilder(isRetry ? RESULT_CODE_STARTED : RESULT_CODE_ALREADY_EXISTS, run)
         .build();
   }
 
   static CommandResult cancelRun(Run run, CancelRun cancel, long now) {
     if (run.isClosed()) {
-      return Results.createRunClosed(run);
+      return RunResults.createRunClosed(run);
     }
     if (run.record.getCancellation() == CANCELLATION_NONE) {
       run.record
@@ -58,12 +58,12 @@ final class Lifecycle {
           run, Failure.newBuilder().setType("Cancelled").setMessage(cancel.getReason()).build());
       cancelOpenWait(run, now);
     }
-    return Results.createSuccess(run);
+    return RunResults.createSuccess(run);
   }
 
   static CommandResult terminateRun(Run run, TerminateRun terminate, long now) {
     if (run.isClosed()) {
-      return Results.createRunClosed(run);
+      return RunResults.createRunClosed(run);
     }
     UnreadEvents.reclaimUncommittedEvents(run);
     cancelOpenWait(run, now);
@@ -71,7 +71,7 @@ final class Lifecycle {
     setFailure(
         run, Failure.newBuilder().setType("Terminated").setMessage(terminate.getReason()).build());
     closeRun(run, RUN_STATUS_CANCELLED, now);
-    return Results.createSuccess(run);
+    return RunResults.createSuccess(run);
   }
 
   static void completeRun(Run run, Payload result, long now) {

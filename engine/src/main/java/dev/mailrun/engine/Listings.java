@@ -11,6 +11,7 @@ import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 
@@ -35,7 +36,7 @@ public final class Listings {
             ? query.getListRuns().getCursor()
             : query.getListDeadLetters().getCursor();
     if (!slots.contains(cursor.getSlot())) {
-      return Results.toQueryResult(Results.SLOT_MOVED);
+      return Results.toQueryResult(RunResults.SLOT_MOVED);
     }
     byte[] startKey =
         cursor.getAfterKey().isEmpty()

@@ -14,6 +14,7 @@ import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SendEventEntry;
 import dev.mailrun.protocol.StartChildEntry;
@@ -67,7 +68,7 @@ final class Outbox {
     if (!hasMessage(run)
         || completion.getInstanceId() != record.getInstanceId()
         || completion.getDeliveryId() != getDeliveryId(run)) {
-      return Results.createRefusal(RESULT_CODE_TASK_LOST, "The delivery was already completed");
+      return Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
     }
     CommandResult answer = completion.getResult();
     if (record.hasOpenDelivery()) {
@@ -78,7 +79,7 @@ final class Outbox {
       UnreadEvents.completeForward(run, isStored(answer));
     }
     record.setCompletedDeliveryCount(completion.getDeliveryId());
-    return Results.OK;
+    return RunResults.OK;
   }
 
   static String getFollowUpRunId(Run run) {

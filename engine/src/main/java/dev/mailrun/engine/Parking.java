@@ -41,12 +41,12 @@ final class Parking {
 
   static CommandResult resumeRun(Run run, long now) {
     if (run.isClosed()) {
-      return Results.createRunClosed(run);
+      return RunResults.createRunClosed(run);
     }
     if (run.record.getParked()) {
       clearFailures(run);
       run.record.setDispatchAt(now);
     }
-    return Results.createSuccess(run);
+    return RunResults.createSuccess(run);
   }
 }

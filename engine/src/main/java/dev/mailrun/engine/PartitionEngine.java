@@ -20,6 +20,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
@@ -111,7 +112,7 @@ public final class PartitionEngine {
   /** Applies a command of the current batch to the pinned handle of its run. */
   public CommandResult apply(RunHandle handle, Command command) {
     if (!slots.contains(handle.getSlot())) {
-      return Results.SLOT_MOVED;
+      return RunResults.SLOT_MOVED;
     }
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
@@ -122,7 +123,7 @@ public final class PartitionEngine {
       result = Restore.IN_PROGRESS;
     } else if (run != null && command.hasPurge()) {
       commitChange(handle, Retention.purgeRun(run, context) ? null : run);
-      result = Results.OK;
+      result = RunResults.OK;
     } else if (run == null || !run.isVisible()) {
       result = applyToAbsentRun(handle, command);
     } else {
@@ -135,11 +136,11 @@ public final class PartitionEngine {
   /** Answers a query of one run from applied state. An overdue wait still appears open. */
   public QueryResult query(RunHandle handle, Query query) {
     if (!slots.contains(handle.getSlot())) {
-      return Results.toQueryResult(Results.SLOT_MOVED);
+      return Results.toQueryResult(RunResults.SLOT_MOVED);
     }
     Run run = handle.getRun();
     return run == null || !run.isVisible()
-        ? Results.toQueryResult(Results.RUN_NOT_FOUND)
+        ? Results.toQueryResult(RunResults.RUN_NOT_FOUND)
         : RunQueries.answerQuery(run, query);
   }
 
@@ -224,7 +225,7 @@ public final class PartitionEngine {
           : Sends.refuseForAbsentRun(send, context.now());
     }
     if (handle.getRun() != null) {
-      return Results.createRefusal(
+      return Results.create(
           RESULT_CODE_UNAVAILABLE, "An expired run with this ID is still being deleted");
     }
     CommandResult refusal = command.hasSend() ? Sends.checkQuota(0, send, context.policy()) : null;
@@ -241,7 +242,7 @@ public final class PartitionEngine {
     }
     CommandResult result =
         command.hasStart()
-            ? Results.createBuilder(RESULT_CODE_STARTED, run).build()
+            ? RunResults.createBuilder(RESULT_CODE_STARTED, run).build()
             : Sends.applySend(run, send, context);
     commitChange(handle, run);
     return result;
@@ -283,9 +284,8 @@ public final class PartitionEngine {
       case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
       case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), now);
       case COMPLETE_DELIVERY -> Outbox.completeDelivery(run, command.getCompleteDelivery(), now);
-      case EXPIRE -> Results.OK;
-      default ->
-          Results.createRefusal(RESULT_CODE_INVALID_ARGUMENT, "The command has no known kind");
+      case EXPIRE -> RunResults.OK;
+      default -> Results.create(RESULT_CODE_INVALID_ARGUMENT, "The command has no known kind");
     };
   }
 

@@ -14,6 +14,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Restore {
   static final CommandResult IN_PROGRESS =
-      Results.createRefusal(RESULT_CODE_UNAVAILABLE, "A backup is being restored");
+      Results.create(RESULT_CODE_UNAVAILABLE, "A backup is being restored");
 
   private final RunCache cache;
   private final CommandResult success;
@@ -34,7 +35,7 @@ final class Restore {
 
   Restore(SlotRange slots, RunCache cache, RestoreProgress progress) {
     this.cache = cache;
-    this.success = Results.OK.toBuilder().setEndSlot(slots.endSlot()).build();
+    this.success = RunResults.OK.toBuilder().setEndSlot(slots.endSlot()).build();
     this.phase = progress.getPhase();
     this.backupId = progress.getBackupId();
   }
@@ -95,7 +96,7 @@ final class Restore {
           default -> "The restore of backup " + step.getBackupId() + " has not begun";
         };
     if (obstacle != null) {
-      return Results.createRefusal(RESULT_CODE_INVALID_ARGUMENT, obstacle);
+      return Results.create(RESULT_CODE_INVALID_ARGUMENT, obstacle);
     }
     if (step.getAction() == RestoreAction.RESTORE_ACTION_BEGIN) {
       phase = RESTORE_PHASE_BEGUN;

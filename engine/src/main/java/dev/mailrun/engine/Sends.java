@@ -12,6 +12,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sends {
   private static final CommandResult ABSENCE_NOT_FINAL =
-      Results.createRefusal(
+      Results.create(
           RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");
 
   private Sends() {}
 
   static CommandResult refuseForAbsentRun(SendEvent send, long now) {
     return now > send.getCommittedAt() || !isRunToRun(send)
-        ? Results.RUN_NOT_FOUND
+        ? RunResults.RUN_NOT_FOUND
         : ABSENCE_NOT_FINAL;
   }
 
@@ -43,10 +44,10 @@ final class Sends {
   static CommandResult applySend(Run run, SendEvent send, LogContext context) {
     long targetInstanceId = send.getTargetInstanceId();
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
-      return Results.RUN_NOT_FOUND;
+      return RunResults.RUN_NOT_FOUND;
     }
     if (isRunToRun(send) && run.record.getStartedAt() > send.getCommittedAt()) {
-      return Results.RUN_NOT_FOUND;
+      return RunResults.RUN_NOT_FOUND;
     }
     long originalSequence = run.mailbox.findSequence(send.getReferenceId());
     if (originalSequence != 0) {
@@ -57,7 +58,7 @@ final class Sends {
       return refusal;
     }
     long sequence = acceptEvent(run, send, context.now());
-    return Results.createBuilder(RESULT_CODE_ACCEPTED, run).setSequence(sequence).build();
+    return RunResults.createBuilder(RESULT_CODE_ACCEPTED, run).setSequence(sequence).build();
   }
 
   /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */
@@ -69,7 +70,7 @@ final class Sends {
         || send.getRemainingForwardCount() > 0) {
       return null;
     }
-    return Results.createRefusal(
+    return Results.create(
         RESULT_CODE_QUOTA_EXCEEDED,
         "The event does not fit: the run uses "
             + usedBytes
@@ -83,7 +84,7 @@ final class Sends {
     boolean identical =
         original.getName().equals(send.getName())
             && PayloadStore.matchesData(original.getPayload(), send.getPayload().getData());
-    return Results.createBuilder(RESULT_CODE_DUPLICATE, run)
+    return RunResults.createBuilder(RESULT_CODE_DUPLICATE, run)
         .setSequence(sequence)
         .setConflict(!identical)
         .build();
@@ -93,15 +94,17 @@ final class Sends {
       Run run, SendEvent send, PartitionPolicy policy) {
     RunRecord.Builder record = run.record;
     if (run.isClosed()) {
-      return Results.createRunClosed(run);
+      return RunResults.createRunClosed(run);
     }
     if (!run.mailbox.isNameOpen(send.getName())) {
       return record.getMailboxClosed()
-          ? Results.createRefusal(RESULT_CODE_RUN_CLOSED, "The mailbox of the run is closed", run)
-          : Results.createRefusal(RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
+          ? RunResults.createRefusal(
+              RESULT_CODE_RUN_CLOSED, "The mailbox of the run is closed", run)
+          : RunResults.createRefusal(
+              RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
     }
     if (isRunToRun(send) && send.getCommittedAt() <= record.getQuotaRefusedUntil()) {
-      return Results.createRefusal(
+      return Results.create(
           RESULT_CODE_QUOTA_EXCEEDED, "The run was at its quota when the event was sent");
     }
     CommandResult refusal =

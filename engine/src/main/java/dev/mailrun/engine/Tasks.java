@@ -10,6 +10,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
 
@@ -19,8 +20,7 @@ import java.util.List;
  */
 final class Tasks {
   static final CommandResult TASK_LOST =
-      Results.createRefusal(
-          RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
+      Results.create(RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
 
   private Tasks() {}
 
@@ -59,7 +59,7 @@ final class Tasks {
       return TASK_LOST;
     }
     Parking.recordFailure(run, failure.getCause(), failure.getPark(), now);
-    return Results.createSuccess(run);
+    return RunResults.createSuccess(run);
   }
 
   static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
@@ -80,7 +80,7 @@ final class Tasks {
     endGeneration(run, commit, context.now());
     boolean overQuota = parkIfOverQuota(run, context);
     CommandResult.Builder result =
-        Results.createBuilder(RESULT_CODE_OK, run)
+        RunResults.createBuilder(RESULT_CODE_OK, run)
             .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !overQuota);
     if (lastEntryResolved) {
       result.setResolvedEntry(run.history.getEntry(run.history.getLength() - 1, true));

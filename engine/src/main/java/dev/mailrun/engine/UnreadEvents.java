@@ -114,14 +114,14 @@ final class UnreadEvents {
     boolean exists = sequence >= 1 && sequence <= run.mailbox.getEventCount();
     StoredEvent event = exists ? run.mailbox.getEvent(sequence) : null;
     if (event == null || getState(run, event) != EVENT_STATE_DEAD_LETTER) {
-      return Results.createRefusal(
+      return RunResults.createRefusal(
           RESULT_CODE_EVENT_NOT_FOUND, "The run has no dead letter with sequence " + sequence, run);
     }
     if (!event.getAcknowledged()) {
       run.mailbox.setEvent(sequence, event.toBuilder().setAcknowledged(true));
       run.record.setDeadLetterCount(run.record.getDeadLetterCount() - 1);
     }
-    return Results.createSuccess(run);
+    return RunResults.createSuccess(run);
   }
 
   private static void addDeadLetter(Run run, long sequence, StoredEvent event) {

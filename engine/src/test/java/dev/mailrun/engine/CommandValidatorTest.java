@@ -68,7 +68,8 @@ class CommandValidatorTest {
             "final result",
             Command.newBuilder()
                 .setRunId("a")
-                .setCompleteDelivery(CompleteDelivery.newBuilder().setResult(Results.SLOT_MOVED))));
+                .setCompleteDelivery(
+                    CompleteDelivery.newBuilder().setResult(RunResults.SLOT_MOVED))));
   }
 
   @ParameterizedTest(name = "{0}")

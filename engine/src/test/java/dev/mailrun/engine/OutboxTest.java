@@ -150,7 +150,7 @@ class OutboxTest extends EngineTestBase {
     run.deliverNext();
     run.sendToRun("absent", "b");
 
-    assertThat(run.completeDelivery(first, Results.RUN_NOT_FOUND).getCode())
+    assertThat(run.completeDelivery(first, RunResults.RUN_NOT_FOUND).getCode())
         .isEqualTo(RESULT_CODE_TASK_LOST);
     assertThat(run.getNextDelivery().command().getSend().getName()).isEqualTo("b");
   }

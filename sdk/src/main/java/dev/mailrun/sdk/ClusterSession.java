@@ -5,6 +5,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.client.FrameBatcher;
@@ -63,11 +64,7 @@ final class ClusterSession implements RequestSession {
   @Override
   public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
     if (!enqueue(() -> cluster.submit(command, timeoutNanos, callback))) {
-      callback.accept(
-          CommandResult.newBuilder()
-              .setCode(ResultCode.RESULT_CODE_OVERLOADED)
-              .setMessage(QUEUE_FULL_MESSAGE)
-              .build());
+      callback.accept(Results.create(ResultCode.RESULT_CODE_OVERLOADED, QUEUE_FULL_MESSAGE));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.client.RequestSession;
@@ -201,10 +202,7 @@ public final class MailrunClient implements AutoCloseable {
       return session.await(callback -> session.submit(command, timeoutNanos, callback));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return CommandResult.newBuilder()
-          .setCode(ResultCode.RESULT_CODE_UNKNOWN)
-          .setMessage("The thread was interrupted")
-          .build();
+      return Results.create(ResultCode.RESULT_CODE_UNKNOWN, "The thread was interrupted");
     }
   }
 

@@ -9,7 +9,7 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.NodeMetrics;
 import dev.mailrun.server.partition.Leadership;
-import dev.mailrun.server.partition.Results;
+import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -117,11 +117,11 @@ public final class Dispatcher {
     Command command = request.getCommand();
     Assignment assignment = findAssignment(session, request.getTaskToken());
     if (assignment == null) {
-      callback.accept(Results.TASK_LOST);
+      callback.accept(NodeResults.TASK_LOST);
     } else if (!assignment.run.getRunId().equals(command.getRunId())
         || assignment.commandsInFlight == MAX_COMMANDS_PER_TASK) {
       assignment.dispatcher.revoke(assignment);
-      callback.accept(Results.TASK_LOST);
+      callback.accept(NodeResults.TASK_LOST);
     } else {
       assignment.dispatcher.submit(assignment, command, request.getHandlerCached(), callback);
     }

@@ -68,7 +68,7 @@ final class DeadLetterRoutes {
     Response response = RunCommandRoutes.describeOutcome(HttpResponseStatus.OK, "acknowledged");
     runs.submit(
         createAcknowledgement(exchange),
-        Results.onCommandSuccess(exchange, _ -> exchange.respond(response)));
+        ResultCallbacks.onCommandSuccess(exchange, _ -> exchange.respond(response)));
   }
 
   private void resendDeadLetter(Exchange exchange) {
@@ -79,7 +79,7 @@ final class DeadLetterRoutes {
     }
     runs.query(
         RunQueryRoutes.createEventQuery(exchange),
-        Results.onQuerySuccess(
+        ResultCallbacks.onQuerySuccess(
             exchange,
             result -> {
               SendEvent send = createSend(result.getEvents(0), body);

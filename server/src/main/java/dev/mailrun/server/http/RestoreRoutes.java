@@ -45,7 +45,7 @@ final class RestoreRoutes {
             .setStateMachineVersion(Math.clamp(version, 0, Integer.MAX_VALUE));
     runs.submit(
         Command.newBuilder().setRunId(findRunIdOfSlot(slot)).setRestore(step).build(),
-        Results.onCommandSuccess(
+        ResultCallbacks.onCommandSuccess(
             exchange,
             result ->
                 exchange.respond(
@@ -58,7 +58,7 @@ final class RestoreRoutes {
     RestoreStep.Builder step = createStep(exchange, RestoreAction.RESTORE_ACTION_LOAD_ROW);
     int[] pendingCount = {rows.size()};
     Consumer<CommandResult> callback =
-        Results.onCommandSuccess(
+        ResultCallbacks.onCommandSuccess(
             exchange,
             _ -> {
               if (--pendingCount[0] == 0) {

@@ -82,7 +82,7 @@ final class RunCommandRoutes {
   private void submitCommand(Exchange exchange, Command.Builder command, String outcome) {
     runs.submit(
         command.build(),
-        Results.onCommandSuccess(
+        ResultCallbacks.onCommandSuccess(
             exchange,
             _ -> exchange.respond(describeOutcome(HttpResponseStatus.ACCEPTED, outcome))));
   }

@@ -97,7 +97,7 @@ final class RunQueryRoutes {
   private void readPayload(Exchange exchange) {
     runs.query(
         createEventQuery(exchange),
-        Results.onQuerySuccess(
+        ResultCallbacks.onQuerySuccess(
             exchange,
             result ->
                 exchange.respond(Payloads.createResponse(requirePayload(result.getEvents(0))))));
@@ -123,7 +123,7 @@ final class RunQueryRoutes {
       Exchange exchange, Query.Builder query, Json.ElementWriter<QueryResult> writer) {
     runs.query(
         query.build(),
-        Results.onQuerySuccess(
+        ResultCallbacks.onQuerySuccess(
             exchange,
             result -> exchange.respond(Response.json(OK, json -> writer.write(json, result)))));
   }

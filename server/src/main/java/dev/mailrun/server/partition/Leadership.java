@@ -118,7 +118,7 @@ public final class Leadership {
     if (active) {
       proposer.enqueue(command, callback);
     } else {
-      callback.accept(Results.NOT_LEADER);
+      callback.accept(NodeResults.NOT_LEADER);
     }
   }
 

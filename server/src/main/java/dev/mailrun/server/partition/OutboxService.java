@@ -6,6 +6,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.Results;
 
 /**
  * Delivers the commands that runs address to other runs. A command is repeated until its answer is

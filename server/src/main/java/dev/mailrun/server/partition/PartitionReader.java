@@ -8,6 +8,7 @@ import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers linearizable queries on the leader. Every callback runs exactly once. */
 public final class PartitionReader {
-  private static final QueryResult NOT_LEADER = Results.toQueryResult(Results.NOT_LEADER);
+  private static final QueryResult NOT_LEADER = Results.toQueryResult(NodeResults.NOT_LEADER);
 
   private final Leadership leadership;
   private final Map<String, List<CloseWatcher>> watchersByRunId = new LinkedHashMap<>();
@@ -41,7 +42,7 @@ public final class PartitionReader {
           if (!confirmed) {
             callback.accept(NOT_LEADER);
           } else if (leadership.getEngine().isRestoring()) {
-            callback.accept(Results.toQueryResult(Results.RESTORING));
+            callback.accept(Results.toQueryResult(NodeResults.RESTORING));
           } else if (query.hasListRuns() || query.hasListDeadLetters()) {
             afterCheckpoint(() -> list(query, callback));
           } else {

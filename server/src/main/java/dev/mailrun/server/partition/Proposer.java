@@ -62,7 +62,7 @@ final class Proposer {
       return;
     }
     if (context.loop().getNanoTime() - queuedSinceNanos > MAX_BLOCKED_NANOS) {
-      refuseQueued(Results.UNAVAILABLE);
+      refuseQueued(NodeResults.UNAVAILABLE);
     }
     context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
   }
@@ -111,9 +111,9 @@ final class Proposer {
 
   /** Answers every command. A proposed entry may still commit under the next leader. */
   void abort() {
-    refuseQueued(Results.NOT_LEADER);
+    refuseQueued(NodeResults.NOT_LEADER);
     for (Proposal proposal : proposalsByIndex.values()) {
-      proposal.callbacks().forEach(callback -> callback.accept(Results.UNKNOWN));
+      proposal.callbacks().forEach(callback -> callback.accept(NodeResults.UNKNOWN));
     }
     proposalsByIndex.clear();
   }

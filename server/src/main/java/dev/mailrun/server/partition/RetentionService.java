@@ -4,6 +4,7 @@ import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.PurgeRun;
+import dev.mailrun.protocol.Results;
 
 /** Deletes the data of closed runs after their retention, more slowly than timeouts are written. */
 final class RetentionService extends DueIndexService {

@@ -4,6 +4,7 @@ import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ExpireWait;
+import dev.mailrun.protocol.Results;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -2,7 +2,7 @@ package dev.mailrun.server.rpc;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.server.partition.Results;
+import dev.mailrun.server.partition.NodeResults;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +33,10 @@ public final class AdmissionControl {
    */
   @Nullable CommandResult admitCommand(Command command, int delayedRunCount) {
     if (diskNearlyFull && (command.hasSend() || command.hasStart() || command.hasRestore())) {
-      return Results.DISK_FULL;
+      return NodeResults.DISK_FULL;
     }
     if (commandCount + delayedRunCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {
-      return Results.OVERLOADED;
+      return NodeResults.OVERLOADED;
     }
     commandCount++;
     commandBytes += command.getSerializedSize();

@@ -7,14 +7,15 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
 import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.Partition;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.partition.Partitions;
-import dev.mailrun.server.partition.Results;
 import java.util.Locale;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class RequestHandler {
     Partition partition = findPartition(request);
     Leadership leadership = partition == null ? null : partition.getLeadership();
     if (leadership == null) {
-      return partition == null ? Results.SLOT_MOVED : Results.NOT_LEADER;
+      return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
     long arrivalNanos = session.getLastFrameNanos();
     refusal = admission.admitCommand(command, dispatcher.getDelayedRunCount());
@@ -79,7 +80,7 @@ public final class RequestHandler {
     boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
       admission.releaseCommand(command);
-      return Results.DELIVERIES_BLOCKED;
+      return NodeResults.DELIVERIES_BLOCKED;
     }
     leadership.submit(
         command,
@@ -103,7 +104,7 @@ public final class RequestHandler {
   private @Nullable CommandResult handleTaskCommand(ClientSession session, Request request) {
     WorkerSession worker = session.getWorker();
     if (worker == null) {
-      return Results.TASK_LOST;
+      return NodeResults.TASK_LOST;
     }
     CommandResult refusal = checkCommand(session, request.getCommand());
     if (refusal != null) {
@@ -133,11 +134,11 @@ public final class RequestHandler {
     Partition partition = findPartition(request);
     Leadership leadership = partition == null ? null : partition.getLeadership();
     if (leadership == null) {
-      return partition == null ? Results.SLOT_MOVED : Results.NOT_LEADER;
+      return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
     boolean waitsForClose = query.getDescribe().getWaitMs() > 0;
     if (!session.isWritable() || !admission.admitRead(waitsForClose)) {
-      return Results.OVERLOADED;
+      return NodeResults.OVERLOADED;
     }
     leadership
         .getReader()
@@ -146,9 +147,9 @@ public final class RequestHandler {
             result -> {
               admission.releaseRead(waitsForClose);
               if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
-                respond(session, request, Results.NOT_LEADER);
+                respond(session, request, NodeResults.NOT_LEADER);
               } else if (!session.isWritable()) {
-                respond(session, request, Results.OVERLOADED);
+                respond(session, request, NodeResults.OVERLOADED);
               } else {
                 session.respond(
                     Response.newBuilder().setId(request.getId()).setQueryResult(result).build());

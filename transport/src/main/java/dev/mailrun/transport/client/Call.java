@@ -7,6 +7,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import java.util.function.Consumer;
 
@@ -44,13 +45,11 @@ sealed interface Call {
       if (inDoubt && !Idempotency.settlesEarlierAttempt(command, result.getCode())) {
         String lastResult = result.getCode().name().replace("RESULT_CODE_", "");
         result =
-            CommandResult.newBuilder()
-                .setCode(ResultCode.RESULT_CODE_UNKNOWN)
-                .setMessage(
-                    "An attempt may have been applied. The last result was %s. %s"
-                        .formatted(lastResult, result.getMessage())
-                        .strip())
-                .build();
+            Results.create(
+                ResultCode.RESULT_CODE_UNKNOWN,
+                "An attempt may have been applied. The last result was %s. %s"
+                    .formatted(lastResult, result.getMessage())
+                    .strip());
       }
       callback.accept(result);
     }

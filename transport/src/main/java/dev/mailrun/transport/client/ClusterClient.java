@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.EventLoop;
 import java.util.LinkedHashSet;
@@ -123,7 +124,7 @@ public final class ClusterClient {
   /** Fails every pending call in this frame, and closes the connections. */
   public void close() {
     closed = true;
-    CommandResult reason = createResult(RESULT_CODE_UNAVAILABLE, "The client is closed");
+    CommandResult reason = Results.create(RESULT_CODE_UNAVAILABLE, "The client is closed");
     List.copyOf(pendingOperations).forEach(operation -> fail(operation, reason));
     router.close();
   }
@@ -145,24 +146,24 @@ public final class ClusterClient {
   private @Nullable CommandResult checkAdmission(Operation operation) {
     int byteCount = operation.call.getByteCount();
     if (closed) {
-      return createResult(RESULT_CODE_UNAVAILABLE, "The client is closed");
+      return Results.create(RESULT_CODE_UNAVAILABLE, "The client is closed");
     }
     if (operation.slot < 0 || operation.slot >= Slots.COUNT) {
-      return createResult(RESULT_CODE_INVALID_ARGUMENT, "Invalid cursor slot " + operation.slot);
+      return Results.create(RESULT_CODE_INVALID_ARGUMENT, "Invalid cursor slot " + operation.slot);
     }
     if (byteCount > Limits.MAX_COMMIT_BYTES) {
-      return createResult(
+      return Results.create(
           RESULT_CODE_PAYLOAD_TOO_LARGE,
           "The request has %d bytes, and the payload limit is %d bytes"
               .formatted(byteCount, Limits.MAX_PAYLOAD_BYTES));
     }
     if (pendingOperations.size() >= settings.maxPendingCount()
         || pendingBytes + byteCount > settings.maxPendingBytes()) {
-      return createResult(RESULT_CODE_OVERLOADED, "Too many requests are pending");
+      return Results.create(RESULT_CODE_OVERLOADED, "Too many requests are pending");
     }
     if (router.countWaitingOperations(operation.slot)
         > settings.maxPendingCount() / PARTITION_SHARE_DIVISOR) {
-      return createResult(RESULT_CODE_UNAVAILABLE, "The partition of the run has no leader");
+      return Results.create(RESULT_CODE_UNAVAILABLE, "The partition of the run has no leader");
     }
     return null;
   }
@@ -233,7 +234,7 @@ public final class ClusterClient {
         router.getTable() == null
             ? "No node of a formed cluster answered before the timeout. "
             : "No leader answered before the timeout. ";
-    fail(operation, createResult(RESULT_CODE_UNAVAILABLE, (message + cause).strip()));
+    fail(operation, Results.create(RESULT_CODE_UNAVAILABLE, (message + cause).strip()));
   }
 
   private void retryElsewhere(Operation operation, int hintedNodeId, String failure) {
@@ -270,9 +271,5 @@ public final class ClusterClient {
 
   static boolean isAccessDenied(ResultCode code) {
     return code == RESULT_CODE_UNAUTHENTICATED || code == RESULT_CODE_PERMISSION_DENIED;
-  }
-
-  private static CommandResult createResult(ResultCode code, String message) {
-    return CommandResult.newBuilder().setCode(code).setMessage(message).build();
   }
 }

@@ -10,6 +10,7 @@ import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
@@ -253,10 +254,8 @@ public final class NodeConnection {
 
   private void closeAsUnavailable(String description) {
     closeWithReason(
-        CommandResult.newBuilder()
-            .setCode(ResultCode.RESULT_CODE_UNAVAILABLE)
-            .setMessage("Connection to " + address + ": " + description)
-            .build());
+        Results.create(
+            ResultCode.RESULT_CODE_UNAVAILABLE, "Connection to " + address + ": " + description));
   }
 
   private void closeWithReason(CommandResult reason) {

@@ -6,8 +6,8 @@ import dev.mailrun.protocol.ResultCode;
 import java.util.function.Consumer;
 
 /** Callbacks that answer an exchange with a problem unless the result is OK. */
-final class Results {
-  private Results() {}
+final class ResultCallbacks {
+  private ResultCallbacks() {}
 
   static Consumer<QueryResult> onQuerySuccess(Exchange exchange, Consumer<QueryResult> action) {
     return exchange.guard(

@@ -6,22 +6,18 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
 
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 
-/** Factories for command and query results. */
-final class Results {
+/** The results of the state machine. Those that describe a run carry its status. */
+final class RunResults {
   static final CommandResult OK = CommandResult.newBuilder().setCode(RESULT_CODE_OK).build();
   static final CommandResult RUN_NOT_FOUND =
-      createRefusal(RESULT_CODE_RUN_NOT_FOUND, "The run does not exist");
+      Results.create(RESULT_CODE_RUN_NOT_FOUND, "The run does not exist");
   static final CommandResult SLOT_MOVED =
-      createRefusal(RESULT_CODE_SLOT_MOVED, "The slot belongs to another partition");
+      Results.create(RESULT_CODE_SLOT_MOVED, "The slot belongs to another partition");
 
-  private Results() {}
-
-  static CommandResult createRefusal(ResultCode code, String message) {
-    return CommandResult.newBuilder().setCode(code).setMessage(message).build();
-  }
+  private RunResults() {}
 
   static CommandResult createRefusal(ResultCode code, String message, Run run) {
     return createBuilder(code, run).setMessage(message).build();
@@ -37,12 +33,5 @@ final class Results {
 
   static CommandResult.Builder createBuilder(ResultCode code, Run run) {
     return CommandResult.newBuilder().setCode(code).setRunStatus(run.getStatus());
-  }
-
-  static QueryResult toQueryResult(CommandResult refusal) {
-    return QueryResult.newBuilder()
-        .setCode(refusal.getCode())
-        .setMessage(refusal.getMessage())
-        .build();
   }
 }
