@@ -4,6 +4,7 @@ import dev.mailrun.protocol.PartitionInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /**
  * What a client believes about the leader of one partition. While the leader is unknown the route
@@ -18,12 +19,12 @@ final class Route {
   private List<Integer> replicaNodeIds;
 
   Route(PartitionInfo partition) {
-    replicaNodeIds = partition.getReplicaNodeIdsList();
+    replicaNodeIds = listCandidates(partition);
     targetNodeId = replicaNodeIds.getFirst();
   }
 
   void updateReplicas(PartitionInfo partition) {
-    replicaNodeIds = partition.getReplicaNodeIdsList();
+    replicaNodeIds = listCandidates(partition);
     if (!replicaNodeIds.contains(targetNodeId)) {
       targetNodeId = replicaNodeIds.getFirst();
     }
@@ -36,5 +37,13 @@ final class Route {
   void selectNextReplica() {
     int nextIndex = (replicaNodeIds.indexOf(targetNodeId) + 1) % replicaNodeIds.size();
     targetNodeId = replicaNodeIds.get(nextIndex);
+  }
+
+  /** During a move, the new replica may lead before the map lists it as a replica. */
+  private static List<Integer> listCandidates(PartitionInfo partition) {
+    return Stream.concat(
+            partition.getReplicaNodeIdsList().stream(), partition.getTargetNodeIdsList().stream())
+        .distinct()
+        .toList();
   }
 }

@@ -13,6 +13,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
@@ -276,6 +277,18 @@ class ClusterClientTest {
     cluster.advanceMillis(500);
     assertThat(second.requests).isNotEmpty();
     assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void findsALeaderAmongTheTargetsOfAMove() {
+    ClusterMap.Builder map = FakeCluster.createMap(2, List.of(1, 4)).toBuilder();
+    map.getPartitionsBuilder(0).clearReplicaNodeIds().addReplicaNodeIds(1).addTargetNodeIds(4);
+    client.updateMap(map.build());
+    first.kill();
+    submit(SEND);
+    cluster.advanceMillis(500);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+    assertThat(cluster.getNode(4).requests).hasSize(1);
   }
 
   @Test
