@@ -91,7 +91,9 @@ final class FaultsCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     WorkloadSettings settings = workloadOptions.createSettings();
     int workerCount = workloadOptions.getWorkerCount();
-    var layout = new LocalCluster.Layout(directory.getPath(), nodeCount, basePort, serverOptions);
+    boolean proxied = kinds.stream().anyMatch(FaultKind::needsProxy);
+    var layout =
+        new LocalCluster.Layout(directory.getPath(), nodeCount, basePort, serverOptions, proxied);
     Launcher launcher = directory.createLauncher();
     Path trace = directory.getTraceDirectory();
     try (var cluster = new LocalCluster(launcher, layout);

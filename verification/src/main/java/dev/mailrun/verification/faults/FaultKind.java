@@ -11,6 +11,9 @@ public enum FaultKind {
   KILL_ALL,
   PAUSE_LEADER,
   PAUSE_FOLLOWERS,
+  ISOLATE_LEADER,
+  ONE_WAY_PARTITION,
+  DROP_CONNECTIONS,
   EMPTY_DISK,
   RESTORED_DISK,
   ROLLED_BACK_DISK,
@@ -18,6 +21,11 @@ public enum FaultKind {
   KILL_WORKERS,
   PAUSE_WORKER,
   STOP_ALL_WORKERS;
+
+  /** Returns whether the fault needs all traffic to pass through the runner's TCP proxy. */
+  public boolean needsProxy() {
+    return this == ISOLATE_LEADER || this == ONE_WAY_PARTITION || this == DROP_CONNECTIONS;
+  }
 
   @Override
   public String toString() {

@@ -29,6 +29,7 @@ public final class FaultRunner {
   private static final Duration WORKER_OUTAGE = Duration.ofSeconds(30);
   private static final Duration WORKER_KILL_INTERVAL = Duration.ofSeconds(3);
   private static final int WORKER_KILL_COUNT = 4;
+  private static final int CONNECTION_DROP_COUNT = 8;
 
   private final LocalCluster cluster;
   private final WorkerPool workers;
@@ -90,6 +91,12 @@ public final class FaultRunner {
       case KILL_ALL -> killAndRestart(kind.toString(), nodes, nodes);
       case PAUSE_LEADER -> pauseLeader();
       case PAUSE_FOLLOWERS -> pauseFollowers();
+      case ISOLATE_LEADER -> partitionLeader(kind.toString(), true, true);
+      case ONE_WAY_PARTITION -> {
+        boolean outbound = random.nextBoolean();
+        partitionLeader(kind + (outbound ? " from" : " to"), outbound, !outbound);
+      }
+      case DROP_CONNECTIONS -> log.recordFault(MINORITY, kind.toString(), this::dropConnections);
       case EMPTY_DISK ->
           crashNode(kind, node, () -> DiskFaults.deleteFiles(node.dataDirectory(), false));
       case RESTORED_DISK, ROLLED_BACK_DISK -> rollBackDisk(kind, node);
@@ -160,6 +167,32 @@ public final class FaultRunner {
     Duration duration = Duration.ofMillis(random.nextInt(1_000, 4_000));
     log.recordFault(
         MAJORITY, "pause-followers of " + leader, () -> pauseProcesses(others, duration));
+  }
+
+  /** Clients still reach the leader. Its held appends arrive after its successor has served. */
+  private void partitionLeader(String description, boolean outbound, boolean inbound)
+      throws IOException, InterruptedException {
+    LocalNode leader = cluster.findBusiestLeader();
+    int index = cluster.getNodes().indexOf(leader);
+    NetworkProxy proxy = cluster.getProxy();
+    log.recordFault(
+        MINORITY,
+        description + " " + leader,
+        () -> {
+          proxy.blockLinks(
+              (sender, receiver) ->
+                  (outbound && sender == index) || (inbound && receiver == index));
+          Thread.sleep(DOWN_TIME);
+          proxy.unblockLinks();
+        });
+  }
+
+  /** Under load, each drop loses some answers and tasks whose outcomes are already recorded. */
+  private void dropConnections() throws IOException, InterruptedException {
+    for (int count = 0; count < CONNECTION_DROP_COUNT; count++) {
+      Thread.sleep(random.nextInt(200, 800));
+      cluster.getProxy().dropClientConnections();
+    }
   }
 
   /** A restored directory consists of new files. A rolled-back one keeps its identity. */

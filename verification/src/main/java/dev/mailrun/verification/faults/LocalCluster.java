@@ -1,13 +1,13 @@
 package dev.mailrun.verification.faults;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.mailrun.verification.workload.ClusterAccess;
 import dev.mailrun.verification.workload.Launcher;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 /** Server processes on loopback, controlled only through signals, files and the HTTP API. */
 public final class LocalCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
+  private static final String PROXIED_HOST = "127.0.0.2";
   private static final int PORTS_PER_NODE = 10;
   private static final int PEER_PORT_OFFSET = 2;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
@@ -33,6 +34,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Layout layout;
+  private final NetworkProxy proxy;
   private final List<LocalNode> nodes;
   private final Set<LocalNode> corruptedNodes = new HashSet<>();
 
@@ -40,8 +43,10 @@ public final class LocalCluster implements AutoCloseable {
    * Where the nodes are.
    *
    * @param serverOptions extra arguments; those that start with -J go to the JVM
+   * @param proxied whether nodes listen on a second loopback address, behind a {@link NetworkProxy}
    */
-  public record Layout(Path directory, int nodeCount, int basePort, List<String> serverOptions) {
+  public record Layout(
+      Path directory, int nodeCount, int basePort, List<String> serverOptions, boolean proxied) {
     public Layout {
       if (nodeCount < 3) {
         throw new IllegalArgumentException("nodeCount must be at least 3, but is " + nodeCount);
@@ -50,6 +55,12 @@ public final class LocalCluster implements AutoCloseable {
 
     int getHttpPort(int index) {
       return basePort + PORTS_PER_NODE * index;
+    }
+
+    List<String> getPeerAddresses() {
+      return IntStream.range(0, nodeCount)
+          .mapToObj(index -> HOST + ":" + (getHttpPort(index) + PEER_PORT_OFFSET))
+          .toList();
     }
   }
 
@@ -67,6 +78,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public LocalCluster(Launcher launcher, Layout layout) {
+    this.layout = layout;
+    proxy = new NetworkProxy(layout.getPeerAddresses());
     nodes =
         IntStream.range(0, layout.nodeCount())
             .mapToObj(index -> createNode(launcher, layout, index))
@@ -79,6 +92,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the nodes, initializes the cluster and waits until it is healthy. */
   public void formCluster() throws IOException, InterruptedException {
+    if (layout.proxied()) {
+      forwardPorts();
+    }
     startNodes(nodes);
     HttpRequest.Builder init =
         createRequest(nodes.getFirst(), "/v1/cluster/init")
@@ -89,9 +105,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     killNodes(nodes);
     http.shutdownNow();
+    proxy.close();
+  }
+
+  NetworkProxy getProxy() {
+    return proxy;
   }
 
   List<LocalNode> getNodes() {
@@ -135,6 +156,18 @@ public final class LocalCluster implements AutoCloseable {
             .map(node -> node.path("name").asText())
             .orElse("");
     return nodes.stream().filter(n -> n.toString().equals(name)).findAny().orElse(nodes.getFirst());
+  }
+
+  private void forwardPorts() throws IOException {
+    for (int index = 0; index < nodes.size(); index++) {
+      int httpPort = layout.getHttpPort(index);
+      for (int port = httpPort; port <= httpPort + PEER_PORT_OFFSET; port++) {
+        proxy.forwardPort(
+            new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
+            new InetSocketAddress(InetAddress.ofLiteral(PROXIED_HOST), port),
+            index);
+      }
+    }
   }
 
   private boolean isHealthy() throws InterruptedException {
@@ -185,10 +218,6 @@ public final class LocalCluster implements AutoCloseable {
   private static LocalNode createNode(Launcher launcher, Layout layout, int index) {
     String name = "node" + (index + 1);
     Path dataDirectory = layout.directory().resolve(name);
-    String seeds =
-        IntStream.range(0, layout.nodeCount())
-            .mapToObj(seed -> HOST + ":" + (layout.getHttpPort(seed) + PEER_PORT_OFFSET))
-            .collect(joining(","));
     var arguments = new ArrayList<String>();
     layout.serverOptions().stream().filter(o -> o.startsWith("-J")).forEach(arguments::add);
     arguments.addAll(
@@ -197,7 +226,9 @@ public final class LocalCluster implements AutoCloseable {
             "--name=" + name,
             "--data-dir=" + dataDirectory,
             "--port=" + layout.getHttpPort(index),
-            "--seeds=" + seeds));
+            "--listen=" + (layout.proxied() ? PROXIED_HOST : HOST),
+            "--advertise=" + HOST,
+            "--seeds=" + String.join(",", layout.getPeerAddresses())));
     layout.serverOptions().stream().filter(o -> !o.startsWith("-J")).forEach(arguments::add);
     return new LocalNode(
         launcher.createProcess(name, arguments),
