@@ -16,7 +16,7 @@ Closing a run rewrites no event: a dead letter is an unread event of a closed ru
 
 Index keys are a function of the record. A checkpoint writes the difference between the stored and
 the current keys, so a run that becomes runnable and suspends again costs no index write. Idle
-cache entries hold only the encoded record.
+cache entries, and changed runs that wait, hold only the encoded record.
 
 `StoreCostTest` asserts the counts: a cold send and its commit take one read, one record put, and one
 timer delete and put; a duplicate writes nothing; and a send, wait or completion on a run with
@@ -24,7 +24,7 @@ timer delete and put; a duplicate writes nothing; and a send, wait or completion
 
 ## Measurements
 
-`RunRecordBenchmark` (storage test sources) drives one engine on RocksDB through 300,000 shipments
+`RunRecordBenchmark` (storage test sources) drove one engine on RocksDB through 300,000 shipments
 with three events each, in random order, with incompressible payloads and a 1 MiB run cache. It
 builds every task, as a leader does. Figures are CPU µs per send with its commit. "Process" includes
 flushes, compaction, GC and JIT; "thread" is the calling thread, store reads and writes included. The
@@ -78,8 +78,7 @@ The engine's own work on a follower is thus about 6 µs under this load, against
 hand-written codec might recover part of it. It was not built, because the store costs three times
 as much and protobuf gives the format its evolution rules.
 
-## Open problem
+## Later changes
 
-Only the record is prefetched. Spilled items and separated payloads are read on the event loop: a
-few reads for a send or a wait, one per earlier large payload for a task, and up to about 1,000 for a
-page of a long history. With a cold disk these reads stall the node's other partitions.
+Followers no longer execute commands, and the benchmark has changed since these figures.
+engine-cpu.md has the current costs, and describes how spilled items are read off the event loop.

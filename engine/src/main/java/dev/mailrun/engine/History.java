@@ -18,7 +18,7 @@ import java.util.List;
  */
 final class History {
   /** Bounds the store reads of one page, counting entries and their events. */
-  private static final int MAX_PAGE_ITEMS = 1024;
+  private static final int MAX_PAGE_ITEMS = 4096;
 
   private final RunRecord.Builder record;
   private final PayloadStore payloads;

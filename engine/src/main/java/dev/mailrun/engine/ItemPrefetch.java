@@ -1,11 +1,8 @@
 package dev.mailrun.engine;
 
 import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.store.Table;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the items that an operation needs outside a run's record, off the engine's thread. It finds
@@ -19,7 +16,7 @@ public final class ItemPrefetch {
   private final byte[] encodedRecord;
   private final Consumer<Run> operation;
   private final int storedCheckpointCount;
-  private final Map<ItemKey, byte @Nullable []> values = new HashMap<>();
+  private Map<ItemKey, byte[]> values = Map.of();
 
   ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
     this.handle = handle;
@@ -30,7 +27,9 @@ public final class ItemPrefetch {
 
   /** Reads the items. It blocks, and may run on any thread. */
   public void readItems(KeyValueReader store) {
-    var items = new RunItems(handle.getKey(), new WriteBuffer(new RecordingReader(store)));
+    var reader = new RecordingReader(store);
+    values = reader.getValues();
+    var items = new RunItems(handle.getKey(), new WriteBuffer(reader));
     try {
       operation.accept(Run.decode(handle.getRunId(), encodedRecord, items, InlineLimits.DEFAULT));
     } catch (RunItems.MissingItemException e) {
@@ -46,25 +45,5 @@ public final class ItemPrefetch {
     // A checkpoint that was stored meanwhile may have changed an item after it was read.
     boolean current = handle.getStoredCheckpointCount() == storedCheckpointCount;
     handle.runWithItems(current ? values : Map.of(), action);
-  }
-
-  private final class RecordingReader implements KeyValueReader {
-    private final KeyValueReader store;
-
-    RecordingReader(KeyValueReader store) {
-      this.store = store;
-    }
-
-    @Override
-    public byte @Nullable [] get(Table table, byte[] key) {
-      byte[] value = store.get(table, key);
-      values.put(new ItemKey(table, key), value);
-      return value;
-    }
-
-    @Override
-    public Cursor openCursor(Table table, byte[] endKey) {
-      return store.openCursor(table, endKey);
-    }
   }
 }

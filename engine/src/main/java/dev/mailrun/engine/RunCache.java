@@ -100,7 +100,7 @@ final class RunCache {
     return Run.createEmpty(handle.getRunId(), openItems(handle), limits);
   }
 
-  void runWithItems(Map<ItemKey, byte @Nullable []> values, Runnable action) {
+  void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {
     writeBuffer.runWithItems(values, action);
   }
 

@@ -187,7 +187,7 @@ public final class RunHandle {
     return encoded == null ? null : new ItemPrefetch(this, encoded, operation);
   }
 
-  void runWithItems(Map<ItemKey, byte @Nullable []> values, Runnable action) {
+  void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {
     cache.runWithItems(values, action);
   }
 

@@ -114,6 +114,13 @@ final class RunItems {
         .setItemKey(ByteString.copyFrom(key, kindOffset + 1, key.length - kindOffset - 1));
   }
 
+  /** Returns the key of the item {@code count} numbers after the numbered item {@code key}. */
+  static byte[] advanceKey(byte[] key, int count) {
+    ByteBuffer buffer = ByteBuffer.wrap(key.clone());
+    int numberOffset = key.length - Long.BYTES;
+    return buffer.putLong(numberOffset, buffer.getLong(numberOffset) + count).array();
+  }
+
   private byte[] encodeKey(Kind kind, byte[] suffix) {
     int runIdLength = runKey.length - RunKeys.SLOT_BYTES;
     return ByteBuffer.allocate(runKey.length + Short.BYTES + 1 + suffix.length)

@@ -22,6 +22,9 @@ final class Tasks {
   static final CommandResult TASK_LOST =
       Results.create(RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
 
+  /** Smaller than a page of a query, because commands wait behind the reads of a task. */
+  private static final int MAX_TASK_ENTRIES = 1024;
+
   private Tasks() {}
 
   /** Returns the first history position that a worker with a cached handler lacks. */
@@ -44,7 +47,7 @@ final class Tasks {
             .setStartedAt(record.getStartedAt())
             .setHistoryLength(run.history.getLength())
             .setFirstPosition(firstPosition)
-            .addAllHistory(run.history.readPage(firstPosition, Integer.MAX_VALUE, true));
+            .addAllHistory(run.history.readPage(firstPosition, MAX_TASK_ENTRIES, true));
     if (record.hasInput()) {
       task.setInput(run.payloads.load(record.getInput()));
     }

@@ -17,7 +17,7 @@ final class WriteBuffer {
   private final KeyValueReader store;
   private Map<ItemKey, WriteBatch.Mutation> dirty = new LinkedHashMap<>();
   private Map<ItemKey, WriteBatch.Mutation> inFlight = new LinkedHashMap<>();
-  private Map<ItemKey, byte @Nullable []> prefetched = Map.of();
+  private Map<ItemKey, byte[]> prefetched = Map.of();
   private long dirtyBytes;
 
   WriteBuffer(KeyValueReader store) {
@@ -38,7 +38,7 @@ final class WriteBuffer {
   }
 
   /** Runs {@code action} with {@code values} in place of the store reads of their keys. */
-  void runWithItems(Map<ItemKey, byte @Nullable []> values, Runnable action) {
+  void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {
     prefetched = values;
     action.run();
     prefetched = Map.of();

@@ -52,6 +52,24 @@ class ItemPrefetchTest {
     assertThat(partition.store.readCount).isZero();
   }
 
+  @Test
+  void consecutiveItemsAreReadInRanges() {
+    for (int index = 0; index < 1000; index++) {
+      run.send("a", "r" + index);
+      run.openWait(createWait("a"));
+    }
+    Task expected = run.buildTask(0, 300).build();
+    RunHandle handle = evictAndPin();
+    ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 300);
+    prefetch.readItems(partition.store);
+
+    Task task = callWithItems(prefetch, () -> partition.engine.buildTask(handle, 0, 300).build());
+
+    assertThat(task).isEqualTo(expected);
+    assertThat(task.getHistoryCount()).isEqualTo(700);
+    assertThat(partition.store.readCount).isLessThan(10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writeAfterThePrefetchIsVisible(boolean stored) {

@@ -1,0 +1,61 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the values that an {@link ItemPrefetch} reads. A page needs consecutive events and history
+ * entries, so after the first few it reads them in ranges, at a fraction of the cost of point
+ * reads. Tasks and queries read only numbered items.
+ */
+final class RecordingReader implements KeyValueReader {
+  private static final int POINT_READ_COUNT = 8;
+  private static final int RANGE_ITEM_COUNT = 128;
+
+  /** Bounds the unused values that scattered reads can cause. */
+  private static final int MAX_RANGE_READ_COUNT = 64;
+
+  private final KeyValueReader store;
+  private final Map<ItemKey, byte[]> values = new HashMap<>();
+  private int rangeReadCount;
+
+  RecordingReader(KeyValueReader store) {
+    this.store = store;
+  }
+
+  Map<ItemKey, byte[]> getValues() {
+    return values;
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    var itemKey = new ItemKey(table, key);
+    if (!values.containsKey(itemKey)) {
+      if (table == Table.OVERFLOW
+          && values.size() >= POINT_READ_COUNT
+          && rangeReadCount < MAX_RANGE_READ_COUNT) {
+        readRange(table, key);
+      } else {
+        values.computeIfAbsent(itemKey, unused -> store.get(table, key));
+      }
+    }
+    return values.get(itemKey);
+  }
+
+  private void readRange(Table table, byte[] firstKey) {
+    rangeReadCount++;
+    try (Cursor cursor = openCursor(table, RunItems.advanceKey(firstKey, RANGE_ITEM_COUNT))) {
+      for (boolean valid = cursor.seek(firstKey); valid; valid = cursor.next()) {
+        values.put(new ItemKey(table, cursor.getKey()), cursor.getValue());
+      }
+    }
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    return store.openCursor(table, endKey);
+  }
+}
