@@ -41,8 +41,9 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     this.route = new ReportRoute(context);
     this.reporter = new Reporter(context, channel, route, controllerHost);
     this.publisher = new MapPublisher(context.history(), channel);
-    this.reconciler = new Reconciler(context, channel, route);
-    this.leaderPreference = new LeaderPreference(context, channel);
+    var transfers = new LeadershipTransfers(context);
+    this.reconciler = new Reconciler(context, channel, route, transfers);
+    this.leaderPreference = new LeaderPreference(context, channel, transfers);
     this.admin = new AdminService(context, channel, route, controllerHost);
   }
 

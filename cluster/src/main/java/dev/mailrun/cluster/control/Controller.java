@@ -160,30 +160,31 @@ final class Controller {
     planning = true;
     environment.runBlocking(
         () -> Planner.plan(new Topology(input), observations),
-        plan -> finishRound(map, plan, observations.loadSteady()));
+        plan -> finishRound(map, plan, observations.loadKnown()));
   }
 
   private Observations collectObservations() {
     Map<Integer, LeaderReport> leaders = reports.indexLeaderReports();
     Map<Integer, GroupReport> groups = new HashMap<>();
-    leaders.forEach((groupId, leader) -> groups.put(groupId, loads.smoothLoad(leader.report())));
+    leaders.forEach((groupId, leader) -> groups.put(groupId, leader.report()));
     return new Observations(
         groups,
+        loads.indexLoadRatios(),
         reports.indexFreeDiskBytes(),
         failureDetector.findLostNodeIds(machine.getMap()),
         moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),
-        loads.isSteady(),
+        loads.hasEstimates(),
         reports.getTickCount());
   }
 
-  private void finishRound(ClusterMap base, ClusterMap plan, boolean loadSteady) {
+  private void finishRound(ClusterMap base, ClusterMap plan, boolean loadKnown) {
     planning = false;
     if (stopped || !canPropose() || history.getVersion() != base.getVersion()) {
       return;
     }
     if (!plan.equals(base)) {
       proposeMap(plan, () -> {});
-    } else if (loadSteady && reports.countReports() >= countLiveNodes(base)) {
+    } else if (loadKnown && reports.countReports() >= countLiveNodes(base)) {
       settledVersion = base.getVersion();
     }
   }

@@ -21,11 +21,13 @@ public final class LeaderPreference {
 
   private final ControlContext context;
   private final ControlChannel channel;
+  private final LeadershipTransfers transfers;
   private Map<Integer, Stability> stabilityByGroupId = new HashMap<>();
 
-  LeaderPreference(ControlContext context, ControlChannel channel) {
+  LeaderPreference(ControlContext context, ControlChannel channel, LeadershipTransfers transfers) {
     this.context = context;
     this.channel = channel;
+    this.transfers = transfers;
   }
 
   /** Returns whether {@code replica} has a leader and could take over from it without delay. */
@@ -62,7 +64,7 @@ public final class LeaderPreference {
     if (replica != null
         && isPreferred(groupId, senderId)
         && Reconfiguration.listInSyncVoters(replica, context.getNodeId()).contains(senderId)) {
-      context.replicas().transferLeadership(groupId, senderId);
+      transfers.startTransfer(replica, senderId);
     }
   }
 

@@ -1,77 +1,108 @@
 package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.map.Topology;
-import dev.mailrun.cluster.placement.PlacementRules;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.protocol.PartitionInfo;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.mailrun.protocol.Slots;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Smooths the load of each partition. It runs on the controller so that all partitions share one
- * window: with a window per node, a change in total load looks like an imbalance.
+ * Estimates each partition's load ratio: its load per slot, relative to the cluster's. An estimate
+ * changes only when nine tenths of the last minute disagree with it in one direction. Stalls and
+ * bursts would drag an average along, and cause moves just when the nodes can least afford them.
  */
 final class LoadTracker {
-  private static final int WINDOW_TICKS = 20;
-  private static final int MIN_SAMPLES = 3;
-  private static final int GROWTH_WINDOW_TICKS = 4;
-  private static final double MAX_STEADY_GROWTH_RATIO = 1.15;
+  private static final int WINDOW_SAMPLES = 60;
+  private static final int MIN_SAMPLES = 30;
+  private static final int WARM_UP_TICKS = MIN_SAMPLES + 10;
+  private static final int OUTLIER_DIVISOR = 10;
 
-  private record Estimate(int endSlot, int sampleCount, double commandsPerSecond) {}
+  /** In commands per second. Well below it, every ratio is close to 1. */
+  private static final double NEGLIGIBLE_PARTITION_LOAD = 100;
 
-  private final Deque<Double> recentMeanLoads = new ArrayDeque<>();
   private Map<Integer, Estimate> estimatesByPartitionId = new HashMap<>();
+  private long tickCount;
+  private boolean idle;
 
   void tick(Topology topology, Map<Integer, LeaderReport> leaders) {
+    tickCount++;
     Map<Integer, Estimate> estimates = new HashMap<>();
+    Map<Integer, Double> slotLoads = new HashMap<>();
+    double totalLoad = 0;
+    int measuredSlots = 0;
     for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
-      Estimate estimate = estimatesByPartitionId.get(partition.getId());
-      if (estimate == null || estimate.endSlot() != partition.getEndSlot()) {
-        estimate = new Estimate(partition.getEndSlot(), 0, 0);
-      }
+      estimates.put(partition.getId(), findEstimate(partition));
       LeaderReport leader = leaders.get(partition.getId());
-      if (leader != null
-          && leader.report().hasLoad()
-          && leader.report().getEndSlot() == partition.getEndSlot()) {
-        estimate = addSample(estimate, leader.report().getLoad());
+      if (leader != null && hasSample(leader.report(), partition)) {
+        int slotCount = Topology.getSlots(partition).size();
+        slotLoads.put(partition.getId(), (double) leader.report().getLoad() / slotCount);
+        totalLoad += (double) leader.report().getLoad();
+        measuredSlots += slotCount;
       }
-      estimates.put(partition.getId(), estimate);
     }
+    double meanSlotLoad = totalLoad / Math.max(1, measuredSlots);
+    double offset = NEGLIGIBLE_PARTITION_LOAD * estimates.size() / Slots.COUNT;
+    estimates.forEach(
+        (partitionId, estimate) -> {
+          Double slotLoad = slotLoads.get(partitionId);
+          if (slotLoad != null) {
+            estimate.addSample((slotLoad + offset) / (meanSlotLoad + offset));
+          }
+        });
     estimatesByPartitionId = estimates;
-    recentMeanLoads.add(computeMeanLoad());
-    if (recentMeanLoads.size() > GROWTH_WINDOW_TICKS) {
-      recentMeanLoads.remove();
+    idle = meanSlotLoad < offset;
+  }
+
+  /** Until this is true, balancing would undo what the previous controller did about skew. */
+  boolean hasEstimates() {
+    return idle || tickCount > WARM_UP_TICKS;
+  }
+
+  Map<Integer, Double> indexLoadRatios() {
+    Map<Integer, Double> ratios = new HashMap<>();
+    estimatesByPartitionId.forEach((partitionId, e) -> ratios.put(partitionId, e.ratio));
+    return ratios;
+  }
+
+  /** Both halves of a split start with the ratio of the whole, and without samples. */
+  private Estimate findEstimate(PartitionInfo partition) {
+    Estimate previous = estimatesByPartitionId.get(partition.getId());
+    if (previous != null && previous.endSlot == partition.getEndSlot()) {
+      return previous;
     }
+    Estimate whole =
+        previous != null ? previous : estimatesByPartitionId.get(partition.getParentId());
+    return new Estimate(partition.getEndSlot(), whole == null ? 1 : whole.ratio);
   }
 
-  /** Returns {@code report} with the smoothed load, or with none if there are too few samples. */
-  GroupReport smoothLoad(GroupReport report) {
-    Estimate estimate = estimatesByPartitionId.get(report.getGroupId());
-    return estimate == null || estimate.sampleCount() < MIN_SAMPLES
-        ? report.toBuilder().clearLoad().build()
-        : report.toBuilder().setLoad(Math.round(estimate.commandsPerSecond())).build();
+  private static boolean hasSample(GroupReport report, PartitionInfo partition) {
+    return report.hasLoad() && report.getEndSlot() == partition.getEndSlot();
   }
 
-  /** While the total load rises steeply, the age of each report distorts the comparison. */
-  boolean isSteady() {
-    return recentMeanLoads.getLast() <= MAX_STEADY_GROWTH_RATIO * recentMeanLoads.getFirst();
-  }
+  private static final class Estimate {
+    final int endSlot;
+    double ratio;
 
-  private static Estimate addSample(Estimate estimate, long sample) {
-    int sampleCount = Math.min(estimate.sampleCount() + 1, WINDOW_TICKS);
-    double previous = estimate.commandsPerSecond();
-    return new Estimate(
-        estimate.endSlot(), sampleCount, previous + (sample - previous) / sampleCount);
-  }
+    private final float[] samples = new float[WINDOW_SAMPLES];
+    private long sampleCount;
 
-  private double computeMeanLoad() {
-    return PlacementRules.NEGLIGIBLE_PARTITION_LOAD
-        + estimatesByPartitionId.values().stream()
-            .filter(estimate -> estimate.sampleCount() > 0)
-            .mapToDouble(Estimate::commandsPerSecond)
-            .average()
-            .orElse(0);
+    Estimate(int endSlot, double ratio) {
+      this.endSlot = endSlot;
+      this.ratio = ratio;
+    }
+
+    void addSample(double sample) {
+      samples[(int) (sampleCount++ % WINDOW_SAMPLES)] = (float) sample;
+      if (sampleCount < MIN_SAMPLES) {
+        return;
+      }
+      int count = (int) Math.min(sampleCount, WINDOW_SAMPLES);
+      int outlierCount = count / OUTLIER_DIVISOR;
+      float[] sorted = Arrays.copyOf(samples, count);
+      Arrays.sort(sorted);
+      ratio = Math.clamp(ratio, sorted[outlierCount], sorted[count - 1 - outlierCount]);
+    }
   }
 }

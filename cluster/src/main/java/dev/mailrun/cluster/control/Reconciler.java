@@ -18,12 +18,18 @@ final class Reconciler {
   private final ControlContext context;
   private final ControlChannel channel;
   private final ReportRoute route;
+  private final LeadershipTransfers transfers;
   private final ReplicaManager replicas;
 
-  Reconciler(ControlContext context, ControlChannel channel, ReportRoute route) {
+  Reconciler(
+      ControlContext context,
+      ControlChannel channel,
+      ReportRoute route,
+      LeadershipTransfers transfers) {
     this.context = context;
     this.channel = channel;
     this.route = route;
+    this.transfers = transfers;
     this.replicas = context.replicas();
   }
 
@@ -38,7 +44,7 @@ final class Reconciler {
         splitGroup(group);
       } else if (route.isMapCurrent()) {
         Reconfiguration.chooseNext(replica, context.getNodeId(), Topology.getDesiredNodeIds(group))
-            .ifPresent(step -> executeStep(group.getId(), step));
+            .ifPresent(step -> executeStep(replica, step));
       }
     }
   }
@@ -87,12 +93,13 @@ final class Reconciler {
         .forEach(child -> replicas.splitGroup(parent.getId(), child.getFirstSlot(), child.getId()));
   }
 
-  private void executeStep(int groupId, Reconfiguration step) {
+  private void executeStep(ReplicaStatus leader, Reconfiguration step) {
+    int groupId = leader.groupId();
     switch (step.action()) {
       case ADD_LEARNER -> replicas.addLearner(groupId, step.nodeId());
       case PROMOTE_LEARNER -> replicas.promoteLearner(groupId, step.nodeId());
       case REMOVE_MEMBER -> replicas.removeMember(groupId, step.nodeId());
-      case TRANSFER_LEADERSHIP -> replicas.transferLeadership(groupId, step.nodeId());
+      case TRANSFER_LEADERSHIP -> transfers.startTransfer(leader, step.nodeId());
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.PartitionInfo;
-import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,10 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable model of the map for one planning round, with running totals for each node. */
 final class Layout {
-  /**
-   * A partition's weight is its measured load plus an assumed load that is proportional to its
-   * slots. The assumed part balances disk use, and dominates when too little load is measured.
-   */
+  /** Added to each load ratio, so that idle partitions still count for the disk they use. */
   private static final double ASSUMED_LOAD_RATIO = 0.1;
 
   private final Topology topology;
@@ -155,29 +151,17 @@ final class Layout {
   }
 
   private void addGroups() {
-    double measuredLoad = 0;
-    int measuredSlots = 0;
-    for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
-      GroupReport report = observations.reportsByGroupId().get(partition.getId());
-      if (report != null && report.hasLoad()) {
-        measuredLoad += (double) report.getLoad();
-        measuredSlots += Topology.getSlots(partition).size();
-      }
-    }
-    double meanSlotLoad = measuredLoad / Math.max(1, measuredSlots);
-    double assumedSlotLoad =
-        ASSUMED_LOAD_RATIO * meanSlotLoad
-            + PlacementRules.NEGLIGIBLE_PARTITION_LOAD
-                * topology.getMap().getPartitionsCount()
-                / Slots.COUNT;
-    double totalLoad = (meanSlotLoad + assumedSlotLoad) * Slots.COUNT;
+    double totalLoad =
+        topology.getMap().getPartitionsList().stream().mapToDouble(this::estimateLoad).sum();
     for (PartitionInfo info : topology.listGroups()) {
-      GroupReport report = observations.reportsByGroupId().get(info.getId());
-      int slotCount = Topology.getSlots(info).size();
-      double load =
-          report != null && report.hasLoad() ? (double) report.getLoad() : meanSlotLoad * slotCount;
-      addGroup(info, (load + assumedSlotLoad * slotCount) / totalLoad, report);
+      addGroup(
+          info, estimateLoad(info) / totalLoad, observations.reportsByGroupId().get(info.getId()));
     }
+  }
+
+  private double estimateLoad(PartitionInfo info) {
+    double ratio = observations.loadRatiosByPartitionId().getOrDefault(info.getId(), 1.0);
+    return (ratio + ASSUMED_LOAD_RATIO) * Topology.getSlots(info).size();
   }
 
   private void addGroup(PartitionInfo info, double weight, @Nullable GroupReport report) {

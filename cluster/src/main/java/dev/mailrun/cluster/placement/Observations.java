@@ -8,16 +8,18 @@ import java.util.Set;
  * What the controller knows beyond the map. The planners only look keys up in these collections.
  *
  * @param reportsByGroupId the groups that have a leader
+ * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
- * @param loadSteady false while the total load changes, which nodes report at different times
+ * @param loadKnown false while {@code loadRatiosByPartitionId} is not yet meaningful
  * @param round a counter that rotates bounded searches through a large cluster
  */
 public record Observations(
     Map<Integer, GroupReport> reportsByGroupId,
+    Map<Integer, Double> loadRatiosByPartitionId,
     Map<Integer, Long> freeBytesByNodeId,
     Set<Integer> lostNodeIds,
     Set<Integer> stalledGroupIds,
-    boolean loadSteady,
+    boolean loadKnown,
     long round) {}

@@ -6,9 +6,6 @@ public final class PlacementRules {
   public static final int DEFAULT_PARTITIONS_PER_NODE = 4;
   public static final int MAX_PARTITIONS_PER_NODE = 64;
 
-  /** In commands per second. A load well below it has little effect on placement. */
-  public static final double NEGLIGIBLE_PARTITION_LOAD = 100;
-
   /** Balancing starts when a node's weight differs from the mean by more than this fraction. */
   static final double BALANCE_TOLERANCE = 0.08;
 

@@ -13,7 +13,7 @@ public final class Planner {
     LeaderBalancer.replaceUnavailableLeaders(layout);
     new RepairPlanner(layout).plan();
     // Each step changes the weights that the next would balance.
-    if (observations.loadSteady()
+    if (observations.loadKnown()
         && !SplitPlanner.plan(layout)
         && !new ReplicaBalancer(layout).plan(observations.round())) {
       LeaderBalancer.balanceLeaders(layout);

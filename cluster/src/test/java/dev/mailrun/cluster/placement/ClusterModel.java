@@ -80,17 +80,23 @@ final class ClusterModel {
             GroupReport.newBuilder()
                 .addAllInSyncNodeIds(
                     group.getReplicaNodeIdsList().stream().filter(topology::isAlive).toList())
-                .setLoad(Math.round(computeLoad(group)))
                 .setSizeBytes(1 << 20)
                 .build());
       }
     }
+    double meanSlotLoad = Arrays.stream(slotLoads).sum() / Slots.COUNT;
+    Map<Integer, Double> ratios = new HashMap<>();
+    map.getPartitionsList()
+        .forEach(
+            p ->
+                ratios.put(p.getId(), computeLoad(p) / Topology.getSlots(p).size() / meanSlotLoad));
     Map<Integer, Long> freeBytes = new HashMap<>();
     map.getNodesList()
         .forEach(n -> freeBytes.put(n.getId(), fullNodeIds.contains(n.getId()) ? 0 : 1L << 40));
     return Planner.plan(
         topology,
-        new Observations(reports, freeBytes, lostNodeIds, stalledGroupIds, true, roundCount++));
+        new Observations(
+            reports, ratios, freeBytes, lostNodeIds, stalledGroupIds, true, roundCount++));
   }
 
   List<Integer> listServingNodeIds() {
