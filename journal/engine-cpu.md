@@ -73,6 +73,9 @@ values that it read. The loop then executes it again with those values. Using th
 save the second parse, which was about a tenth of a cold replay's time, but is correct only if the
 run has not changed since its last stored checkpoint.
 
+In one profile of a node under 10,000 sends/s of 1.5 KB, 6% of the time in item reads was still on
+the loop, and the private execution cost 2% of the node's CPU.
+
 `ColdReplayBenchmark ADDRESS RUN_ID 4` (SDK tests) measures the time from a send to its step on a new
 worker, with 25,000 waits and 25,000 steps in the history. Three nodes and the worker had two cores
 each, and the store's files were in the page cache. Each row has two or three worker processes.
@@ -89,3 +92,8 @@ A new process spends more CPU on compilation than on the replay, and still misse
 
 Commands still read on the loop: a few items for a send or a wait on a run that has spilled, and one
 for each event that a batch wait takes from a stored backlog.
+
+## The worker
+
+One profile at 15,000 sends/s (52 µs a send) showed no single large cost: 48% on the handler threads,
+JSON included, and 43% on the worker's loop, mostly protobuf and system calls. Nothing was changed.

@@ -161,7 +161,7 @@ public final class PartitionEngine {
   public @Nullable ItemPrefetch createTaskPrefetch(
       RunHandle handle, int cachedGeneration, int cachedPosition) {
     Run run = handle.getRun();
-    if (run == null || !run.hasHandlerWork() || !run.hasExternalItems()) {
+    if (run == null || !run.hasHandlerWork()) {
       return null;
     }
     int firstPosition = Tasks.getFirstPosition(run, cachedGeneration, cachedPosition);
@@ -171,10 +171,7 @@ public final class PartitionEngine {
 
   /** Returns a prefetch for {@link #query}, or null if the query needs no store read. */
   public @Nullable ItemPrefetch createQueryPrefetch(RunHandle handle, Query query) {
-    Run run = handle.getRun();
-    return run == null || !run.hasExternalItems()
-        ? null
-        : handle.createPrefetch(copy -> RunQueries.answerQuery(copy, query));
+    return handle.createPrefetch(copy -> RunQueries.answerQuery(copy, query));
   }
 
   /** Returns the first message in the run's outbox, or null if it is empty. */

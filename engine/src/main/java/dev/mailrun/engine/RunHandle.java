@@ -25,6 +25,9 @@ public final class RunHandle {
   /** The record as it was last loaded or encoded, or null if the run did not exist. */
   private byte @Nullable [] encoded;
 
+  /** {@link Run#hasExternalItems} of {@link #encoded}; valid once it has been decoded. */
+  private boolean encodedHasExternalItems;
+
   /** Whether {@link #run} has changes that {@link #encoded} lacks. */
   private boolean encodingStale;
 
@@ -120,6 +123,7 @@ public final class RunHandle {
     }
     if (run == null && encoded != null) {
       run = cache.decodeRun(this, encoded);
+      encodedHasExternalItems = run.hasExternalItems();
     }
     return run;
   }
@@ -167,6 +171,7 @@ public final class RunHandle {
   private void encodeRun() {
     if (encodingStale) {
       encoded = requireNonNull(run).encode();
+      encodedHasExternalItems = run.hasExternalItems();
       encodingStale = false;
     }
     run = null;
@@ -182,9 +187,11 @@ public final class RunHandle {
     return storedCheckpointCount;
   }
 
-  /** Returns null if the run has never been encoded, so that all of it is in memory. */
+  /** Returns null if every external item is newer than the last encoding, and thus buffered. */
   @Nullable ItemPrefetch createPrefetch(Consumer<Run> operation) {
-    return encoded == null ? null : new ItemPrefetch(this, encoded, operation);
+    return getRun() != null && encoded != null && encodedHasExternalItems
+        ? new ItemPrefetch(this, encoded, operation)
+        : null;
   }
 
   void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {

@@ -36,6 +36,17 @@ class ItemPrefetchTest {
   }
 
   @Test
+  void bufferedPayloadNeedsNoPrefetch() {
+    run.openWait(createWait("a"));
+    RunHandle handle = evictAndPin();
+    run.send(createSend("a", "r0").setPayload(createPayload("x".repeat(1500))));
+
+    assertThat(partition.engine.createTaskPrefetch(handle, 0, 0)).isNull();
+    partition.writeCheckpoint();
+    assertThat(partition.engine.createTaskPrefetch(handle, 0, 0)).isNotNull();
+  }
+
+  @Test
   void prefetchedTaskNeedsNoStoreRead() {
     sendLargeEvents();
     readEvents();
