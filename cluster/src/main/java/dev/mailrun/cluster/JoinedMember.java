@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.control.ControlContext;
 import dev.mailrun.cluster.control.ControlPlane;
 import dev.mailrun.cluster.control.ControllerHost;
-import dev.mailrun.cluster.control.LeaderPreference;
 import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
@@ -27,6 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** Assembles the components that exist only once a node has an identity. */
 final class JoinedMember {
+  private static final long MAX_READY_APPLY_LAG = 2_048;
   private static final Logger LOG = LoggerFactory.getLogger(JoinedMember.class);
 
   /** What outlives the transition from a waiting node to a member. */
@@ -142,7 +142,10 @@ final class JoinedMember {
       return true;
     }
     ReplicaStatus status = replicas.getStatus(partition.getId());
-    return status != null && LeaderPreference.isCaughtUp(status);
+    return status != null
+        && status.leaderNodeId() != 0
+        && !status.suspect()
+        && status.commitIndex() - status.appliedIndex() <= MAX_READY_APPLY_LAG;
   }
 
   private void bootstrapGroups() {

@@ -41,9 +41,8 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     this.route = new ReportRoute(context);
     this.reporter = new Reporter(context, channel, route, controllerHost);
     this.publisher = new MapPublisher(context.history(), channel);
-    var transfers = new LeadershipTransfers(context);
-    this.reconciler = new Reconciler(context, channel, route, transfers);
-    this.leaderPreference = new LeaderPreference(context, channel, transfers);
+    this.reconciler = new Reconciler(context, channel, route);
+    this.leaderPreference = new LeaderPreference(context, channel);
     this.admin = new AdminService(context, channel, route, controllerHost);
   }
 

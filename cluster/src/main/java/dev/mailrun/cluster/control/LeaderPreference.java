@@ -4,68 +4,91 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Returns leadership to the preferred replica, without the controller. That replica asks for it,
- * because only it knows whether it has cluster time and has applied the log.
+ * Moves leadership to the preferred replica, without the controller. That replica asks for it,
+ * because a new leader serves only after it has applied the log, and only it knows how far behind
+ * it is. It asks for one group at a time, so that a cold JVM takes on load gradually.
  */
-public final class LeaderPreference {
+final class LeaderPreference {
   /** Keeps a node that restarts repeatedly, or keeps losing the leadership, from taking it. */
   private static final int STABLE_TICKS = 3;
 
-  private static final long MAX_APPLY_LAG = 2_048;
+  private static final int REQUEST_INTERVAL_TICKS = 2;
 
-  private record Stability(long term, int tickCount) {}
+  /** A leader accepts no command during a transfer, so one that failed is not repeated soon. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private record Progress(long term, long commitIndex, int stableTickCount) {}
+
+  private record Transfer(long term, long nanoTime) {}
 
   private final ControlContext context;
   private final ControlChannel channel;
-  private final LeadershipTransfers transfers;
-  private Map<Integer, Stability> stabilityByGroupId = new HashMap<>();
+  private final Map<Integer, Transfer> transfersByGroupId = new HashMap<>();
+  private Map<Integer, Progress> progressByGroupId = new HashMap<>();
+  private int ticksUntilRequest;
+  private int requestCount;
 
-  LeaderPreference(ControlContext context, ControlChannel channel, LeadershipTransfers transfers) {
+  LeaderPreference(ControlContext context, ControlChannel channel) {
     this.context = context;
     this.channel = channel;
-    this.transfers = transfers;
-  }
-
-  /** Returns whether {@code replica} has a leader and could take over from it without delay. */
-  public static boolean isCaughtUp(ReplicaStatus replica) {
-    return replica.leaderNodeId() != 0
-        && !replica.suspect()
-        && replica.commitIndex() - replica.appliedIndex() <= MAX_APPLY_LAG;
   }
 
   void tick() {
-    Map<Integer, Stability> next = new HashMap<>();
+    Map<Integer, Progress> next = new HashMap<>();
+    List<ReplicaStatus> candidates = new ArrayList<>();
     for (ReplicaStatus replica : context.replicas().listReplicas()) {
-      if (!isCaughtUp(replica) || replica.role() == ReplicaStatus.Role.LEADER) {
-        continue;
-      }
-      int groupId = replica.groupId();
-      Stability previous = stabilityByGroupId.get(groupId);
-      boolean sameTerm = previous != null && previous.term() == replica.term();
-      int tickCount = previous != null && sameTerm ? previous.tickCount() + 1 : 0;
-      next.put(groupId, new Stability(replica.term(), Math.min(tickCount, STABLE_TICKS)));
-      if (tickCount >= STABLE_TICKS
-          && isPreferred(groupId, context.getNodeId())
-          && context.clock().isAvailable()) {
-        channel.send(
-            replica.leaderNodeId(),
-            ControlMessage.newBuilder().setLeadershipRequestGroupId(groupId));
+      if (replica.role() == ReplicaStatus.Role.FOLLOWER && replica.leaderNodeId() != 0) {
+        Progress progress = measureProgress(replica);
+        next.put(replica.groupId(), progress);
+        if (progress.stableTickCount() == STABLE_TICKS
+            && isPreferred(replica.groupId(), context.getNodeId())) {
+          candidates.add(replica);
+        }
       }
     }
-    stabilityByGroupId = next;
+    progressByGroupId = next;
+    ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
+    if (ticksUntilRequest == 0 && !candidates.isEmpty() && context.clock().isAvailable()) {
+      ticksUntilRequest = REQUEST_INTERVAL_TICKS;
+      ReplicaStatus replica = candidates.get(Math.floorMod(requestCount++, candidates.size()));
+      channel.send(
+          replica.leaderNodeId(),
+          ControlMessage.newBuilder().setLeadershipRequestGroupId(replica.groupId()));
+    }
   }
 
   void onLeadershipRequest(int senderId, int groupId) {
+    long now = context.environment().loop().getNanoTime();
+    transfersByGroupId.values().removeIf(transfer -> now - transfer.nanoTime() > RETRY_DELAY_NANOS);
     ReplicaStatus replica = context.replicas().getStatus(groupId);
+    Transfer last = transfersByGroupId.get(groupId);
     if (replica != null
+        && (last == null || last.term() != replica.term())
         && isPreferred(groupId, senderId)
-        && Reconfiguration.listInSyncVoters(replica, context.getNodeId()).contains(senderId)) {
-      transfers.startTransfer(replica, senderId);
+        && context.replicas().transferLeadership(groupId, senderId)) {
+      transfersByGroupId.put(groupId, new Transfer(replica.term(), now));
     }
+  }
+
+  /** A tick is stable if the replica has applied what was committed at the previous one. */
+  private Progress measureProgress(ReplicaStatus replica) {
+    Progress previous = progressByGroupId.get(replica.groupId());
+    int stableTickCount =
+        previous != null
+                && previous.term() == replica.term()
+                && previous.commitIndex() <= replica.appliedIndex()
+                && !replica.suspect()
+                && replica.voters().contains(context.getNodeId())
+            ? Math.min(previous.stableTickCount() + 1, STABLE_TICKS)
+            : 0;
+    return new Progress(replica.term(), replica.commitIndex(), stableTickCount);
   }
 
   private boolean isPreferred(int groupId, int nodeId) {

@@ -18,18 +18,12 @@ final class Reconciler {
   private final ControlContext context;
   private final ControlChannel channel;
   private final ReportRoute route;
-  private final LeadershipTransfers transfers;
   private final ReplicaManager replicas;
 
-  Reconciler(
-      ControlContext context,
-      ControlChannel channel,
-      ReportRoute route,
-      LeadershipTransfers transfers) {
+  Reconciler(ControlContext context, ControlChannel channel, ReportRoute route) {
     this.context = context;
     this.channel = channel;
     this.route = route;
-    this.transfers = transfers;
     this.replicas = context.replicas();
   }
 
@@ -44,7 +38,7 @@ final class Reconciler {
         splitGroup(group);
       } else if (route.isMapCurrent()) {
         Reconfiguration.chooseNext(replica, context.getNodeId(), Topology.getDesiredNodeIds(group))
-            .ifPresent(step -> executeStep(replica, step));
+            .ifPresent(step -> executeStep(group.getId(), step));
       }
     }
   }
@@ -93,13 +87,11 @@ final class Reconciler {
         .forEach(child -> replicas.splitGroup(parent.getId(), child.getFirstSlot(), child.getId()));
   }
 
-  private void executeStep(ReplicaStatus leader, Reconfiguration step) {
-    int groupId = leader.groupId();
+  private void executeStep(int groupId, Reconfiguration step) {
     switch (step.action()) {
       case ADD_LEARNER -> replicas.addLearner(groupId, step.nodeId());
       case PROMOTE_LEARNER -> replicas.promoteLearner(groupId, step.nodeId());
       case REMOVE_MEMBER -> replicas.removeMember(groupId, step.nodeId());
-      case TRANSFER_LEADERSHIP -> transfers.startTransfer(leader, step.nodeId());
     }
   }
 }

@@ -6,14 +6,14 @@ import java.util.Optional;
 
 /**
  * The next membership change of a group. A new member is a caught-up voter before an old one is
- * removed, so a move never lowers the number of copies.
+ * removed, so a move never lowers the number of copies. A leader that is to leave waits until
+ * {@link LeaderPreference} has replaced it.
  */
 record Reconfiguration(Action action, int nodeId) {
   enum Action {
     ADD_LEARNER,
     PROMOTE_LEARNER,
-    REMOVE_MEMBER,
-    TRANSFER_LEADERSHIP
+    REMOVE_MEMBER
   }
 
   /** Returns the step that {@code leader} can take now toward the {@code desired} members. */
@@ -60,15 +60,10 @@ record Reconfiguration(Action action, int nodeId) {
     if (2 * (inSync.size() - 1) <= leader.voters().size() - 1) {
       return Optional.empty();
     }
-    for (int voter : surplus) {
-      if (voter != leaderNodeId) {
-        return create(Action.REMOVE_MEMBER, voter);
-      }
-    }
-    return desired.stream()
-        .filter(inSync::contains)
+    return surplus.stream()
+        .filter(voter -> voter != leaderNodeId)
         .findFirst()
-        .flatMap(successor -> create(Action.TRANSFER_LEADERSHIP, successor));
+        .flatMap(voter -> create(Action.REMOVE_MEMBER, voter));
   }
 
   private static boolean isCaughtUp(ReplicaStatus leader, int nodeId) {

@@ -24,8 +24,7 @@ class ReconfigurationTest {
           123,    4,        4,       124,     none
           123,    4,        '',      124,     PROMOTE_LEARNER 4
           1234,   '',       '',      124,     REMOVE_MEMBER 3
-          1234,   '',       '',      423,     TRANSFER_LEADERSHIP 4
-          1234,   '',       4,       423,     TRANSFER_LEADERSHIP 2
+          1234,   '',       '',      423,     none
           123,    4,        4,       125,     REMOVE_MEMBER 4
           1234,   '',       24,      124,     none
           12345,  '',       3,       145,     REMOVE_MEMBER 3
