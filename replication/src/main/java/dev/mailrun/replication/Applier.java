@@ -91,6 +91,11 @@ final class Applier implements Replica {
     return appliedIndex;
   }
 
+  /** Returns the last index whose effects can be read. An adopted checkpoint counts once stored. */
+  long getVisibleIndex() {
+    return reloadPending ? group.getStoredIndex() : appliedIndex;
+  }
+
   Membership getMembership() {
     return membership;
   }
