@@ -13,8 +13,10 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.WriteOptions;
 
@@ -38,6 +40,8 @@ final class RocksOptions implements AutoCloseable {
     this.settings = settings;
     this.blockCache = own(new HyperClockCache(settings.blockCacheBytes(), 0, -1, false));
     this.database = createDatabaseOptions();
+    // On two cores, a compaction at normal priority doubles the p99 latency of the event loop.
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     this.families = Arrays.stream(ColumnFamily.values()).map(this::createDescriptor).toList();
   }
 
