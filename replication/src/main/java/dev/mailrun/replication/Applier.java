@@ -381,7 +381,8 @@ final class Applier implements Replica {
   }
 
   void checkpointAndClose() {
-    if (!closed && !checkpointInFlight) {
+    // Until the core starts, the log may lack the state's index, which only a start record allows.
+    if (!closed && !checkpointInFlight && group.getRaft() != null) {
       startCheckpoint();
     }
     close();

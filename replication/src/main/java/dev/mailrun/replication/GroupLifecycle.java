@@ -111,10 +111,11 @@ final class GroupLifecycle {
                 }));
   }
 
-  private static ReplicaRecord createStartRecord(Group group, AppliedState state) {
+  private ReplicaRecord createStartRecord(Group group, AppliedState state) {
     return ReplicaRecord.newBuilder()
         .setState(state)
         .setStartsLog(true)
+.setIncarnationId(context.peers.ledger.getOwnMark().getIncarnationId())
         .setSuspect(group.durable.isSuspect())
         .build();
   }

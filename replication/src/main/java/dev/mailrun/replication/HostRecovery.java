@@ -152,7 +152,7 @@ final class HostRecovery {
   }
 
   private void reconcileStoredGroup(int groupId, ReplicaRecord record) {
-    boolean suspect = !record.getStartsLog() || record.getSuspect();
+    boolean suspect = !record.getStartsLog() || record.getSuspect() || !isFromThisLog(record);
     DurableGroupState group =
         groups.computeIfAbsent(groupId, id -> new DurableGroupState(id, suspect));
     if (!record.hasState()) {
@@ -167,6 +167,13 @@ final class HostRecovery {
     }
     group.alignWith(state);
     findPendingSplits(group, state.getIndex());
+  }
+
+  /** A store from before the log was emptied may predate entries that the lost log had synced. */
+  private boolean isFromThisLog(ReplicaRecord record) {
+    return nodeRecord != null
+        && nodeRecord.getIncarnationsList().stream()
+            .anyMatch(mark -> mark.getIncarnationId() == record.getIncarnationId());
   }
 
   /** A child may have logged entries although the split did not reach the flushed store. */

@@ -259,6 +259,17 @@ class RecoveryRuleTest {
   }
 
   @Test
+  void storeFromBeforeAnEmptiedDiskIsSuspect() {
+    commitWithoutThirdNode();
+    lagging.kill();
+    restartDamaged(Damage.EMPTY_DISK);
+    victim.kill();
+    restartDamaged(Damage.RESTORED_STORE);
+
+    assertThat(victim.hasSuspectReplica()).isTrue();
+  }
+
+  @Test
   void failedSyncStopsTheNodeWithoutAnAcknowledgement() {
     lagging.kill();
     victim.diskFaultInjected = true;
