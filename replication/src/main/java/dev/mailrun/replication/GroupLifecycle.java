@@ -115,7 +115,7 @@ final class GroupLifecycle {
     return ReplicaRecord.newBuilder()
         .setState(state)
         .setStartsLog(true)
-.setIncarnationId(context.peers.ledger.getOwnMark().getIncarnationId())
+        .setIncarnationId(context.peers.ledger.getOwnMark().getIncarnationId())
         .setSuspect(group.durable.isSuspect())
         .build();
   }

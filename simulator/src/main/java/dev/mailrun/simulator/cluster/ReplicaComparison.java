@@ -17,10 +17,13 @@ import java.util.Map;
 public final class ReplicaComparison {
   private ReplicaComparison() {}
 
-  /** Returns whether all replicas with equal slots hold the same keys and values. */
+  /**
+   * Returns whether all replicas with equal slots hold the same keys and values, except on removed
+   * nodes.
+   */
   public static boolean haveConverged(List<SimulatedNode> nodes) {
     Map<SlotRange, List<ByteBuffer>> contentsBySlots = new HashMap<>();
-    for (SimulatedNode node : nodes) {
+    for (SimulatedNode node : nodes.stream().filter(SimulatedNode::isInMap).toList()) {
       for (ReplicaStatus replica : node.listReplicas()) {
         List<ByteBuffer> contents = readContents(node.getStorage().store(), replica.slots());
         if (!contentsBySlots.computeIfAbsent(replica.slots(), _ -> contents).equals(contents)) {

@@ -1,6 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
 import dev.mailrun.server.NodeConfig;
@@ -68,6 +69,15 @@ public final class SimulatedNode {
 
   public boolean isReady() {
     return node != null && node.getClusterMember().isReady();
+  }
+
+  /** Returns false for a node that is down, has not joined or knows that it was removed. */
+  public boolean isInMap() {
+    ClusterMember member = getMember();
+    ClusterMap map = member == null ? null : member.getMap();
+    return member != null
+        && map != null
+        && map.getNodesList().stream().anyMatch(info -> info.getId() == member.getNodeId());
   }
 
   public List<ReplicaStatus> listReplicas() {
