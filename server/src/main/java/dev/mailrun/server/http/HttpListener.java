@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.transport.netty.HandshakeLimiter;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -55,12 +56,13 @@ final class HttpListener implements Closeable {
   }
 
   private Channel bind(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
+    var handshakeLimiter = new HandshakeLimiter(loop);
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel accepted) {
             if (tls != null) {
-              accepted.pipeline().addLast(tls.newHandler(accepted.alloc()));
+              handshakeLimiter.addTlsHandlers(accepted, tls);
             }
             server.addConnection(accepted);
           }

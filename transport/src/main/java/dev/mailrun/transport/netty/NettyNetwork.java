@@ -54,6 +54,7 @@ public final class NettyNetwork implements Network {
   private final NettyEventLoop loop;
   private final @Nullable SslContext clientContext;
   private final @Nullable SslContext serverContext;
+  private final HandshakeLimiter handshakeLimiter;
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
   private final Executor resolver =
@@ -71,6 +72,7 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.clientContext = clientContext;
     this.serverContext = serverContext;
+    this.handshakeLimiter = new HandshakeLimiter(loop);
   }
 
   @Override
@@ -158,7 +160,7 @@ public final class NettyNetwork implements Network {
 
   private void acceptChannel(SocketChannel channel, Supplier<ConnectionHandler> handlerFactory) {
     if (serverContext != null) {
-      channel.pipeline().addLast(serverContext.newHandler(channel.alloc()));
+      handshakeLimiter.addTlsHandlers(channel, serverContext);
     }
     channel.pipeline().addLast(new NettyConnection(loop, handlerFactory.get(), encoder, memory));
   }

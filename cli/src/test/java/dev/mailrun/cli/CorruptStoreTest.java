@@ -1,0 +1,105 @@
+package dev.mailrun.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.mailrun.cli.dev.ChildProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Corrupts the RocksDB files of a real node process. */
+@Timeout(300)
+class CorruptStoreTest {
+  private static final List<String> RUN_IDS =
+      IntStream.range(0, 24).mapToObj(index -> "run-" + index).toList();
+
+  @Test
+  void replacesAStoreThatDoesNotOpenFromThePeers(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 0)) {
+      TestHttp http = cluster.getHttp(1);
+      for (String runId : RUN_IDS) {
+        http.startWaits(runId, "{'name': 'a'}");
+        assertThat(http.send(runId, "a", "first", "{}").status()).isIn(200, 202);
+      }
+      Path dataDirectory = stopFirstNode(cluster);
+      Files.writeString(dataDirectory.resolve("store/CURRENT"), "invalid");
+
+      cluster.getNode(0).restart();
+      cluster.waitUntilReady(0);
+      assertThat(listFiles(dataDirectory, "store.corrupt-")).hasSize(1);
+      assertThat(cluster.runCommand("cluster", "status", "--wait=180s").exitCode()).isZero();
+
+      // The replicas of the first node are now needed for every majority.
+      cluster.getNode(2).kill();
+      for (String runId : RUN_IDS) {
+        assertThat(http.send(runId, "a", "first", "{}").summary()).isEqualTo("200 duplicate");
+      }
+    }
+  }
+
+  @Test
+  void haltsOnACorruptBlockAndKeepsTheFilesAtTheNextStart(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
+      TestHttp http = cluster.getHttp(0);
+      ChildProcess node = cluster.getNode(0);
+      http.startWaits("run", "{'name': 'a'}");
+      assertThat(http.send("run", "a", "large", createLargePayload()).status()).isIn(200, 202);
+      Path dataDirectory = stopFirstNode(cluster);
+      Path payloadFile = corruptLargestTableFile(dataDirectory.resolve("store"));
+
+      node.restart();
+      cluster.waitUntilReady(0);
+      assertThatIOException()
+          .isThrownBy(() -> http.request("GET", "/v1/runs/run/events/1/payload", new byte[0]));
+      assertThat(node.onExit().get()).isEqualTo(70);
+      assertThat(dataDirectory.resolve("store/CORRUPT")).content().contains("checksum");
+
+      node.restart();
+      TestCluster.waitUntil(
+          "the store is moved", () -> !listFiles(dataDirectory, "store.corrupt-").isEmpty());
+      Path movedStore = listFiles(dataDirectory, "store.corrupt-").getFirst();
+      assertThat(movedStore.resolve(payloadFile.getFileName())).isRegularFile();
+      assertThat(dataDirectory.resolve("store/CORRUPT")).doesNotExist();
+    }
+  }
+
+  /** Stops the node gracefully, which flushes its store, and returns its data directory. */
+  private static Path stopFirstNode(TestCluster cluster) throws InterruptedException {
+    cluster.getNode(0).requestStop();
+    cluster.getNode(0).awaitStop(TestCluster.TIMEOUT);
+    return cluster.getLayout().getDataDirectory(0);
+  }
+
+  private static String createLargePayload() {
+    var bytes = new byte[256 << 10];
+    new Random(1).nextBytes(bytes);
+    return '"' + Base64.getEncoder().encodeToString(bytes) + '"';
+  }
+
+  private static Path corruptLargestTableFile(Path store) throws IOException {
+    Path file =
+        listFiles(store, ".sst").stream()
+            .max(Comparator.comparingLong(path -> path.toFile().length()))
+            .orElseThrow();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    return Files.write(file, bytes);
+  }
+
+  private static List<Path> listFiles(Path directory, String namePart) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.getFileName().toString().contains(namePart)).toList();
+    }
+  }
+}

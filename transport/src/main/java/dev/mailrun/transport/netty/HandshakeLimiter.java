@@ -1,0 +1,127 @@
+package dev.mailrun.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.transport.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.SequencedSet;
+
+/**
+ * Limits the TLS handshakes of one listening port to a quarter of the loop's time, so that a burst
+ * of connections cannot delay consensus traffic. It is confined to the loop.
+ *
+ * <p>The input of a handshake is queued and processed in short time slices. The newest input goes
+ * first, because the clients of older input are the most likely to have timed out. Input is
+ * discarded unprocessed if its connection closes first.
+ */
+public final class HandshakeLimiter {
+  static final int MAX_WAITING_CONNECTIONS = 2_048;
+  static final int MAX_QUEUED_BYTES = 8 << 10;
+
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
+  private static final int DELAY_PER_SLICE_DURATION = 3;
+
+  /** A slice that contains class loading or a process pause must not block later handshakes. */
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(30);
+
+  private final EventLoop loop;
+  private final SequencedSet<InputQueue> waitingQueues = new LinkedHashSet<>();
+  private long nextSliceNanos;
+  private boolean sliceScheduled;
+
+  public HandshakeLimiter(EventLoop loop) {
+    this.loop = loop;
+    this.nextSliceNanos = loop.getNanoTime();
+  }
+
+  /** Adds server-side TLS to the empty pipeline of an accepted {@code channel}. */
+  public void addTlsHandlers(Channel channel, SslContext context) {
+    SslHandler tls = context.newHandler(channel.alloc());
+    channel.pipeline().addLast(createHandler(channel, tls.handshakeFuture()), tls);
+  }
+
+  ChannelHandler createHandler(Channel channel, Future<?> handshake) {
+    return new InputQueue(channel, handshake);
+  }
+
+  private void scheduleSlice() {
+    if (!sliceScheduled && !waitingQueues.isEmpty()) {
+      sliceScheduled = true;
+      loop.schedule(Math.max(0, nextSliceNanos - loop.getNanoTime()), this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long startNanos = loop.getNanoTime();
+    long durationNanos = 0;
+    while (durationNanos < SLICE_NANOS && !waitingQueues.isEmpty()) {
+      waitingQueues.removeLast().forwardInput();
+      durationNanos = loop.getNanoTime() - startNanos;
+    }
+    long delayNanos = Math.min(DELAY_PER_SLICE_DURATION * durationNanos, MAX_DELAY_NANOS);
+    nextSliceNanos = startNanos + durationNanos + delayNanos;
+    sliceScheduled = false;
+    scheduleSlice();
+  }
+
+  /** Precedes the TLS handler of one connection, and removes itself after the handshake. */
+  private final class InputQueue extends ChannelInboundHandlerAdapter {
+    private final Channel channel;
+    private final Future<?> handshake;
+    private final Queue<ByteBuf> buffers = new ArrayDeque<>();
+    private int byteCount;
+
+    InputQueue(Channel channel, Future<?> handshake) {
+      this.channel = channel;
+      this.handshake = handshake;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var buffer = (ByteBuf) message;
+      buffers.add(buffer);
+      byteCount += buffer.readableBytes();
+      // Below the limit, reading continues in order to detect a close by the client.
+      channel.config().setAutoRead(byteCount < MAX_QUEUED_BYTES);
+      waitingQueues.addLast(this);
+      if (waitingQueues.size() > MAX_WAITING_CONNECTIONS) {
+        var unused = waitingQueues.removeFirst().channel.close();
+      }
+      scheduleSlice();
+    }
+
+    /** The TLS handler would request more input, although reading is paused. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      waitingQueues.remove(this);
+      buffers.forEach(ByteBuf::release);
+      buffers.clear();
+    }
+
+    void forwardInput() {
+      ChannelHandlerContext context = channel.pipeline().context(this);
+      byteCount = 0;
+      channel.config().setAutoRead(true);
+      while (!buffers.isEmpty()) {
+        context.fireChannelRead(buffers.remove());
+      }
+      context.fireChannelReadComplete();
+      if (handshake.isSuccess() && !context.isRemoved()) {
+        channel.pipeline().remove(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.mailrun.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.ManualEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HandshakeLimiterTest {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final List<Channel> processedChannels = new ArrayList<>();
+  private final HandshakeLimiter limiter = new HandshakeLimiter(new BusyLoop());
+  private long handshakeCostNanos = MILLISECONDS.toNanos(1);
+  private long busyNanos;
+
+  /** Adds the processing time of handshakes to the virtual time. */
+  private final class BusyLoop implements EventLoop {
+    @Override
+    public long getNanoTime() {
+      return loop.getNanoTime() + busyNanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public ScheduledTask schedule(long delayNanos, Runnable task) {
+      return loop.schedule(delayNanos, task);
+    }
+  }
+
+  /** Returns a channel whose handshake completes when its first input is processed. */
+  private EmbeddedChannel openChannel() {
+    var channel = new EmbeddedChannel();
+    var handshake = channel.newPromise();
+    var tls =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            ((ByteBuf) message).release();
+            processedChannels.add(channel);
+            busyNanos += handshake.trySuccess() ? handshakeCostNanos : 0;
+          }
+        };
+    channel.pipeline().addLast(limiter.createHandler(channel, handshake), tls);
+    return channel;
+  }
+
+  private EmbeddedChannel beginHandshake() {
+    EmbeddedChannel channel = openChannel();
+    channel.writeInbound(Unpooled.buffer().writeByte(1));
+    return channel;
+  }
+
+  @Test
+  void usesAQuarterOfTheLoopsTimeAndServesTheNewestFirst() {
+    List<EmbeddedChannel> channels = Stream.generate(this::beginHandshake).limit(500).toList();
+    loop.advance(MILLISECONDS.toNanos(300) - 1);
+    assertThat(busyNanos).isEqualTo(MILLISECONDS.toNanos(100));
+
+    loop.advance(SECONDS.toNanos(2));
+    assertThat(processedChannels).containsExactlyElementsOf(channels.reversed());
+  }
+
+  @Test
+  void forwardsInputImmediatelyAfterTheHandshake() {
+    EmbeddedChannel channel = beginHandshake();
+    loop.advance(0);
+    channel.writeInbound(Unpooled.buffer().writeByte(2));
+    assertThat(processedChannels).containsExactly(channel, channel);
+  }
+
+  @Test
+  void releasesTheInputOfAClosedConnectionUnprocessed() {
+    EmbeddedChannel channel = openChannel();
+    ByteBuf input = Unpooled.buffer().writeByte(1);
+    channel.writeInbound(input);
+    channel.finish();
+    loop.advance(SECONDS.toNanos(1));
+    assertThat(processedChannels).isEmpty();
+    assertThat(input.refCnt()).isZero();
+  }
+
+  @Test
+  void boundsTheDelayAfterAProcessPause() {
+    handshakeCostNanos = SECONDS.toNanos(7);
+    beginHandshake();
+    beginHandshake();
+    loop.advance(MILLISECONDS.toNanos(30));
+    assertThat(processedChannels).hasSize(2);
+  }
+
+  @Test
+  void pausesReadingAtTheByteLimit() {
+    EmbeddedChannel channel = beginHandshake();
+    assertThat(channel.config().isAutoRead()).isTrue();
+    channel.writeInbound(Unpooled.buffer().writeZero(HandshakeLimiter.MAX_QUEUED_BYTES));
+    assertThat(channel.config().isAutoRead()).isFalse();
+    loop.advance(0);
+    assertThat(channel.config().isAutoRead()).isTrue();
+    assertThat(processedChannels).containsExactly(channel, channel);
+  }
+
+  @Test
+  void closesTheOldestConnectionAboveTheLimit() {
+    List<EmbeddedChannel> channels =
+        Stream.generate(this::beginHandshake)
+            .limit(HandshakeLimiter.MAX_WAITING_CONNECTIONS + 1)
+            .toList();
+    assertThat(channels).filteredOn(channel -> !channel.isOpen()).containsExactly(channels.get(0));
+  }
+}
