@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import dev.mailrun.sdk.workflow.Workflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,7 @@ final class BackupRestoreTest {
   private static final EventKey<Integer> NUMBER = EventKey.of("number", Integer.class);
   private static final EventKey<Integer> STOP = EventKey.of("stop", Integer.class);
   private static final int PAIR_COUNT = 100;
+  private static final int CLIENT_SEND_COUNT = 20;
   private static final String LARGE_PAYLOAD = '"' + "x".repeat((1 << 20) - 2) + '"';
   private static final String UNUSUAL_RUN_ID = "a/b %2F ü";
 
@@ -197,8 +199,7 @@ final class BackupRestoreTest {
     assertThat(http.readAllPages("/v1/dead-letters", "deadLetters"))
         .extracting(letter -> letter.path("runId").asText())
         .containsExactly("closed");
-    assertThat(http.readAllPages("/v1/runs", "runs"))
-        .hasSize(2 * PAIR_COUNT + SLEEP_SECONDS.size() + 3);
+    assertThat(http.readAllPages("/v1/runs?workflow=producer", "runs")).hasSize(PAIR_COUNT);
   }
 
   @Test
@@ -230,6 +231,31 @@ final class BackupRestoreTest {
     TestInstallation.Result result = target.runCommand("restore", truncated.toString());
     assertThat(result.exitCode()).isEqualTo(ExitCode.FAILED);
     assertThat(result.error()).contains("is incomplete or corrupt");
+  }
+
+  @Test
+  void deliveriesWaitForTheConfirmationAndClientsDoNot() throws Exception {
+    TestHttp http = target.getHttp(0);
+    String path = "/v1/backups/b0";
+    targetClient.start("receiver", "absent", 0);
+    Workflow<Integer, Long> sender = (context, number) -> context.send("receiver", NUMBER, number);
+    try (Worker worker =
+        Worker.builder(ConnectionOptions.of(target.getClientAddresses()))
+            .register(WorkflowDefinition.of("sender", Integer.class, sender))
+            .start()) {
+      assertThat(worker.awaitAttached(TestCluster.TIMEOUT)).isTrue();
+      assertThat(http.requestWithRetry("PUT", path, "").status()).isEqualTo(200);
+      targetClient.start("sender", "sender", 1);
+      TestCluster.waitUntil(
+          "the send is committed",
+          () -> !http.get("/v1/runs/sender/history").json().path("entries").isEmpty());
+      for (int index = 0; index < CLIENT_SEND_COUNT; index++) {
+        assertThat(targetClient.send("receiver", NUMBER, 0)).isInstanceOf(SendResult.Accepted.class);
+      }
+      assertThat(http.post(path + "/snapshot", "").status()).isEqualTo(200);
+      assertThat(http.post(path + "/confirm", "").status()).isEqualTo(200);
+      assertThat(awaitResult("sender", Long.class)).isEqualTo(CLIENT_SEND_COUNT + 1);
+    }
   }
 
   @Test
