@@ -1,78 +1,142 @@
 // The buttons and dialogs that change a run or a dead letter.
 
 import {encodeHeaderValue, postJson, requestJson} from './api.js';
-import {createAlert, createButton, createElement, createField, createName, showNotice} from './dom.js';
+import {
+  createAlert,
+  createButton,
+  createElement,
+  createField,
+  createName,
+  showNotice,
+} from './dom.js';
 
 const REFERENCE_ID_BYTES = 8;
 
 export function createRunActions(run, reload) {
   const path = ['v1', 'runs', run.runId];
-  const createStopButton = (action, label, explanation) => createButton(label, () => openDialog({
-    title: [`${label} `, createName(run.runId)],
-    explanation,
-    fields: [createInput('Reason', 'reason')],
-    submitLabel: `${label} run`,
-    submit: ({reason}) => postJson([...path, action], {reason}).then(describeOutcome),
-  }, reload), 'danger');
+  const createStopButton = (action, label, explanation) =>
+    createButton(
+      label,
+      () =>
+        openDialog(
+          {
+            title: [`${label} `, createName(run.runId)],
+            explanation,
+            fields: [createInput('Reason', 'reason')],
+            submitLabel: `${label} run`,
+            submit: ({reason}) => postJson([...path, action], {reason}).then(describeOutcome),
+          },
+          reload,
+        ),
+      'danger',
+    );
   const resumeDialog = {
     title: ['Resume ', createName(run.runId)],
     explanation: 'A worker runs the handler again now.',
     submitLabel: 'Resume run',
     submit: () => postJson([...path, 'resume']).then(describeOutcome),
   };
-  return run.closedAt != null ? [] : [
-    createButton('Send event', () => openSendDialog(run, reload), 'primary'),
-    run.status === 'parked' && createButton('Resume', () => openDialog(resumeDialog, reload)),
-    createStopButton('cancel', 'Cancel', 'The mailbox closes at once, and the handler may run compensation steps.'),
-    createStopButton('terminate', 'Terminate', 'The run closes without running its handler again.'),
-  ];
+  return run.closedAt != null
+    ? []
+    : [
+        createButton('Send event', () => openSendDialog(run, reload), 'primary'),
+        run.status === 'parked' && createButton('Resume', () => openDialog(resumeDialog, reload)),
+        createStopButton(
+          'cancel',
+          'Cancel',
+          'The mailbox closes at once, and the handler may run compensation steps.',
+        ),
+        createStopButton(
+          'terminate',
+          'Terminate',
+          'The run closes without running its handler again.',
+        ),
+      ];
 }
 
 export function createDeadLetterActions(runId, event, reload) {
   const path = ['v1', 'dead-letters', runId, event.sequence];
-  const createTitle = (verb) => [`${verb} `, createName(event.name), ` #${event.sequence} of `, createName(runId)];
-  const resend = () => openDialog({
-    title: createTitle('Re-send'),
-    explanation: 'The event goes to another run under its reference ID, and is then acknowledged.',
-    fields: [
-      createInput('Target run ID', 'runId', {required: true}),
-      createInput('Workflow to start if that run does not exist', 'workflow'),
-    ],
-    submitLabel: 'Re-send event',
-    submit: ({runId: targetRunId, workflow}) =>
-      postJson([...path, 'resend'], {runId: targetRunId, startWorkflow: workflow || undefined}).then(describeOutcome),
-  }, reload);
-  const acknowledge = () => openDialog({
-    title: createTitle('Acknowledge'),
-    explanation: 'The event leaves the dead letters, and expires with its run.',
-    submitLabel: 'Acknowledge event',
-    submit: () => postJson([...path, 'acknowledge']).then(describeOutcome),
-  }, reload);
-  return createElement('div.actions', {}, createButton('Re-send', resend), createButton('Acknowledge', acknowledge));
+  const createTitle = (verb) => [
+    `${verb} `,
+    createName(event.name),
+    ` #${event.sequence} of `,
+    createName(runId),
+  ];
+  const resend = () =>
+    openDialog(
+      {
+        title: createTitle('Re-send'),
+        explanation:
+          'The event goes to another run under its reference ID, and is then acknowledged.',
+        fields: [
+          createInput('Target run ID', 'runId', {required: true}),
+          createInput('Workflow to start if that run does not exist', 'workflow'),
+        ],
+        submitLabel: 'Re-send event',
+        submit: ({runId: targetRunId, workflow}) =>
+          postJson([...path, 'resend'], {
+            runId: targetRunId,
+            startWorkflow: workflow || undefined,
+          }).then(describeOutcome),
+      },
+      reload,
+    );
+  const acknowledge = () =>
+    openDialog(
+      {
+        title: createTitle('Acknowledge'),
+        explanation: 'The event leaves the dead letters, and expires with its run.',
+        submitLabel: 'Acknowledge event',
+        submit: () => postJson([...path, 'acknowledge']).then(describeOutcome),
+      },
+      reload,
+    );
+  return createElement(
+    'div.actions',
+    {},
+    createButton('Re-send', resend),
+    createButton('Acknowledge', acknowledge),
+  );
 }
 
 /** The reference ID is chosen before the first attempt, so that submitting again adds nothing. */
 function openSendDialog(run, reload) {
   const random = crypto.getRandomValues(new Uint8Array(REFERENCE_ID_BYTES));
   const suffix = Array.from(random, (byte) => byte.toString(16).padStart(2, '0')).join('');
-  openDialog({
-    title: ['Send an event to ', createName(run.runId)],
-    fields: [
-      createInput('Event name', 'eventName', {required: true, value: run.openWait?.names[0] ?? ''}),
-      createInput('Reference ID', 'referenceId', {required: true, value: `console-${suffix}`}),
-      createInput('Content type', 'contentType', {required: true, value: 'application/json'}),
-      createField('Payload', createElement('textarea', {name: 'payload', rows: 6, value: '{}', spellcheck: false})),
-    ],
-    submitLabel: 'Send',
-    submit: ({eventName, referenceId, contentType, payload}) => {
-      if (contentType === 'application/json') {
-        // An accepted event cannot be taken back, so a syntax error is reported first.
-        JSON.parse(payload);
-      }
-      const headers = {'Idempotency-Key': encodeHeaderValue(referenceId), 'Content-Type': contentType};
-      return requestJson(['v1', 'runs', run.runId, 'events', eventName], {method: 'POST', headers, body: payload}).then(describeOutcome);
+  openDialog(
+    {
+      title: ['Send an event to ', createName(run.runId)],
+      fields: [
+        createInput('Event name', 'eventName', {
+          required: true,
+          value: run.openWait?.names[0] ?? '',
+        }),
+        createInput('Reference ID', 'referenceId', {required: true, value: `console-${suffix}`}),
+        createInput('Content type', 'contentType', {required: true, value: 'application/json'}),
+        createField(
+          'Payload',
+          createElement('textarea', {name: 'payload', rows: 6, value: '{}', spellcheck: false}),
+        ),
+      ],
+      submitLabel: 'Send',
+      submit: ({eventName, referenceId, contentType, payload}) => {
+        if (contentType === 'application/json') {
+          // An accepted event cannot be taken back, so a syntax error is reported first.
+          JSON.parse(payload);
+        }
+        const headers = {
+          'Idempotency-Key': encodeHeaderValue(referenceId),
+          'Content-Type': contentType,
+        };
+        return requestJson(['v1', 'runs', run.runId, 'events', eventName], {
+          method: 'POST',
+          headers,
+          body: payload,
+        }).then(describeOutcome);
+      },
     },
-  }, reload);
+    reload,
+  );
 }
 
 function describeOutcome({outcome, sequence, conflict}) {
@@ -100,15 +164,24 @@ function openDialog({title, explanation, fields = [], submitLabel, submit}, relo
       submitButton.disabled = false;
     }
   };
-  const dialog = createElement('dialog', {onclose: () => dialog.remove()}, createElement(
-    'form',
-    {onsubmit},
-    createElement('h2', {}, title),
-    explanation && createElement('p.muted', {}, explanation),
-    fields,
-    status,
-    createElement('div.actions', {}, createButton('Close', () => dialog.close()), submitButton),
-  ));
+  const dialog = createElement(
+    'dialog',
+    {onclose: () => dialog.remove()},
+    createElement(
+      'form',
+      {onsubmit},
+      createElement('h2', {}, title),
+      explanation && createElement('p.muted', {}, explanation),
+      fields,
+      status,
+      createElement(
+        'div.actions',
+        {},
+        createButton('Close', () => dialog.close()),
+        submitButton,
+      ),
+    ),
+  );
   document.body.append(dialog);
   dialog.showModal();
 }

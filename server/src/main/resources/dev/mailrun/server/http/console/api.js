@@ -23,8 +23,11 @@ export async function sendRequest(segments, {method = 'GET', query = {}, headers
   const parameters = Object.entries(query)
     .filter(([, value]) => value != null && value !== '')
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
-  const url = segments.map(encodeSegment).join('/') + (parameters.length ? `?${parameters.join('&')}` : '');
-  const authorization = hasToken() && {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`};
+  const url =
+    segments.map(encodeSegment).join('/') + (parameters.length ? `?${parameters.join('&')}` : '');
+  const authorization = hasToken() && {
+    Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+  };
   const request = new Request(url, {
     method,
     body,
@@ -42,7 +45,9 @@ export async function sendRequest(segments, {method = 'GET', query = {}, headers
   if (response.status === 401) {
     dispatchEvent(new Event('unauthenticated'));
   }
-  const problem = await response.json().catch(() => ({detail: 'Unexpected answer', code: response.status}));
+  const problem = await response
+    .json()
+    .catch(() => ({detail: 'Unexpected answer', code: response.status}));
   throw new Error(`${problem.detail} (${problem.code})`);
 }
 
@@ -63,7 +68,9 @@ export function encodeHeaderValue(text) {
 
 /** Keeps the source of a number that a double would change, such as a 64-bit ID in a payload. */
 function keepDigits(key, value, context) {
-  return typeof value === 'number' && String(value) !== context.source ? JSON.rawJSON(context.source) : value;
+  return typeof value === 'number' && String(value) !== context.source
+    ? JSON.rawJSON(context.source)
+    : value;
 }
 
 function encodeSegment(segment) {

@@ -3,8 +3,15 @@
 import {requestJson} from './api.js';
 import {createChart} from './chart.js';
 import {
-  createAlert, createBadge, createCard, createElement, createHeading, createName, createSvgElement,
-  createTable, getTone,
+  createAlert,
+  createBadge,
+  createCard,
+  createElement,
+  createHeading,
+  createName,
+  createSvgElement,
+  createTable,
+  getTone,
 } from './dom.js';
 import {formatDuration, formatNumber, formatSize} from './format.js';
 import {computeQuantile, computeRate, scrapeMetrics} from './metrics.js';
@@ -22,8 +29,18 @@ const CHARTS = [
     series: {accepted: 'accepted', duplicate: 'duplicate', refused: 'refused'},
     format: formatNumber,
   },
-  {title: 'Send latency', scope: 'this node', series: {p50: 'ackP50', p99: 'ackP99'}, format: formatDuration},
-  {title: 'Timer lateness', scope: 'this node', series: {p50: 'timerP50', p99: 'timerP99'}, format: formatDuration},
+  {
+    title: 'Send latency',
+    scope: 'this node',
+    series: {p50: 'ackP50', p99: 'ackP99'},
+    format: formatDuration,
+  },
+  {
+    title: 'Timer lateness',
+    scope: 'this node',
+    series: {p50: 'timerP50', p99: 'timerP99'},
+    format: formatDuration,
+  },
 ];
 
 const NODE_COLUMNS = {
@@ -48,7 +65,10 @@ export async function createClusterView({signal}) {
       return;
     }
     try {
-      const [cluster, metrics] = await Promise.all([requestJson(['v1', 'cluster']), scrapeMetrics()]);
+      const [cluster, metrics] = await Promise.all([
+        requestJson(['v1', 'cluster']),
+        scrapeMetrics(),
+      ]);
       if (previousMetrics) {
         addSample(cluster, previousMetrics, metrics);
       }
@@ -72,7 +92,11 @@ function addSample(cluster, previous, current) {
     load: cluster.partitions.reduce((sum, partition) => sum + partition.load, 0),
     accepted: computeRate(previous, current, /^mailrun_sends_total\{outcome="accepted"/),
     duplicate: computeRate(previous, current, /^mailrun_sends_total\{outcome="duplicate"/),
-    refused: computeRate(previous, current, /^mailrun_sends_total\{outcome="(?!accepted|duplicate)/),
+    refused: computeRate(
+      previous,
+      current,
+      /^mailrun_sends_total\{outcome="(?!accepted|duplicate)/,
+    ),
     ackP50: computeQuantile(previous, current, 'mailrun_send_ack', 0.5),
     ackP99: computeQuantile(previous, current, 'mailrun_send_ack', 0.99),
     timerP50: computeQuantile(previous, current, 'mailrun_timer_lateness', 0.5),
@@ -84,9 +108,13 @@ function createSections(cluster, gauges) {
   const {nodes, partitions} = cluster;
   const liveNodeCount = nodes.filter((node) => node.state !== 'dead').length;
   const healthyCount = partitions.filter((partition) => partition.health === 'healthy').length;
-  const createGauge = (label, name) => createTile(label, formatNumber(gauges.get(name) ?? 0), 'this node');
+  const createGauge = (label, name) =>
+    createTile(label, formatNumber(gauges.get(name) ?? 0), 'this node');
   return [
-    createHeading(['Cluster', createBadge(getHealth(cluster))], createElement('span.muted', {}, createName(cluster.clusterId))),
+    createHeading(
+      ['Cluster', createBadge(getHealth(cluster))],
+      createElement('span.muted', {}, createName(cluster.clusterId)),
+    ),
     createElement(
       'div.tiles',
       {},
@@ -97,8 +125,15 @@ function createSections(cluster, gauges) {
       createGauge('Parked runs', 'mailrun_parked_runs'),
       createGauge('Dead letters', 'mailrun_dead_letters'),
     ),
-    createElement('div.charts', {}, CHARTS.map((chart) => createChart(chart, samples))),
-    createCard(['Partitions', createElement('small', {}, `replication factor ${cluster.replicationFactor}`)], createSlotMap(partitions)),
+    createElement(
+      'div.charts',
+      {},
+      CHARTS.map((chart) => createChart(chart, samples)),
+    ),
+    createCard(
+      ['Partitions', createElement('small', {}, `replication factor ${cluster.replicationFactor}`)],
+      createSlotMap(partitions),
+    ),
     createNodeCard(nodes),
   ];
 }
@@ -107,27 +142,53 @@ function getHealth({nodes, partitions, controllerAvailable, settled}) {
   if (partitions.some(({health}) => health === 'unavailable')) {
     return 'unavailable';
   }
-  if (!controllerAvailable || nodes.some(({state}) => state === 'dead') || partitions.some(({health}) => health !== 'healthy')) {
+  if (
+    !controllerAvailable ||
+    nodes.some(({state}) => state === 'dead') ||
+    partitions.some(({health}) => health !== 'healthy')
+  ) {
     return 'degraded';
   }
   return settled ? 'healthy' : 'rebalancing';
 }
 
 function createTile(label, value, scope) {
-  return createElement('div.card.tile', {}, createElement('span', {}, label), createElement('b', {}, value), createElement('small', {}, scope));
+  return createElement(
+    'div.card.tile',
+    {},
+    createElement('span', {}, label),
+    createElement('b', {}, value),
+    createElement('small', {}, scope),
+  );
 }
 
 function createSlotMap(partitions) {
-  const bars = partitions.map(({id, firstSlot, endSlot, health, leaderNodeId, replicaNodeIds}) => createSvgElement(
-    'rect',
-    {class: getTone(health), x: firstSlot, width: (endSlot - firstSlot) * 0.97, height: 1},
-    createSvgElement('title', {}, `Partition ${id}: ${health}, slots ${firstSlot}–${endSlot - 1}, leader ${leaderNodeId || 'unknown'}, replicas ${replicaNodeIds.join(', ')}`),
-  ));
-  return createSvgElement('svg', {class: 'slots', viewBox: `0 0 ${SLOT_COUNT} 1`, preserveAspectRatio: 'none'}, bars);
+  const bars = partitions.map(({id, firstSlot, endSlot, health, leaderNodeId, replicaNodeIds}) =>
+    createSvgElement(
+      'rect',
+      {class: getTone(health), x: firstSlot, width: (endSlot - firstSlot) * 0.97, height: 1},
+      createSvgElement(
+        'title',
+        {},
+        `Partition ${id}: ${health}, slots ${firstSlot}–${endSlot - 1}, leader ${leaderNodeId || 'unknown'}, replicas ${replicaNodeIds.join(', ')}`,
+      ),
+    ),
+  );
+  return createSvgElement(
+    'svg',
+    {class: 'slots', viewBox: `0 0 ${SLOT_COUNT} 1`, preserveAspectRatio: 'none'},
+    bars,
+  );
 }
 
 function createNodeCard(nodes) {
-  const shown = nodes.toSorted((first, second) => (first.state === 'active') - (second.state === 'active')).slice(0, MAX_NODE_ROWS);
-  const remark = shown.length < nodes.length && `${shown.length} of ${nodes.length}, inactive ones first`;
-  return createCard(['Nodes', createElement('small', {}, remark)], createTable(NODE_COLUMNS, shown));
+  const shown = nodes
+    .toSorted((first, second) => (first.state === 'active') - (second.state === 'active'))
+    .slice(0, MAX_NODE_ROWS);
+  const remark =
+    shown.length < nodes.length && `${shown.length} of ${nodes.length}, inactive ones first`;
+  return createCard(
+    ['Nodes', createElement('small', {}, remark)],
+    createTable(NODE_COLUMNS, shown),
+  );
 }

@@ -10,13 +10,20 @@ export async function createDeadLetterView({reload}) {
   const columns = {
     Run: (letter) => createRunLink(letter.runId),
     Workflow: (letter) => createName(letter.workflow),
-    Event: (letter) => [createName(letter.name), ` #${letter.sequence}`, createEventPayload(letter.runId, letter.sequence)],
+    Event: (letter) => [
+      createName(letter.name),
+      ` #${letter.sequence}`,
+      createEventPayload(letter.runId, letter.sequence),
+    ],
     'Reference ID': (letter) => createName(letter.referenceId),
     'Accepted (UTC)': (letter) => formatTime(letter.acceptedAt),
     Actions: (letter) => createDeadLetterActions(letter.runId, letter, reload),
   };
   const table = await createPagedTable({
-    segments: ['v1', 'dead-letters'], field: 'deadLetters', columns, emptyMessage: 'There are no dead letters.',
+    segments: ['v1', 'dead-letters'],
+    field: 'deadLetters',
+    columns,
+    emptyMessage: 'There are no dead letters.',
   });
   const explanation = 'Accepted events that no handler acted on before their run closed';
   return [createHeading('Dead letters', createElement('span.muted', {}, explanation)), table];

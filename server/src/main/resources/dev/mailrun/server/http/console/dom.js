@@ -73,7 +73,11 @@ export function createTable(columns, items) {
     'table',
     {},
     createElement('thead', {}, createElement('tr', {}, titles)),
-    createElement('tbody', {}, items.map((item) => createRow(columns, item))),
+    createElement(
+      'tbody',
+      {},
+      items.map((item) => createRow(columns, item)),
+    ),
   );
 }
 

@@ -1,8 +1,18 @@
 // Formats quantities. Times are shown in UTC, as the command line shows them.
 
 const NUMBER_FORMAT = new Intl.NumberFormat('en', {maximumFractionDigits: 1});
-const DURATION_UNITS = [[86_400_000, 'd'], [3_600_000, 'h'], [60_000, 'min'], [1000, 's']];
-const SIZE_UNITS = [[2 ** 40, 'TiB'], [2 ** 30, 'GiB'], [2 ** 20, 'MiB'], [2 ** 10, 'KiB']];
+const DURATION_UNITS = [
+  [86_400_000, 'd'],
+  [3_600_000, 'h'],
+  [60_000, 'min'],
+  [1000, 's'],
+];
+const SIZE_UNITS = [
+  [2 ** 40, 'TiB'],
+  [2 ** 30, 'GiB'],
+  [2 ** 20, 'MiB'],
+  [2 ** 10, 'KiB'],
+];
 
 export function formatNumber(value) {
   return NUMBER_FORMAT.format(value);

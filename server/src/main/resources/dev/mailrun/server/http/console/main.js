@@ -35,8 +35,11 @@ async function showView() {
     link.ariaCurrent = link.hash === section ? 'page' : null;
   }
   main.replaceChildren(createElement('p.placeholder', {}, 'Loading…'));
-  const content = await create({parameters: new URLSearchParams(query.join('?')), signal, reload: showView})
-    .catch((error) => [createAlert(error.message)]);
+  const content = await create({
+    parameters: new URLSearchParams(query.join('?')),
+    signal,
+    reload: showView,
+  }).catch((error) => [createAlert(error.message)]);
   if (!signal.aborted) {
     main.replaceChildren(...content.filter(Boolean));
   }
@@ -48,20 +51,32 @@ function showSignIn() {
     return;
   }
   beginView();
-  const token = createElement('input', {name: 'token', type: 'password', required: true, autocomplete: 'off'});
+  const token = createElement('input', {
+    name: 'token',
+    type: 'password',
+    required: true,
+    autocomplete: 'off',
+  });
   const status = createElement('div');
   const onsubmit = (event) => {
     event.preventDefault();
     signIn(token.value.trim()).catch((error) => status.replaceChildren(createAlert(error.message)));
   };
-  const hint = 'A token with the read right shows everything. Sending needs the send right, and other changes need admin.';
-  main.replaceChildren(createElement('form', {id: 'sign-in', onsubmit}, createCard(
-    'Sign in',
-    createElement('p.muted', {}, hint),
-    createField('Access token', token),
-    status,
-    createElement('button.primary', {}, 'Sign in'),
-  )));
+  const hint =
+    'A token with the read right shows everything. Sending needs the send right, and other changes need admin.';
+  main.replaceChildren(
+    createElement(
+      'form',
+      {id: 'sign-in', onsubmit},
+      createCard(
+        'Sign in',
+        createElement('p.muted', {}, hint),
+        createField('Access token', token),
+        status,
+        createElement('button.primary', {}, 'Sign in'),
+      ),
+    ),
+  );
   token.focus();
 }
 

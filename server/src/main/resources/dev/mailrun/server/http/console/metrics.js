@@ -14,7 +14,10 @@ export async function scrapeMetrics() {
 
 /** Returns the increase per second of all counters that match `pattern`. */
 export function computeRate(previous, current, pattern) {
-  const increase = listIncreases(previous, current, pattern).reduce((sum, entry) => sum + entry.increase, 0);
+  const increase = listIncreases(previous, current, pattern).reduce(
+    (sum, entry) => sum + entry.increase,
+    0,
+  );
   return (increase * 1000) / (current.time - previous.time);
 }
 
@@ -30,7 +33,9 @@ export function computeQuantile(previous, current, timerName, quantile) {
   for (const {match, increase} of buckets.slice(0, -1)) {
     const bound = Number(match[1]) * 1000;
     if (increase >= rank) {
-      return lower.bound + ((bound - lower.bound) * (rank - lower.count)) / (increase - lower.count);
+      return (
+        lower.bound + ((bound - lower.bound) * (rank - lower.count)) / (increase - lower.count)
+      );
     }
     lower = {bound, count: increase};
   }

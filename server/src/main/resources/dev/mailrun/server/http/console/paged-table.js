@@ -1,7 +1,14 @@
 // A table that is filled from a paged list of the API.
 
 import {requestJson} from './api.js';
-import {createAlert, createButton, createCard, createElement, createRow, createTable} from './dom.js';
+import {
+  createAlert,
+  createButton,
+  createCard,
+  createElement,
+  createRow,
+  createTable,
+} from './dom.js';
 
 const PAGE_SIZE = 50;
 const MAX_REQUESTS_PER_PAGE = 20;
@@ -15,8 +22,14 @@ export async function createPagedTable({segments, query = {}, field, columns, em
   // The API may answer with a short or empty page although more items follow.
   async function fillPage() {
     const rowLimit = rows.childElementCount + PAGE_SIZE;
-    for (let count = 0; count < MAX_REQUESTS_PER_PAGE && pageToken !== null && rows.childElementCount < rowLimit; count++) {
-      const page = await requestJson(segments, {query: {...query, pageToken, pageSize: rowLimit - rows.childElementCount}});
+    for (
+      let count = 0;
+      count < MAX_REQUESTS_PER_PAGE && pageToken !== null && rows.childElementCount < rowLimit;
+      count++
+    ) {
+      const page = await requestJson(segments, {
+        query: {...query, pageToken, pageSize: rowLimit - rows.childElementCount},
+      });
       rows.append(...page[field].map((item) => createRow(columns, item)));
       pageToken = page.nextPageToken ?? null;
     }
@@ -24,9 +37,15 @@ export async function createPagedTable({segments, query = {}, field, columns, em
 
   async function loadPage() {
     footer.replaceChildren('Loading…');
-    const alerts = await fillPage().then(() => [], (error) => [createAlert(error.message)]);
+    const alerts = await fillPage().then(
+      () => [],
+      (error) => [createAlert(error.message)],
+    );
     const summary = rows.hasChildNodes() ? `${rows.childElementCount} in total` : emptyMessage;
-    footer.replaceChildren(...alerts, pageToken === null ? summary : createButton('Load more', loadPage));
+    footer.replaceChildren(
+      ...alerts,
+      pageToken === null ? summary : createButton('Load more', loadPage),
+    );
   }
 
   await loadPage();

@@ -11,7 +11,9 @@ export function createEventPayload(runId, sequence) {
   const content = createElement('div');
   const ontoggle = async ({newState}) => {
     if (newState === 'open') {
-      content.replaceChildren(await fetchPayload(runId, sequence).catch((error) => createAlert(error.message)));
+      content.replaceChildren(
+        await fetchPayload(runId, sequence).catch((error) => createAlert(error.message)),
+      );
     }
   };
   return createElement('details', {ontoggle}, createElement('summary', {}, 'Payload'), content);
@@ -21,7 +23,10 @@ export function createEventPayload(runId, sequence) {
 export function createEmbeddedPayload(owner, field) {
   const base64 = owner[`${field}Base64`];
   if (base64) {
-    return createBytesView(Uint8Array.from(atob(base64), (character) => character.charCodeAt(0)), owner[`${field}ContentType`]);
+    return createBytesView(
+      Uint8Array.from(atob(base64), (character) => character.charCodeAt(0)),
+      owner[`${field}ContentType`],
+    );
   }
   return owner[field] == null ? null : createTextView(JSON.stringify(owner[field], null, 2));
 }
@@ -38,7 +43,10 @@ export function createTextView(text) {
 
 async function fetchPayload(runId, sequence) {
   const response = await sendRequest(['v1', 'runs', runId, 'events', sequence, 'payload']);
-  return createBytesView(new Uint8Array(await response.arrayBuffer()), response.headers.get('Content-Type'));
+  return createBytesView(
+    new Uint8Array(await response.arrayBuffer()),
+    response.headers.get('Content-Type'),
+  );
 }
 
 function createBytesView(bytes, contentType) {

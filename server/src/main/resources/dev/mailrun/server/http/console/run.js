@@ -2,22 +2,44 @@
 
 import {createRunActions} from './actions.js';
 import {requestJson} from './api.js';
-import {createBadge, createButton, createCard, createElement, createHeading, createName, createRunLink} from './dom.js';
+import {
+  createBadge,
+  createButton,
+  createCard,
+  createElement,
+  createHeading,
+  createName,
+  createRunLink,
+} from './dom.js';
 import {formatNumber, formatTime} from './format.js';
 import {createEmbeddedPayload} from './payload.js';
 import {createFailure, createTimeline, describeWait} from './timeline.js';
 
 export async function createRunView({parameters, reload}) {
   const run = await requestJson(['v1', 'runs', parameters.get('id') ?? '']);
-  const actions = createElement('div.actions', {}, createButton('Refresh', reload), createRunActions(run, reload));
-  const values = [['Input', 'input'], ['Status value', 'customStatus'], ['Result', 'result']]
+  const actions = createElement(
+    'div.actions',
+    {},
+    createButton('Refresh', reload),
+    createRunActions(run, reload),
+  );
+  const values = [
+    ['Input', 'input'],
+    ['Status value', 'customStatus'],
+    ['Result', 'result'],
+  ]
     .map(([title, field]) => [title, createEmbeddedPayload(run, field)])
     .filter(([, content]) => content)
     .map(([title, content]) => createCard(title, content));
   const cause = run.failure && createCard('Cause', createFailure(run.failure));
   return [
     createHeading([createName(run.runId), createBadge(run.status)], actions),
-    createElement('div.columns', {}, await createTimeline(run, reload), createElement('div.stack', {}, cause, createDetails(run), values)),
+    createElement(
+      'div.columns',
+      {},
+      await createTimeline(run, reload),
+      createElement('div.stack', {}, cause, createDetails(run), values),
+    ),
   ];
 }
 
@@ -34,7 +56,17 @@ function createDetails(run) {
     ['Parent', run.parentRunId && createRunLink(run.parentRunId)],
     ['Follow-up', run.followUpRunId && createRunLink(run.followUpRunId)],
   ];
-  return createCard('Details', createElement('dl', {}, details.filter(([, value]) => value).flatMap(
-    ([term, value]) => [createElement('dt', {}, term), createElement('dd', {}, value)],
-  )));
+  return createCard(
+    'Details',
+    createElement(
+      'dl',
+      {},
+      details
+        .filter(([, value]) => value)
+        .flatMap(([term, value]) => [
+          createElement('dt', {}, term),
+          createElement('dd', {}, value),
+        ]),
+    ),
+  );
 }

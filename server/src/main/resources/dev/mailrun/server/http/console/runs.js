@@ -1,6 +1,13 @@
 // The run search. Its filter is part of the URL, so a search can be shared.
 
-import {createBadge, createElement, createField, createHeading, createName, createRunLink} from './dom.js';
+import {
+  createBadge,
+  createElement,
+  createField,
+  createHeading,
+  createName,
+  createRunLink,
+} from './dom.js';
 import {formatTime} from './format.js';
 import {createPagedTable} from './paged-table.js';
 
@@ -31,15 +38,24 @@ export async function createRunListView({parameters, reload}) {
     query[ageMs < 0 ? 'startedAfter' : 'startedBefore'] = Date.now() - Math.abs(ageMs);
   }
   const table = await createPagedTable({
-    segments: ['v1', 'runs'], query, field: 'runs', columns: COLUMNS, emptyMessage: 'No run matches.',
+    segments: ['v1', 'runs'],
+    query,
+    field: 'runs',
+    columns: COLUMNS,
+    emptyMessage: 'No run matches.',
   });
   return [createHeading('Runs'), createFilter(parameters, reload), table];
 }
 
 function createFilter(parameters, reload) {
-  const createSelect = (name, values) => createElement('select', {name}, ['', ...values].map(
-    (value) => createElement('option', {value, selected: value === parameters.get(name)}, value || 'any'),
-  ));
+  const createSelect = (name, values) =>
+    createElement(
+      'select',
+      {name},
+      ['', ...values].map((value) =>
+        createElement('option', {value, selected: value === parameters.get(name)}, value || 'any'),
+      ),
+    );
   const onsubmit = (event) => {
     event.preventDefault();
     history.pushState(null, '', `#/runs?${new URLSearchParams(new FormData(event.target))}`);
@@ -48,7 +64,14 @@ function createFilter(parameters, reload) {
   return createElement(
     'form.filter',
     {onsubmit},
-    createField('Workflow', createElement('input', {name: 'workflow', value: parameters.get('workflow') ?? '', placeholder: 'any'})),
+    createField(
+      'Workflow',
+      createElement('input', {
+        name: 'workflow',
+        value: parameters.get('workflow') ?? '',
+        placeholder: 'any',
+      }),
+    ),
     createField('Status', createSelect('status', STATUSES)),
     createField('Started', createSelect('started', [...AGES_MS.keys()])),
     createElement('button.primary', {}, 'Search'),

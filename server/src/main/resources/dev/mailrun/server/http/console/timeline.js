@@ -2,9 +2,23 @@
 
 import {createDeadLetterActions} from './actions.js';
 import {requestJson} from './api.js';
-import {createAlert, createBadge, createButton, createCard, createElement, createName, createRunLink, getTone} from './dom.js';
+import {
+  createAlert,
+  createBadge,
+  createButton,
+  createCard,
+  createElement,
+  createName,
+  createRunLink,
+  getTone,
+} from './dom.js';
 import {formatDuration, formatTime} from './format.js';
-import {createDisclosure, createEmbeddedPayload, createEventPayload, createTextView} from './payload.js';
+import {
+  createDisclosure,
+  createEmbeddedPayload,
+  createEventPayload,
+  createTextView,
+} from './payload.js';
 
 const PAGE_SIZE = 200;
 
@@ -16,15 +30,26 @@ export async function createTimeline(run, reload) {
 
   async function loadPages() {
     footer.replaceChildren('Loading…');
-    const results = await Promise.allSettled([mailbox, history].map((source) => loadPage(run.runId, source)));
-    const alerts = results.filter(({reason}) => reason).map(({reason}) => createAlert(reason.message));
+    const results = await Promise.allSettled(
+      [mailbox, history].map((source) => loadPage(run.runId, source)),
+    );
+    const alerts = results
+      .filter(({reason}) => reason)
+      .map(({reason}) => createAlert(reason.message));
     list.replaceChildren(...mergeItems(run, mailbox, history, reload).map(createListItem));
     const complete = mailbox.pageToken === null && history.pageToken === null;
-    footer.replaceChildren(...alerts, complete ? describeOmissions(run) : createButton('Load more', loadPages));
+    footer.replaceChildren(
+      ...alerts,
+      complete ? describeOmissions(run) : createButton('Load more', loadPages),
+    );
   }
 
   await loadPages();
-  const lanes = createElement('div.lanes', {}, ['Time (UTC)', 'Mailbox', 'Handler'].map((title) => createElement('span', {}, title)));
+  const lanes = createElement(
+    'div.lanes',
+    {},
+    ['Time (UTC)', 'Mailbox', 'Handler'].map((title) => createElement('span', {}, title)),
+  );
   return createCard('Timeline', lanes, list, footer);
 }
 
@@ -34,8 +59,17 @@ export function describeWait({names, deadline}) {
 }
 
 export function createFailure({type, message, stackTrace}) {
-  const text = createElement('p.failure', {}, createElement('bdi', {}, [type, message].filter(Boolean).join(': ')));
-  return createElement('div', {}, text, createDisclosure('Stack trace', stackTrace && createTextView(stackTrace)));
+  const text = createElement(
+    'p.failure',
+    {},
+    createElement('bdi', {}, [type, message].filter(Boolean).join(': ')),
+  );
+  return createElement(
+    'div',
+    {},
+    text,
+    createDisclosure('Stack trace', stackTrace && createTextView(stackTrace)),
+  );
 }
 
 async function loadPage(runId, source) {
@@ -58,11 +92,13 @@ function describeOmissions(run) {
 function mergeItems(run, mailbox, history, reload) {
   const eventItems = mailbox.items.map((event) => describeEvent(run, event, history.items, reload));
   const entryItems = history.items.flatMap(describeEntry);
-  const getHorizon = (source, items) => (source.pageToken === null ? Infinity : (items.at(-1)?.time ?? 0));
+  const getHorizon = (source, items) =>
+    source.pageToken === null ? Infinity : (items.at(-1)?.time ?? 0);
   const horizon = Math.min(getHorizon(mailbox, eventItems), getHorizon(history, entryItems));
   const start = {time: run.startedAt, lane: 'handler', title: 'Run started'};
   const title = run.terminated ? 'Run terminated' : 'Run closed';
-  const end = run.closedAt == null ? [] : [{time: run.closedAt, lane: 'handler', state: run.status, title}];
+  const end =
+    run.closedAt == null ? [] : [{time: run.closedAt, lane: 'handler', state: run.status, title}];
   // The sort is stable, so within one millisecond an event precedes the outcome that it caused.
   return [start, ...eventItems, ...entryItems, ...end]
     .filter((item) => item.time <= horizon)
@@ -71,9 +107,14 @@ function mergeItems(run, mailbox, history, reload) {
 
 function describeEvent(run, event, entries, reload) {
   const state = event.acknowledged ? 'acknowledged' : event.state;
-  const missedWait = event.state !== 'read' && entries.findLast(
-    (entry) => entry.outcome === 'timeout' && entry.names?.includes(event.name) && entry.deadline <= event.acceptedAt,
-  );
+  const missedWait =
+    event.state !== 'read' &&
+    entries.findLast(
+      (entry) =>
+        entry.outcome === 'timeout' &&
+        entry.names?.includes(event.name) &&
+        entry.deadline <= event.acceptedAt,
+    );
   return {
     time: event.acceptedAt,
     lane: 'mailbox',
@@ -81,7 +122,12 @@ function describeEvent(run, event, entries, reload) {
     title: [`#${event.sequence} `, createName(event.name)],
     details: [
       createElement('p.muted', {}, 'Reference ID ', createName(event.referenceId)),
-      missedWait && createElement('p.late', {}, `Late: ${formatDuration(event.acceptedAt - missedWait.deadline)} after the deadline`),
+      missedWait &&
+        createElement(
+          'p.late',
+          {},
+          `Late: ${formatDuration(event.acceptedAt - missedWait.deadline)} after the deadline`,
+        ),
       createEventPayload(run.runId, event.sequence),
       state === 'dead_letter' && createDeadLetterActions(run.runId, event, reload),
     ],
@@ -98,16 +144,34 @@ function describeEntry(entry) {
         ...item,
         state: entry.willRetry ? 'retrying' : entry.outcome,
         title: ['Step ', createName(entry.name)],
-        details: [entry.failure && createFailure(entry.failure), createDisclosure('Result', createEmbeddedPayload(entry, 'result'))],
+        details: [
+          entry.failure && createFailure(entry.failure),
+          createDisclosure('Result', createEmbeddedPayload(entry, 'result')),
+        ],
       };
     case 'start_child':
-      return {...item, state: entry.outcome ?? 'pending', title: ['Start child ', createRunLink(entry.runId)]};
+      return {
+        ...item,
+        state: entry.outcome ?? 'pending',
+        title: ['Start child ', createRunLink(entry.runId)],
+      };
     case 'send_event':
-      return {...item, state: entry.outcome ?? 'pending', title: ['Send ', createName(entry.name), ' to ', createRunLink(entry.runId)]};
+      return {
+        ...item,
+        state: entry.outcome ?? 'pending',
+        title: ['Send ', createName(entry.name), ' to ', createRunLink(entry.runId)],
+      };
     case 'close_mailbox':
       return {...item, title: `Close the mailbox and read ${entry.events.length} events`};
     default:
-      return {...item, title: [`Record ${entry.kind} `, createName(entry.name), ` = ${JSON.stringify(entry.value)}`]};
+      return {
+        ...item,
+        title: [
+          `Record ${entry.kind} `,
+          createName(entry.name),
+          ` = ${JSON.stringify(entry.value)}`,
+        ],
+      };
   }
 }
 
@@ -120,20 +184,33 @@ function describeWaitEntry(wait) {
     lane: 'handler',
     state: wait.outcome == null ? 'waiting' : undefined,
     title: isSleep ? 'Sleep' : ['Wait ', ...describeWait({names: wait.names})],
-    details: [createElement('p.muted', {}, timeout, wait.closeOnTimeout && ', then refuse the event')],
+    details: [
+      createElement('p.muted', {}, timeout, wait.closeOnTimeout && ', then refuse the event'),
+    ],
   };
   if (wait.outcome == null) {
     return [opening];
   }
-  const outcome = {time: wait.recordedAt, lane: 'handler', state: wait.outcome, title: 'Wait ended'};
+  const outcome = {
+    time: wait.recordedAt,
+    lane: 'handler',
+    state: wait.outcome,
+    title: 'Wait ended',
+  };
   if (wait.outcome === 'timeout') {
     outcome.time = Math.max(wait.openedAt, wait.deadline);
-    Object.assign(outcome, isSleep ? {state: undefined, title: 'Sleep ended'} : {title: ['No event ', ...describeWait({names: wait.names})]});
+    Object.assign(
+      outcome,
+      isSleep
+        ? {state: undefined, title: 'Sleep ended'}
+        : {title: ['No event ', ...describeWait({names: wait.names})]},
+    );
   } else if (wait.outcome === 'event') {
     outcome.state = 'received';
-    outcome.title = wait.events.length === 1
-      ? [`Read #${wait.events[0].sequence} `, createName(wait.events[0].name)]
-      : `Read ${wait.events.length} events, #${wait.events[0].sequence} to #${wait.events.at(-1).sequence}`;
+    outcome.title =
+      wait.events.length === 1
+        ? [`Read #${wait.events[0].sequence} `, createName(wait.events[0].name)]
+        : `Read ${wait.events.length} events, #${wait.events[0].sequence} to #${wait.events.at(-1).sequence}`;
   }
   return [opening, outcome];
 }
@@ -145,6 +222,11 @@ function createListItem({time, lane, state, title, details = []}, index, items) 
     `li.${lane}.${getTone(state)}`,
     {},
     createElement('time', {}, isNewDate && createElement('small', {}, date), clock),
-    createElement('div.item', {}, createElement('div.title', {}, createElement('span', {}, title), state && createBadge(state)), details),
+    createElement(
+      'div.item',
+      {},
+      createElement('div.title', {}, createElement('span', {}, title), state && createBadge(state)),
+      details,
+    ),
   );
 }
