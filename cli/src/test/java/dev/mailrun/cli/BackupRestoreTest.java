@@ -1,6 +1,5 @@
 package dev.mailrun.cli;
 
-import dev.mailrun.sdk.workflow.Workflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.sdk.workflow.TimedOut;
 import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.nio.file.Files;
@@ -250,7 +250,8 @@ final class BackupRestoreTest {
           "the send is committed",
           () -> !http.get("/v1/runs/sender/history").json().path("entries").isEmpty());
       for (int index = 0; index < CLIENT_SEND_COUNT; index++) {
-        assertThat(targetClient.send("receiver", NUMBER, 0)).isInstanceOf(SendResult.Accepted.class);
+        assertThat(targetClient.send("receiver", NUMBER, 0))
+            .isInstanceOf(SendResult.Accepted.class);
       }
       assertThat(http.post(path + "/snapshot", "").status()).isEqualTo(200);
       assertThat(http.post(path + "/confirm", "").status()).isEqualTo(200);

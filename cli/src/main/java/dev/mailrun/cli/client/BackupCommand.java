@@ -38,6 +38,10 @@ public final class BackupCommand extends ClientCommand {
     if (Files.exists(file)) {
       throw new CommandException(file + " exists; a backup never replaces a file");
     }
+    Path directory = file.toAbsolutePath().getParent();
+    if (directory == null || !Files.isDirectory(directory)) {
+      throw new CommandException("The directory " + directory + " does not exist");
+    }
     for (int attempt = 1; ; attempt++) {
       try {
         return new BackupAttempt(client).writeBackup(file);

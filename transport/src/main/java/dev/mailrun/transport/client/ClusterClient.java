@@ -177,9 +177,16 @@ public final class ClusterClient {
       case RESULT_CODE_NOT_LEADER, RESULT_CODE_UNAVAILABLE -> {
         router.requestMapIfNewer(source, response.getMapVersion());
         // A leader's own explanation says more than the redirections of its followers.
-        boolean keepFailure = code == ResultCode.RESULT_CODE_NOT_LEADER && response.getLeaderNodeId() != 0 && !operation.lastFailure.isEmpty();
-        String failure = response.hasQueryResult() ? response.getQueryResult().getMessage() : response.getResult().getMessage();
-        retryElsewhere(operation, response.getLeaderNodeId(), keepFailure ? operation.lastFailure : failure);
+        boolean keepFailure =
+            code == ResultCode.RESULT_CODE_NOT_LEADER
+                && response.getLeaderNodeId() != 0
+                && !operation.lastFailure.isEmpty();
+        String failure =
+            response.hasQueryResult()
+                ? response.getQueryResult().getMessage()
+                : response.getResult().getMessage();
+        retryElsewhere(
+            operation, response.getLeaderNodeId(), keepFailure ? operation.lastFailure : failure);
       }
       case RESULT_CODE_UNKNOWN, RESULT_CODE_UNSPECIFIED, UNRECOGNIZED -> {
         operation.inDoubt = true;
