@@ -39,7 +39,9 @@ record PeerSample(
   /** Keeps the bounds of a faster earlier round trip, so that one slow reply widens nothing. */
   PeerSample narrow(PeerSample previous) {
     OffsetRange previousVote = previous.getVote(receiveTime);
-    if (!previousVote.overlaps(steadyOffset)) {
+    // An interrupted clock may have lagged, and its bounds would outlast its correction.
+    if (previous.status == ClockStatus.CLOCK_STATUS_INTERRUPTED
+        || !previousVote.overlaps(steadyOffset)) {
       return this;
     }
     return new PeerSample(
