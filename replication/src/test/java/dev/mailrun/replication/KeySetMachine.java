@@ -102,7 +102,7 @@ final class KeySetMachine implements StateMachine.Reloadable {
   public boolean apply(long index, long term, ByteString data) {
     assertThat(closed).isFalse();
     assertThat(announced.get(index)).isEqualTo(data);
-    if (node.applyPaused || cluster.scheduler.random.nextInt(50) == 0) {
+    if (node.applyPaused || cluster.random.nextInt(50) == 0) {
       node.process.schedule(2_000_000, replica::resumeApply);
       return false;
     }

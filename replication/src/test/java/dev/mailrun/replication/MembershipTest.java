@@ -32,12 +32,12 @@ class MembershipTest {
     moveReplica(3, 4);
     changeCount[0] = 0;
     assertThat(destroyReplica(3)).isTrue();
-    cluster.scheduler.runFor(500);
+    cluster.runFor(500);
     assertThat(changeCount[0]).isPositive();
     node.losePower();
     node.start();
     cluster.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1, 2, 3));
-    cluster.scheduler.runFor(500);
+    cluster.runFor(500);
     assertThat(node.host.listReplicas()).isEmpty();
     assertThat(node.countKeys()).isZero();
 
@@ -84,8 +84,7 @@ class MembershipTest {
     TestNode stale = cluster.getNode(3);
     stale.start();
 
-    assertThat(cluster.scheduler.runUntil(10_000, () -> cluster.listLeaders().size() > 1))
-        .isFalse();
+    assertThat(cluster.runUntil(10_000, () -> cluster.listLeaders().size() > 1)).isFalse();
     assertThat(destroyReplica(stale.id)).isTrue();
   }
 

@@ -34,7 +34,7 @@ class RandomFaultTest {
   @MethodSource("listSeeds")
   void acknowledgedCommandsSurvive(long seed) {
     cluster = TestCluster.createWithGroup(seed, NODE_COUNT);
-    random = cluster.scheduler.random;
+    random = cluster.random;
     victim = pickNode();
     cluster.messageFaultRate = random.nextBoolean() ? 0 : 0.03;
     for (int step = 0; step < 150; step++) {
@@ -66,7 +66,7 @@ class RandomFaultTest {
       if (i % 10 == 0) {
         cluster.findLeaders(KeySetMachine.getSlot(command)).forEach(m -> m.verifyRead(command));
       }
-      cluster.scheduler.runFor(random.nextInt(15));
+      cluster.runFor(random.nextInt(15));
     }
   }
 

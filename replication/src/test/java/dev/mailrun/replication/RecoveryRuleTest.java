@@ -83,7 +83,7 @@ class RecoveryRuleTest {
   @Test
   void peerRemembersTheMarkAcrossItsOwnRestart() {
     commitWithoutThirdNode();
-    cluster.scheduler.runFor(300);
+    cluster.runFor(300);
     lagging.losePower();
     lagging.start();
     restartDamaged(Damage.RESTORED_BLOCKS);
@@ -98,7 +98,7 @@ class RecoveryRuleTest {
     cluster.isolate(victim.id);
     restartDamaged(Damage.RESTORED_BLOCKS);
     for (int i = 0; i < 3; i++) {
-      cluster.scheduler.runFor(2_000);
+      cluster.runFor(2_000);
       victim.kill();
       victim.start();
     }
@@ -127,7 +127,7 @@ class RecoveryRuleTest {
     wide.writeToSlot(0, 100);
     wide.getNode(1).losePower();
     wide.getNode(2).losePower();
-    wide.scheduler.runFor(2_000);
+    wide.runFor(2_000);
     wide.heal();
     wide.block(4, 2);
     wide.getNode(2).restore(image);
@@ -143,7 +143,7 @@ class RecoveryRuleTest {
   void rollbackInPlaceWithoutAWitnessHaltsTheNodeThatDiverged() {
     cluster.isolate(lagging.id);
     cluster.write(5);
-    cluster.scheduler.runFor(300);
+    cluster.runFor(300);
     leader.kill();
     victim.kill();
     cluster.heal();
@@ -151,8 +151,7 @@ class RecoveryRuleTest {
     cluster.waitUntil(() -> !cluster.listLeaders().isEmpty());
     leader.start();
 
-    assertThatThrownBy(() -> cluster.scheduler.runFor(5_000))
-        .isInstanceOf(DivergenceException.class);
+    assertThatThrownBy(() -> cluster.runFor(5_000)).isInstanceOf(DivergenceException.class);
   }
 
   @Test
@@ -195,12 +194,12 @@ class RecoveryRuleTest {
     emptied.emptyDisk();
     emptied.start();
     five.waitForConvergence();
-    five.scheduler.runFor(300);
+    five.runFor(300);
 
     List.of(1, 2, 3).forEach(id -> five.getNode(id).kill());
     emptied.start();
     five.getNode(5).start();
-    five.scheduler.runFor(1_000);
+    five.runFor(1_000);
 
     assertThat(five.tryWrite(5_000)).isTrue();
   }

@@ -42,7 +42,7 @@ class ReplicationTest {
     single.waitForConvergence();
 
     single.findLeaders(0).getFirst().verifyRead(single.acknowledged.getLast());
-    single.scheduler.runFor(5);
+    single.runFor(5);
 
     assertThat(single.confirmedReadCount).isEqualTo(1);
   }
@@ -56,7 +56,7 @@ class ReplicationTest {
       shared.bootstrap(i + 1, new SlotRange(i * width, (i + 1) * width), List.of(1, 2, 3));
     }
     shared.waitForConvergence();
-    shared.scheduler.runFor(1_050);
+    shared.runFor(1_050);
     long syncCount = shared.getNode(1).host.getStatistics().walSyncCount();
     shared.messageCount = 0;
 
@@ -71,9 +71,9 @@ class ReplicationTest {
 
   @Test
   void idleClusterDoesNotWriteItsLog() {
-    cluster.scheduler.runFor(2_000);
+    cluster.runFor(2_000);
     long syncCount = follower.host.getStatistics().walSyncCount();
-    cluster.scheduler.runFor(10_000);
+    cluster.runFor(10_000);
     assertThat(follower.host.getStatistics().walSyncCount()).isEqualTo(syncCount);
   }
 

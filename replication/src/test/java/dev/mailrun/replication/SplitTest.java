@@ -82,7 +82,7 @@ class SplitTest {
     follower.applyPaused = true;
     follower.start();
 
-    cluster.scheduler.runFor(3_000);
+    cluster.runFor(3_000);
 
     assertThat(follower.host.getStatus(PARENT_ID).slots()).isEqualTo(SlotRange.ALL);
     assertThat(follower.host.destroyReplica(PARENT_ID, Long.MAX_VALUE)).isFalse();
@@ -97,7 +97,7 @@ class SplitTest {
     startSplit();
     for (int millis = 0; millis < crashAfterMillis; millis++) {
       cluster.propose();
-      cluster.scheduler.runFor(1);
+      cluster.runFor(1);
     }
     cluster.nodes.forEach(TestNode::losePower);
     cluster.nodes.forEach(TestNode::start);

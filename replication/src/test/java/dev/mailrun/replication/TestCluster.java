@@ -1,16 +1,19 @@
 package dev.mailrun.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.transport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -20,7 +23,8 @@ final class TestCluster {
 
   private static final long TIMEOUT_MILLIS = 60_000;
 
-  final Scheduler scheduler;
+  final ManualEventLoop loop = new ManualEventLoop();
+  final SplittableRandom random;
   final ReplicationSettings settings = ReplicationSettings.TINY;
   final List<TestNode> nodes = new ArrayList<>();
   final List<ByteString> acknowledged = new ArrayList<>();
@@ -37,7 +41,7 @@ final class TestCluster {
   private long serialNumber;
 
   TestCluster(long seed, int nodeCount) {
-    scheduler = new Scheduler(seed);
+    random = new SplittableRandom(seed);
     for (int id = 1; id <= nodeCount; id++) {
       nodes.add(new TestNode(this, id));
     }
@@ -59,6 +63,15 @@ final class TestCluster {
 
   List<TestNode> listUpNodes() {
     return nodes.stream().filter(TestNode::isUp).toList();
+  }
+
+  void runFor(long millis) {
+    loop.advance(MILLISECONDS.toNanos(millis));
+  }
+
+  /** Returns whether {@code condition} became true within the timeout. */
+  boolean runUntil(long timeoutMillis, BooleanSupplier condition) {
+    return loop.advanceUntil(MILLISECONDS.toNanos(timeoutMillis), condition);
   }
 
   void bootstrap(int groupId, SlotRange slots, List<Integer> voters) {
@@ -83,7 +96,7 @@ final class TestCluster {
   void transmit(int senderId, int receiverId, ByteString message) {
     messageCount++;
     List<Integer> link = List.of(senderId, receiverId);
-    if (blockedLinks.contains(link) || scheduler.random.nextDouble() < messageFaultRate) {
+    if (blockedLinks.contains(link) || random.nextDouble() < messageFaultRate) {
       return;
     }
     Runnable delivery =
@@ -92,13 +105,12 @@ final class TestCluster {
             getNode(receiverId).process.deliver(senderId, message);
           }
         };
-    long nowNanos = scheduler.getNanoTime();
+    long nowNanos = loop.getNanoTime();
     long arrivalNanos =
-        lastArrivalNanos.merge(
-            link, nowNanos + scheduler.random.nextLong(100_000, 2_000_000), Math::max);
-    scheduler.schedule(arrivalNanos - nowNanos, delivery);
-    if (scheduler.random.nextDouble() < messageFaultRate) {
-      scheduler.schedule(scheduler.random.nextLong(3_000_000_000L), delivery);
+        lastArrivalNanos.merge(link, nowNanos + random.nextLong(100_000, 2_000_000), Math::max);
+    loop.schedule(arrivalNanos - nowNanos, delivery);
+    if (random.nextDouble() < messageFaultRate) {
+      loop.schedule(random.nextLong(3_000_000_000L), delivery);
     }
   }
 
@@ -131,7 +143,7 @@ final class TestCluster {
 
   /** Offers a new command for a random slot to its leaders, and returns whether one took it. */
   boolean propose() {
-    return propose(scheduler.random.nextInt(Slots.COUNT));
+    return propose(random.nextInt(Slots.COUNT));
   }
 
   boolean propose(int slot) {
@@ -149,7 +161,7 @@ final class TestCluster {
         millis < timeoutMillis && acknowledged.size() < expectedCount;
         millis += 5) {
       proposer.run();
-      scheduler.runFor(5);
+      runFor(5);
     }
     return acknowledged.size() >= expectedCount;
   }
@@ -167,7 +179,7 @@ final class TestCluster {
   }
 
   void waitUntil(BooleanSupplier condition) {
-    assertThat(scheduler.runUntil(TIMEOUT_MILLIS, condition)).as(this::describe).isTrue();
+    assertThat(runUntil(TIMEOUT_MILLIS, condition)).as(this::describe).isTrue();
   }
 
   /** Repeats {@code request} on the leader of a group until it is accepted. */
@@ -179,7 +191,7 @@ final class TestCluster {
           return;
         }
       }
-      scheduler.runFor(50);
+      runFor(50);
     }
     throw new AssertionError("no leader accepted the request: " + describe());
   }
@@ -195,7 +207,7 @@ final class TestCluster {
   void waitForConvergence() {
     for (long millis = 0; !hasConverged(); millis += 100) {
       assertThat(millis).as(this::describe).isLessThan(TIMEOUT_MILLIS);
-      scheduler.runFor(100);
+      runFor(100);
     }
     for (ReplicaStatus leader : listLeaders()) {
       for (TestNode node : listUpMembers(leader)) {

@@ -62,7 +62,7 @@ final class TestNode {
             DataDirectory.open(disk),
             store,
             executors,
-            cluster.scheduler.random.split(),
+            cluster.random.split(),
             this::onFatalError);
     host = ReplicaHost.open(id, cluster.settings, environment, this::createMachine);
     host.start();
@@ -91,7 +91,7 @@ final class TestNode {
 
   void losePower() {
     stopProcess();
-    disk.losePower(cluster.scheduler.random);
+    disk.losePower(cluster.random);
   }
 
   private void stopProcess() {
@@ -99,7 +99,7 @@ final class TestNode {
     host = null;
     diskFaultInjected = false;
     machines.clear();
-    store = store.copyAfterCrash(cluster.scheduler.random);
+    store = store.copyAfterCrash(cluster.random);
   }
 
   /** Loses power, and with it every store write since the last flush. */

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 /** One run of a node: its loop, executors and connections, which all end when it is killed. */
 final class TestProcess implements EventLoop, PeerMessenger {
   private final TestCluster cluster;
-  private final Scheduler scheduler;
   private final int nodeId;
   private Receiver receiver;
   private boolean alive = true;
@@ -20,7 +19,6 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   TestProcess(TestCluster cluster, int nodeId) {
     this.cluster = cluster;
-    this.scheduler = cluster.scheduler;
     this.nodeId = nodeId;
   }
 
@@ -36,8 +34,8 @@ final class TestProcess implements EventLoop, PeerMessenger {
     long[] busyUntilNanos = {0};
     return task -> {
       long delayNanos = 1000L * maxDelayMicros.get();
-      long durationNanos = scheduler.random.nextLong(delayNanos / 2, delayNanos);
-      long remainingNanos = scheduler.random.nextLong(durationNanos);
+      long durationNanos = cluster.random.nextLong(delayNanos / 2, delayNanos);
+      long remainingNanos = cluster.random.nextLong(durationNanos);
       busyUntilNanos[0] = Math.max(busyUntilNanos[0], getNanoTime()) + durationNanos;
       schedule(
           busyUntilNanos[0] - remainingNanos - getNanoTime(),
@@ -63,20 +61,18 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   @Override
   public long getNanoTime() {
-    return scheduler.getNanoTime();
+    return cluster.loop.getNanoTime();
   }
 
   @Override
   public ScheduledTask schedule(long delayNanos, Runnable task) {
-    boolean[] cancelled = {false};
-    scheduler.schedule(
+    return cluster.loop.schedule(
         delayNanos,
         () -> {
-          if (alive && !cancelled[0]) {
+          if (alive) {
             task.run();
           }
         });
-    return () -> cancelled[0] = true;
   }
 
   @Override

@@ -101,7 +101,7 @@ class TruncationTest {
     cluster.write(600);
     follower.start();
     cluster.waitUntil(() -> follower.host.getStatus(GROUP_ID) == null);
-    cluster.scheduler.runFor(crashAfterMillis);
+    cluster.runFor(crashAfterMillis);
     follower.losePower();
     cluster.getNode(1).kill();
     follower.start();
@@ -115,11 +115,11 @@ class TruncationTest {
     TestCluster cluster = new TestCluster(1, 3);
     cluster.bootstrap(1, new SlotRange(0, 200), List.of(1));
     cluster.bootstrap(2, new SlotRange(100, 300), List.of(2));
-    cluster.scheduler.runFor(1_000);
+    cluster.runFor(1_000);
 
     assertThat(cluster.getNode(1).host.addLearner(1, 3)).isTrue();
     assertThat(cluster.getNode(2).host.addLearner(2, 3)).isTrue();
-    cluster.scheduler.runFor(5_000);
+    cluster.runFor(5_000);
 
     assertThat(cluster.getNode(3).host.listReplicas()).hasSize(1);
   }

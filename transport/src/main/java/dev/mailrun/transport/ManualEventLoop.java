@@ -3,6 +3,7 @@ package dev.mailrun.transport;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** An event loop on virtual time, for tests. Tasks run only within {@link #advance}. */
 public final class ManualEventLoop implements EventLoop {
@@ -31,14 +32,27 @@ public final class ManualEventLoop implements EventLoop {
     return () -> tasks.remove(position);
   }
 
+  public boolean hasTasks() {
+    return !tasks.isEmpty();
+  }
+
   /** Moves time forward by {@code nanos}, and runs each task at its due time. */
   public void advance(long nanos) {
-    long endNanos = nowNanos + nanos;
+    advanceUntil(nanos, () -> false);
+  }
+
+  /** Advances until {@code condition} holds, and returns false if that takes too long. */
+  public boolean advanceUntil(long timeoutNanos, BooleanSupplier condition) {
+    long endNanos = nowNanos + timeoutNanos;
     while (!tasks.isEmpty() && tasks.firstKey().dueNanos() <= endNanos) {
+      if (condition.getAsBoolean()) {
+        return true;
+      }
       var next = tasks.pollFirstEntry();
       nowNanos = next.getKey().dueNanos();
       next.getValue().run();
     }
     nowNanos = endNanos;
+    return condition.getAsBoolean();
   }
 }

@@ -8,13 +8,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.cluster.time.ClusterClock.Interval;
 import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -22,8 +21,7 @@ import java.util.stream.IntStream;
 final class ClockSimulation {
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final long CHECK_COUNT = 200;
-
-  private record Event(long time, long sequence, Runnable task) {}
+  private static final long START_NANOS = 1_800_000_000_000L * NANOS_PER_MILLI;
 
   final SplittableRandom random;
   final List<Node> nodes;
@@ -31,10 +29,7 @@ final class ClockSimulation {
   double lossProbability;
   long messageCount;
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::sequence));
-  private long trueNanos = 1_800_000_000_000L * NANOS_PER_MILLI;
-  private long nextSequence;
+  private final ManualEventLoop loop = new ManualEventLoop();
 
   ClockSimulation(int nodeCount, long seed) {
     this.random = new SplittableRandom(seed);
@@ -53,13 +48,7 @@ final class ClockSimulation {
   }
 
   void advance(Duration duration) {
-    long endNanos = trueNanos + duration.toNanos();
-    while (!events.isEmpty() && events.peek().time() <= endNanos) {
-      Event event = events.poll();
-      trueNanos = event.time();
-      event.task().run();
-    }
-    trueNanos = endNanos;
+    loop.advance(duration.toNanos());
   }
 
   /** Asserts throughout {@code duration} that each interval is null or contains true time. */
@@ -86,8 +75,8 @@ final class ClockSimulation {
     return nodes.stream().filter(node -> node.clock != null && !node.paused).toList();
   }
 
-  private void enqueue(long delayNanos, Runnable task) {
-    events.add(new Event(trueNanos + delayNanos, nextSequence++, task));
+  private long getTrueNanos() {
+    return START_NANOS + loop.getNanoTime();
   }
 
   /** A machine: its clocks, its event loop and its network interface. */
@@ -111,7 +100,7 @@ final class ClockSimulation {
     }
 
     void start() {
-      bootTrueNanos = trueNanos;
+      bootTrueNanos = getTrueNanos();
       monotonicOrigin = random.nextLong();
       List<Integer> peerIds = IntStream.range(0, nodes.size()).boxed().toList();
       clock =
@@ -119,7 +108,7 @@ final class ClockSimulation {
               id,
               this,
               this,
-              () -> (trueNanos + wallErrorNanos) / NANOS_PER_MILLI,
+              () -> (getTrueNanos() + wallErrorNanos) / NANOS_PER_MILLI,
               () -> peerIds,
               ClockSettings.DEFAULT);
       clock.start();
@@ -143,7 +132,7 @@ final class ClockSimulation {
       paused = true;
       advance(duration);
       paused = false;
-      deferredTasks.forEach(task -> enqueue(0, task));
+      deferredTasks.forEach(task -> loop.schedule(0, task));
       deferredTasks.clear();
     }
 
@@ -157,15 +146,15 @@ final class ClockSimulation {
     long getErrorMillis() {
       Interval interval = clock.getInterval();
       assertThat(interval).as("interval of node %d", id).isNotNull();
-      return (interval.earliest() + interval.latest()) / 2 - trueNanos / NANOS_PER_MILLI;
+      return (interval.earliest() + interval.latest()) / 2 - getTrueNanos() / NANOS_PER_MILLI;
     }
 
     void assertSafe() {
       Interval interval = clock.getInterval();
       if (interval != null
-          && (interval.earliest() * NANOS_PER_MILLI > trueNanos
-              || interval.latest() * NANOS_PER_MILLI < trueNanos)) {
-        fail("node %d has %s at true time %d ns", id, interval, trueNanos);
+          && (interval.earliest() * NANOS_PER_MILLI > getTrueNanos()
+              || interval.latest() * NANOS_PER_MILLI < getTrueNanos())) {
+        fail("node %d has %s at true time %d ns", id, interval, getTrueNanos());
       }
     }
 
@@ -178,7 +167,7 @@ final class ClockSimulation {
 
     @Override
     public long getNanoTime() {
-      long uptime = trueNanos - bootTrueNanos;
+      long uptime = getTrueNanos() - bootTrueNanos;
       return monotonicOrigin + uptime + (long) (uptime * 1e-6 * driftPartsPerMillion);
     }
 
@@ -236,7 +225,7 @@ final class ClockSimulation {
     }
 
     private void runLater(long delayNanos, Runnable task) {
-      enqueue(
+      loop.schedule(
           delayNanos,
           () -> {
             if (paused) {

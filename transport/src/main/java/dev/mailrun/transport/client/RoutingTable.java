@@ -57,10 +57,6 @@ public final class RoutingTable {
     return partitionIndexBySlot[slot];
   }
 
-  public PartitionInfo getPartition(int slot) {
-    return map.getPartitions(getPartitionIndex(slot));
-  }
-
   public @Nullable NodeInfo findNode(int nodeId) {
     return nodesById.get(nodeId);
   }

@@ -44,7 +44,8 @@ class ClusterClientTest {
   private final List<ResultCode> results = new ArrayList<>();
   private final ClusterClient client =
       new ClusterClient(
-          new NodeConnection.Context(cluster, cluster, FrameBatcher.createAdaptive(cluster)),
+          new NodeConnection.Context(
+              cluster.loop, cluster, FrameBatcher.createAdaptive(cluster.loop)),
           new SplittableRandom(1),
           new ClusterClient.Settings(List.of("node:1", "node:2"), "", MAX_PENDING_COUNT, 1 << 30));
 
@@ -104,7 +105,7 @@ class ClusterClientTest {
   void schedulesNothingWhenIdle() {
     connect();
     cluster.advanceMillis(11_000);
-    assertThat(cluster.hasTasks()).isFalse();
+    assertThat(cluster.loop.hasTasks()).isFalse();
   }
 
   @Test

@@ -14,24 +14,20 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
-import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.Network;
 import java.io.Closeable;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Scripted nodes behind a network on virtual time. Node n has the address {@code node:n}. */
-final class FakeCluster implements EventLoop, Network {
+final class FakeCluster implements Network {
   private static final long LATENCY_NANOS = 100_000;
-
-  private record Task(long dueNanos, long order, Runnable action) {}
 
   static final class Node {
     final List<Request> requests = new ArrayList<>();
@@ -65,11 +61,8 @@ final class FakeCluster implements EventLoop, Network {
     }
   }
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
+  final ManualEventLoop loop = new ManualEventLoop();
   private final List<Node> nodes = List.of(new Node(), new Node(), new Node(), new Node());
-  private long nowNanos;
-  private long taskCount;
   ClusterMap map = createMap(1, List.of(1, 2, 3));
 
   static Response.Builder answer(ResultCode code) {
@@ -98,34 +91,7 @@ final class FakeCluster implements EventLoop, Network {
   }
 
   void advanceMillis(long millis) {
-    long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
-    while (!tasks.isEmpty() && tasks.peek().dueNanos <= endNanos) {
-      Task task = tasks.remove();
-      nowNanos = task.dueNanos;
-      task.action.run();
-    }
-    nowNanos = endNanos;
-  }
-
-  boolean hasTasks() {
-    return !tasks.isEmpty();
-  }
-
-  @Override
-  public long getNanoTime() {
-    return nowNanos;
-  }
-
-  @Override
-  public void execute(Runnable action) {
-    schedule(0, action);
-  }
-
-  @Override
-  public ScheduledTask schedule(long delayNanos, Runnable action) {
-    var task = new Task(nowNanos + delayNanos, taskCount++, action);
-    tasks.add(task);
-    return () -> tasks.remove(task);
+    loop.advance(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   @Override
@@ -135,7 +101,7 @@ final class FakeCluster implements EventLoop, Network {
     node.links.add(link);
     if (node.dead) {
       link.closed = true;
-      execute(() -> handler.onClose(link, new ConnectException("refused")));
+      loop.execute(() -> handler.onClose(link, new ConnectException("refused")));
     }
     return link;
   }
@@ -157,7 +123,7 @@ final class FakeCluster implements EventLoop, Network {
 
     @Override
     public void send(MessageLite frame) {
-      schedule(LATENCY_NANOS, () -> serveFrame((ClientFrame) frame));
+      loop.schedule(LATENCY_NANOS, () -> serveFrame((ClientFrame) frame));
     }
 
     private void serveFrame(ClientFrame frame) {
@@ -179,7 +145,7 @@ final class FakeCluster implements EventLoop, Network {
         }
       }
       if (frame.getPing() || reply.getResponsesCount() > 0) {
-        schedule(LATENCY_NANOS, () -> deliverFrame(reply.build()));
+        loop.schedule(LATENCY_NANOS, () -> deliverFrame(reply.build()));
       }
     }
 
@@ -205,7 +171,7 @@ final class FakeCluster implements EventLoop, Network {
     public void close() {
       if (!closed) {
         closed = true;
-        execute(() -> handler.onClose(this, null));
+        loop.execute(() -> handler.onClose(this, null));
       }
     }
   }
