@@ -8,10 +8,7 @@ import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
-import dev.mailrun.replication.proto.EncodedRows;
-import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.GroupOutline;
-import dev.mailrun.replication.proto.ReplicaRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Applier implements Replica {
   /** Leaves room for the envelope in a frame of the peer connection. */
   private static final int MAX_COMMAND_BYTES = 15 << 20;
-
-  private static final int MAX_SHARED_CHECKPOINT_BYTES = 8 << 20;
 
   /** Application pauses at this multiple of the checkpoint size. */
   private static final int MAX_DIRTY_CHECKPOINTS = 4;
@@ -36,6 +31,7 @@ final class Applier implements Replica {
   private final SlotRange slots;
   private final ReadQueue reads = new ReadQueue();
   private final CheckpointInbox inbox;
+  private final CheckpointWriter checkpoints;
   private final StateMachine machine;
   private Membership membership;
   private GroupOutline outline;
@@ -49,10 +45,6 @@ final class Applier implements Replica {
   private boolean waitingForData;
   private boolean proposalRefused;
   private boolean closed;
-  private long checkpointIndex;
-  private long checkpointDueNanos;
-  private boolean checkpointRequested;
-  private boolean checkpointInFlight;
 
   /** The checkpoint in flight is the leader's, so the state machine is out of date. */
   private boolean reloadPending;
@@ -70,8 +62,7 @@ final class Applier implements Replica {
             .build();
     appliedIndex = state.getIndex();
     announcedIndex = appliedIndex;
-    checkpointIndex = appliedIndex;
-    checkpointDueNanos = context.getNanoTime();
+    checkpoints = new CheckpointWriter(context, group, appliedIndex);
     List<Entry> splits = group.log.findEntries(Entry.Type.HOST, appliedIndex, group.getLastIndex());
     splitIndex = splits.isEmpty() ? Long.MAX_VALUE : splits.getFirst().index();
     inbox = new CheckpointInbox(settings, context.getNanoTime());
@@ -89,11 +80,6 @@ final class Applier implements Replica {
 
   long getAppliedIndex() {
     return appliedIndex;
-  }
-
-  /** Returns the last index whose effects can be read. An adopted checkpoint counts once stored. */
-  long getVisibleIndex() {
-    return reloadPending ? group.getStoredIndex() : appliedIndex;
   }
 
   Membership getMembership() {
@@ -223,9 +209,9 @@ final class Applier implements Replica {
       return;
     }
     Checkpoint next = inbox.findNext(appliedIndex);
-    if (next != null && checkpointIndex < appliedIndex) {
-      checkpointRequested = true;
-    } else if (next != null && !checkpointInFlight && next.getIndex() <= applicableIndex) {
+    if (next != null && checkpoints.getIndex() < appliedIndex) {
+      checkpoints.requestCheckpoint();
+    } else if (next != null && !checkpoints.isWriting() && next.getIndex() <= applicableIndex) {
       inbox.removeNext(context.getNanoTime());
       if (group.getTerm(next.getIndex()) == next.getTerm()) {
         adoptCheckpoint(next);
@@ -238,23 +224,20 @@ final class Applier implements Replica {
   }
 
   private void adoptCheckpoint(Checkpoint checkpoint) {
-    appliedIndex = checkpoint.getIndex();
-    announcedIndex = appliedIndex;
-    checkpointIndex = appliedIndex;
-    checkpointInFlight = true;
     reloadPending = true;
-    AppliedState state = describeState(checkpoint.getMetadata());
-    context.writeStore(
-        store -> store.write(addState(RowCodec.decode(checkpoint.getRows()), state)),
-        () -> {
-          checkpointInFlight = false;
-          reloadPending = false;
-          waitingForData = false;
-          if (!closed) {
-            group.onStored(state.getIndex());
-            ((StateMachine.Reloadable) machine).reload(state.getMetadata());
-          }
-        });
+    AppliedState state = describeState(checkpoint.getIndex(), checkpoint.getMetadata());
+    checkpoints.writeReceived(checkpoint.getRows(), state, () -> reloadMachine(state));
+  }
+
+  private void reloadMachine(AppliedState state) {
+    if (!closed) {
+      appliedIndex = state.getIndex();
+      announcedIndex = appliedIndex;
+      reloadPending = false;
+      waitingForData = false;
+      group.onStored(appliedIndex);
+      ((StateMachine.Reloadable) machine).reload(state.getMetadata());
+    }
   }
 
   /** Applies one entry other than a split. Returns its size, or 0 if none can be applied now. */
@@ -279,7 +262,7 @@ final class Applier implements Replica {
       outline =
           outline.toBuilder().setConfigurationVersion(computeConfigurationVersion(entry)).build();
       // A new learner declines a snapshot whose membership lacks it.
-      checkpointRequested = true;
+      checkpoints.requestCheckpoint();
       context.markStatusChanged();
     }
     appliedIndex++;
@@ -288,92 +271,44 @@ final class Applier implements Replica {
 
   /** Returns the split that is next to be applied, if {@link #drainState} may be called. */
   @Nullable Entry getReadySplit() {
-    return appliedIndex + 1 == splitIndex && isNextEntryReady() && !checkpointInFlight
+    return appliedIndex + 1 == splitIndex && isNextEntryReady() && !checkpoints.isWriting()
         ? group.log.cache.getEntry(splitIndex)
         : null;
   }
 
   boolean isCheckpointDue(long nowNanos) {
-    boolean intervalPassed = nowNanos - checkpointDueNanos >= 0;
-    return !closed
-        && !checkpointInFlight
-        && (checkpointRequested
-            || (appliedIndex > checkpointIndex && intervalPassed)
-            || machine.getDirtyBytes() >= settings.checkpointBytes());
+    return !closed && checkpoints.isDue(appliedIndex, machine.getDirtyBytes(), nowNanos);
   }
 
-  /** Writes the state machine's changes and the applied index in one atomic batch. */
   void startCheckpoint() {
-    long previousIndex = checkpointIndex;
-    long intervalNanos = settings.checkpointInterval().toNanos();
-    checkpointIndex = appliedIndex;
-    checkpointDueNanos =
-        context.getNanoTime()
-            + context.environment.random().nextLong(intervalNanos * 3 / 4, intervalNanos * 5 / 4);
-    checkpointRequested = false;
-    checkpointInFlight = true;
     WriteBatch batch = new WriteBatch();
     AppliedState state = drainState(batch);
-    boolean shared =
-        leadingTerm != 0
-            && machine instanceof StateMachine.Reloadable
-            && previousIndex < appliedIndex
-            && membership.getMembers().size() > 1
-            && batch.getSizeBytes() <= MAX_SHARED_CHECKPOINT_BYTES;
-    context.tasks.call(
-        context.environment.executors().storeWriter(),
+    List<Integer> followerIds =
+        leadingTerm != 0 && machine instanceof StateMachine.Reloadable
+            ? membership.getMembers().stream().filter(id -> id != context.nodeId).toList()
+            : List.of();
+    checkpoints.writeLocal(
+        batch,
+        state,
+        followerIds,
         () -> {
-          context.environment.store().write(addState(batch, state));
-          return shared ? RowCodec.encode(batch) : EncodedRows.getDefaultInstance();
-        },
-        rows -> {
-          checkpointInFlight = false;
           if (!closed) {
             group.onStored(state.getIndex());
             machine.onWritesStored();
           }
-          if (shared) {
-            shareCheckpoint(previousIndex, state, rows);
-          }
         });
-  }
-
-  /** A follower that is behind or congested gets none, and executes the entries. */
-  private void shareCheckpoint(long previousIndex, AppliedState state, EncodedRows rows) {
-    Checkpoint.Builder checkpoint =
-        Checkpoint.newBuilder()
-            .setPreviousIndex(previousIndex)
-            .setIndex(state.getIndex())
-            .setTerm(state.getTerm())
-            .setMetadata(state.getMetadata())
-            .setRows(rows);
-    GroupMessage message = group.createMessage().setCheckpoint(checkpoint).build();
-    RaftNode leader = group.getLeader();
-    for (int nodeId : membership.getMembers()) {
-      if (leader != null
-          && nodeId != context.nodeId
-          && leader.getMatchIndex(nodeId) >= previousIndex
-          && context.environment.messenger().isWritable(nodeId)) {
-        context.peers.send(nodeId, message);
-      }
-    }
-  }
-
-  private WriteBatch addState(WriteBatch batch, AppliedState state) {
-    Records.putReplica(batch, group.id, ReplicaRecord.newBuilder().setState(state).build());
-    return batch;
   }
 
   /** Moves the state machine's changes to {@code batch}, and describes the resulting state. */
   AppliedState drainState(WriteBatch batch) {
-    return describeState(machine.drainWrites(batch));
+    return describeState(appliedIndex, machine.drainWrites(batch));
   }
 
-  private AppliedState describeState(ByteString metadata) {
+  private AppliedState describeState(long index, ByteString metadata) {
     return AppliedState.newBuilder()
         .setMetadata(metadata)
-        .setIndex(appliedIndex)
-        .setTerm(group.getTerm(appliedIndex))
+        .setIndex(index)
+        .setTerm(group.getTerm(index))
         .setSlots(outline.getSlots())
         .setMembership(membership.encode())
         .setConfigurationVersion(outline.getConfigurationVersion())
@@ -382,7 +317,7 @@ final class Applier implements Replica {
 
   void checkpointAndClose() {
     // Until the core starts, the log may lack the state's index, which only a start record allows.
-    if (!closed && !checkpointInFlight && group.getRaft() != null) {
+    if (!closed && !checkpoints.isWriting() && group.getRaft() != null) {
       startCheckpoint();
     }
     close();
@@ -459,7 +394,7 @@ final class Applier implements Replica {
 
   @Override
   public void requestCheckpoint() {
-    checkpointRequested = true;
+    checkpoints.requestCheckpoint();
     context.requestTurn();
   }
 }

@@ -210,10 +210,6 @@ final class Group implements RaftHost, RaftLog {
     storedIndex = index;
   }
 
-  long getStoredIndex() {
-    return storedIndex;
-  }
-
   /** Returns what to run after a flush that starts now. */
   Runnable beginFlush() {
     long index = storedIndex;

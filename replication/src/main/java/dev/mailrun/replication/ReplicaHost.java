@@ -223,7 +223,7 @@ public final class ReplicaHost implements ReplicaManager {
         applier.hasPendingChange(),
         group.getLastIndex(),
         group.durable.getCommitIndex(),
-        applier.getVisibleIndex(),
+        applier.getAppliedIndex(),
         group.durable.isSuspect(),
         group.sizeBytes,
         leader == null ? List.of() : describeFollowers(group, leader));

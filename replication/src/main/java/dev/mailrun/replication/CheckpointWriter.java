@@ -1,0 +1,119 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.proto.AppliedState;
+import dev.mailrun.replication.proto.Checkpoint;
+import dev.mailrun.replication.proto.EncodedRows;
+import dev.mailrun.replication.proto.GroupMessage;
+import dev.mailrun.replication.proto.ReplicaRecord;
+import java.util.List;
+
+/**
+ * Schedules and stores the checkpoints of one {@link Applier}, at most one at a time. A checkpoint
+ * is one atomic batch with the state machine's changes and the index that they reach.
+ */
+final class CheckpointWriter {
+  private static final int MAX_SHARED_BYTES = 8 << 20;
+
+  private final HostContext context;
+  private final ReplicationSettings.Apply settings;
+  private final Group group;
+  private long index;
+  private long dueNanos;
+  private boolean requested;
+  private boolean writing;
+
+  CheckpointWriter(HostContext context, Group group, long storedIndex) {
+    this.context = context;
+    this.settings = context.settings.apply();
+    this.group = group;
+    this.index = storedIndex;
+    this.dueNanos = context.getNanoTime();
+  }
+
+  /** Returns the index of the last checkpoint that was started. */
+  long getIndex() {
+    return index;
+  }
+
+  boolean isWriting() {
+    return writing;
+  }
+
+  void requestCheckpoint() {
+    requested = true;
+  }
+
+  boolean isDue(long appliedIndex, long dirtyBytes, long nowNanos) {
+    return !writing
+        && (requested
+            || (appliedIndex > index && nowNanos - dueNanos >= 0)
+            || dirtyBytes >= settings.checkpointBytes());
+  }
+
+  /** Stores this replica's own changes, and then offers them to {@code followerIds}. */
+  void writeLocal(
+      WriteBatch batch, AppliedState state, List<Integer> followerIds, Runnable onStored) {
+    long previousIndex = index;
+    long intervalNanos = settings.checkpointInterval().toNanos();
+    index = state.getIndex();
+    dueNanos =
+        context.getNanoTime()
+            + context.environment.random().nextLong(intervalNanos * 3 / 4, intervalNanos * 5 / 4);
+    requested = false;
+    writing = true;
+    boolean shared =
+        !followerIds.isEmpty() && previousIndex < index && batch.getSizeBytes() <= MAX_SHARED_BYTES;
+    context.tasks.call(
+        context.environment.executors().storeWriter(),
+        () -> {
+          context.environment.store().write(addState(batch, state));
+          return shared ? RowCodec.encode(batch) : EncodedRows.getDefaultInstance();
+        },
+        rows -> {
+          writing = false;
+          onStored.run();
+          if (shared) {
+            sendToFollowers(followerIds, previousIndex, state, rows);
+          }
+        });
+  }
+
+  /** Stores the rows of the leader's checkpoint, which must start at {@link #getIndex}. */
+  void writeReceived(EncodedRows rows, AppliedState state, Runnable onStored) {
+    index = state.getIndex();
+    writing = true;
+    context.writeStore(
+        store -> store.write(addState(RowCodec.decode(rows), state)),
+        () -> {
+          writing = false;
+          onStored.run();
+        });
+  }
+
+  /** A follower that is behind or congested gets none, and executes the entries. */
+  private void sendToFollowers(
+      List<Integer> followerIds, long previousIndex, AppliedState state, EncodedRows rows) {
+    Checkpoint.Builder checkpoint =
+        Checkpoint.newBuilder()
+            .setPreviousIndex(previousIndex)
+            .setIndex(state.getIndex())
+            .setTerm(state.getTerm())
+            .setMetadata(state.getMetadata())
+            .setRows(rows);
+    GroupMessage message = group.createMessage().setCheckpoint(checkpoint).build();
+    RaftNode leader = group.getLeader();
+    for (int nodeId : followerIds) {
+      if (leader != null
+          && leader.getMatchIndex(nodeId) >= previousIndex
+          && context.environment.messenger().isWritable(nodeId)) {
+        context.peers.send(nodeId, message);
+      }
+    }
+  }
+
+  private WriteBatch addState(WriteBatch batch, AppliedState state) {
+    return Records.putReplica(batch, group.id, ReplicaRecord.newBuilder().setState(state).build());
+  }
+}
