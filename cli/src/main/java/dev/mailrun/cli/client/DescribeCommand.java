@@ -36,7 +36,7 @@ public final class DescribeCommand extends ClientCommand {
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
         .add("Events", DescribeCommand::formatEventCounts)
         .add("Input", run -> formatJson(run, "input"))
-        .add("Custom status", run -> formatJson(run, "customStatus"))
+        .add("Status value", run -> formatJson(run, "statusValue"))
         .add("Result", run -> formatJson(run, "result"))
         .add("Failure", DescribeCommand::formatFailure)
         .addField("Parent", "parentRunId")

@@ -27,7 +27,7 @@ final class RunJson {
     writeSummary(json, run);
     Payloads.writePayload(json, "input", run.getInput());
     Payloads.writePayload(json, "result", run.getResult());
-    Payloads.writePayload(json, "customStatus", run.getCustomStatus());
+    Payloads.writePayload(json, "statusValue", run.getCustomStatus());
     if (run.hasFailure()) {
       writeFailure(json, run.getFailure());
     }

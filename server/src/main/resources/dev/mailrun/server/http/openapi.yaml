@@ -828,9 +828,9 @@ components:
         result: {}
         resultBase64: {type: string}
         resultContentType: {type: string}
-        customStatus: {}
-        customStatusBase64: {type: string}
-        customStatusContentType: {type: string}
+        statusValue: {}
+        statusValueBase64: {type: string}
+        statusValueContentType: {type: string}
         failure: {$ref: "#/components/schemas/Failure"}
         openWait: {oneOf: [{$ref: "#/components/schemas/OpenWait"}, {type: "null"}]}
         terminated: {type: boolean}

@@ -25,7 +25,7 @@ export async function createRunView({parameters, reload}) {
   );
   const values = [
     ['Input', 'input'],
-    ['Status value', 'customStatus'],
+    ['Status value', 'statusValue'],
     ['Result', 'result'],
   ]
     .map(([title, field]) => [title, createEmbeddedPayload(run, field)])
