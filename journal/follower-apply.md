@@ -53,4 +53,4 @@ over, so there is no losing design to remove.
   The rule is now "has applied what was committed one tick ago".
 - A replica reported the index of an adopted checkpoint before its rows were in the store.
   `RandomFaultTest` seed 2 read two keys in that window. No answer to a client was affected, because
-  only leaders answer, but the status now reports the stored index.
+  only leaders answer, but the applied index now advances when the rows are stored.

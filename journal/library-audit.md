@@ -1,0 +1,68 @@
+# What the code assumes of its libraries
+
+## Problem
+
+The simulator replaces RocksDB, Netty, TLS and the file system with models, so a wrong belief about
+one of them is in both the code and its tests. A session that had written none of the code read those
+boundaries, and the replication, partition and dispatch code above them.
+
+## Findings
+
+| Finding | Effect | Fix |
+|---|---|---|
+| RocksDB opens a truncated `MANIFEST` as an earlier flush, and the simulator had no such fault | See below | The simulator's `RESTORED_STORE`, and a store test |
+| A worker that was refused for too many workflow names had already created a pool for each | Pools are never removed, so the node refused every new workflow until a restart | The limit is checked first; `DispatcherTest` |
+| A follower advanced its applied index before an adopted checkpoint was stored | Only the status was wrong | [follower-apply.md](follower-apply.md) |
+
+### The truncated manifest
+
+I cut the manifest of a store with three column families at every byte. Each copy either failed as
+corrupt or opened with all tables at one earlier write, so an atomic flush is also atomic in the
+manifest. The committed test uses every 11th length.
+
+An older store under an intact log is then the replication layer's problem. It passed 1,500
+`reconfiguration` seeds with that fault forced, and I took that for enough. It was not: the long
+simulator run combined the fault with an earlier emptied disk, and a replica voted without its log
+(`5419fe1`, [simulator.md](simulator.md)).
+
+### Range deletion
+
+`deleteSlots` writes tombstones, which free nothing by themselves. With random 1,000-byte values,
+default settings and a flush after the deletion:
+
+| Stored | Deleted | On disk after 5 s and 15 s | `estimateSizeBytes` of the range |
+|---|---|---|---|
+| 882 MiB | A quarter of the slots | 662 MiB | 0 |
+| 196 MiB | All slots | 196 MiB | 196 MiB |
+
+A large store compacts at once. A small one keeps the space, and reports it as used, until later
+writes cause a compaction. I left that as it is. `DeleteFilesInRange` would free it sooner, but
+[breaks snapshots](https://github.com/sofastack/sofa-jraft/issues/768), which a transfer may be reading,
+and would remove files before the record that marks the replica as discarded is flushed.
+
+## Read without a finding
+
+These were checked by reading the code, not by new experiments.
+
+| Area | Assumption | Where it is met |
+|---|---|---|
+| RocksDB | Without its WAL, only an atomic flush of all families is a consistent point | `RocksOptions`, `RocksStateStore.flush` |
+| RocksDB | An invalid iterator may mean an error; a bound must outlive its iterator | `RocksCursor` |
+| Files | A rename needs the file synced before and the directory after | `DataDirectory.write`, `WriteAheadLog.createSegment` |
+| Files | A failed sync must not be retried; a killed process leaves unsynced data visible | `WriteAheadLog`, `DataDirectory` |
+| Files | A read or write may be short | `FileSystemDisk` |
+| Netty | A handler releases what it reads, and what it queued but never wrote | `NettyConnection`, `HttpConnection`, `PipelineQueue` |
+| Netty | Writes never block, so the sender must watch writability | `ClientSession`, `Peer` |
+| Netty | A task's exception is only logged | `NettyEventLoop` |
+| Protobuf | Aliased bytes must not be reused; size alone does not bound a parse | `FrameDecoder` allocates each frame; `FieldLimit` |
+| Protobuf | Unknown fields count toward the size of a log entry | `CommandValidator` limits the whole command |
+| TLS | Trusting a CA does not verify a name or demand a client certificate | `NodeSecurity` |
+| HTTP | 401, 405, 429 and 503 carry their headers; closing with unread input can lose the answer | `Problem`, `Router`, `HttpConnection` |
+
+## Known and not changed
+
+- An admitted command keeps its whole frame on the heap, but counts only with its own size. The SDK's
+  frames hold little else; a client that pads them could exceed the 32 MiB bound while the log stalls.
+- A node remembers 1,024 workflow names until it restarts, including those of workers that have left.
+- A POSIX lock ends when its process closes any descriptor of the file, so nothing in a node may open
+  `lock` a second time.
