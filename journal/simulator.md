@@ -1,0 +1,122 @@
+# The deterministic simulator
+
+## Problem
+
+The promises fail in interleavings that real processes reach once in hours and never repeat. They
+also speak of true time, which a test on real machines knows only to a few milliseconds. And the
+consensus code is our own, so it has no history of use to rely on.
+
+## Decisions
+
+Only this design was built; the alternatives were rejected for the reasons given.
+
+- **Run the production `Node`, not a model.** A model would have found none of the bugs below, all
+  of which lie between components. The price is a rule for all node code: no threads, clocks or
+  unseeded randomness of its own.
+- **Simulate TCP, not datagrams.** A partition holds frames back and delivers them seconds later,
+  and a power loss sends no FIN. A network that only drops packets would have missed the delayed
+  clock reply and the late run-to-run send.
+- **Judge what clients and handlers saw.** Handlers run a script and report every outcome of every
+  replay. The checks then survive a rewrite of the internals: when followers changed from executing
+  commands to adopting the leader's checkpoints, no check changed. Only the fault budget, the storm's
+  command count and the comparison of stores look inside a node.
+- **Many short seeds, each with a few fault kinds**, rather than long seeds with all kinds. A seed has
+  about 130 sends and 19,000 events. A kind that is drawn repeats within the seed, which is how
+  consecutive suspensions came up.
+- **Production timeouts, tiny sizes.** P7 depends on the real election timeout. Snapshots and
+  evictions would never happen in ten seconds with the real cache and log sizes.
+
+## Bugs found in the system
+
+Seed numbers are omitted, since any change to the code or the fault kinds gives a seed a new meaning.
+
+| Rate | Symptom | Cause | Fix |
+|---|---|---|---|
+| 4 in 10,000 | A handler was told that its send was refused, yet the event arrived | An attempt of the sender's previous leader arrived after the target had started | The send carries its commit time, so all attempts get the same answer |
+| 14 in 10,000, with the next row and overlapping suspensions | A deadline 0.1 to 0.3 ms early | A resumed node stopped at the lower edge of the agreement, and two such nodes outvoted the third | Step to the wall clock when a peer confirms it |
+| | A deadline 60 ms early | A backward wall clock step hid a suspension | A backward step also starts a confirmation |
+| 6 in 10,000 | A node never took its leaderships and was never ready | Its wall clock ran 8% fast, so each occasional `getInterval` saw a step and returned null | Readiness tolerates a confirmation in progress |
+| 1 in 100,000 | Log stamps 3 s ahead of true time on every node | At a cold start, a reply held back for seconds agreed with a wrong clock, which then counted as synchronized | A new clock needs a narrow agreement |
+| 1 in 100,000 | A partition had no leader with one node down | A learner was promoted before it learned that its recovery had ended. Four voters need three, and it could not vote | A follower reports suspect until the end is durable, and promotion waits for that |
+| 2 in 100,000 | A client could not reach a healthy partition, for good | A stale hint led to a node without the slot. The client already had the latest map, so it asked that node again | Move to the next replica on such an answer |
+| 2 in 100,000 | Acknowledged sends were lost | A node was emptied and rejoined, and then got back only its old store. A record there said that the group's log had not begun, so the replica voted | The record names the incarnation that wrote it, which the log must know |
+| 1 in 100,000 | An intact node came back suspect, so a bare majority had no leader | A graceful shutdown just after a split stored the child's index before its log had it | No final checkpoint for a replica whose core has not started |
+| 1 in 100,000 | A deadline a millisecond early | A peer's reading from just after its suspension narrowed all later samples of it | Bounds from an interrupted clock are not kept |
+
+The guess was that replication would fail first, but five of the ten bugs were in cluster time. The
+last three appeared only when a new fault kind redrew all seeds, after a run of 100,000 without a bug
+in the system. One clean run of that size therefore does not show that none is left. The last two
+fixes were checked on their seeds and have no test of their own. An attempt at one for the shutdown
+also passed without the fix.
+
+## Failures that were the simulator's own
+
+Each changed a check or the fault budget after a failure, so each is listed with its reason.
+
+- **Two suspended machines at once** gave deadlines that were seconds early. The budget had counted
+  only wall clock errors as a wrong clock. Two nodes that wake together see exactly what they see
+  after a step of both wall clocks, which must be ignored. A suspension now counts as the one wrong
+  clock until its node has confirmed the time. This remains a limit of the product, in docs/time.md.
+- **All nodes restarted, one stayed down, and one of the other two had a wrong clock.** No majority of
+  clocks agrees, so time rightly does not resume. The healthy phase now corrects the clocks in that
+  case. It explained all eight that were traced of 16 seeds in 100,000 that made no progress.
+- **An "old" volume snapshot was not older than what an isolated peer knew.** That is the documented
+  rollback without a witness, and it did lose acknowledged sends, in about 10 of 10,000 seeds. The
+  snapshot is now taken before the first election.
+- **The storm's bound counted log indexes**, which the children of a split inherit. It now counts
+  applied commands, which also sees repeats within one batch.
+- **The audit read a run between the delivery of its last forwarded event and the record of it.** It
+  now waits, up to the progress timeout.
+- **The determinism check failed on a stack trace** that a failing handler stored in its run. The
+  trace included the simulator's caller.
+- **A paused leader reported an emptied node as in sync**, so a seed destroyed the second of three
+  copies.
+- **The comparison of stores included a removed node** whose store was rolled back. It is told to
+  stop and is in no group, so it is now skipped.
+
+## Planted bugs
+
+Each was compiled over the production classes and run on seeds from 1. The table gives the first
+failing seed at the time.
+
+| Planted bug | Seed | Caught as |
+|---|---|---|
+| The log is not synced | 7 | No progress |
+| A follower acknowledges before its fsync | 7 | P8, a read went backward |
+| The leader counts itself before its fsync | 338 | Divergence |
+| A suspect replica votes | 38 | Divergence |
+| A suspect replica counts toward a commit | 293 | Divergence |
+| A rollback that a peer reports is ignored | 38 | P8 |
+| Reads skip the leadership check | 50 | P8 |
+| No deduplication after the run closes | 1 | P2 |
+| No deduplication of run-to-run sends | 114 | P3, an unexplained event |
+| The client reports a refusal despite an attempt in doubt | 1 | P3 |
+| Timeouts use the local clock | 3 | P6 |
+| Deadlines are computed from the earliest bound | 3 | P6 |
+| A send does not first expire an overdue wait | 5 | P7 |
+| `closeOnTimeout` closes nothing | 2 | P3 |
+| A stale worker's commit is accepted | 180 | P4 |
+| Only the position check of a commit is removed | none of 2,500 | The task token still refused every stale commit |
+
+The two that mention counting first survived 1,000 seeds. Both need a send accepted by a bare
+majority, a fault on one of its members at once, and a takeover by the other majority. Independent
+faults rarely line up like that, so one fault in ten is now this sequence. It also moved the
+follower's early acknowledgement from seed 300 to seed 7.
+
+## Results
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 7ac7564 | 100,002 | 21: four from three bugs above, the rest from the simulator |
+| 8547253 | 100,002 | 1: the paused leader in the fault budget |
+| 2d89e0e, with a fault that rolls back only the store | 100,002 | 4: three from the old store and the shutdown, and the removed node |
+| 933df19 with the changes of 5419fe1 and b3d6ac6 | 100,002 | 1: the retained clock bounds, fixed in 32dc1e5 |
+
+Each covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
+5 to 6 minutes on three machines of 8 cores.
+
+## Not covered
+
+Retention expiry, forced recovery, backup and restore, clusters above seven nodes, and handlers on
+blocking threads with their cache. A step takes no simulated time, so a worker loses its task only
+between tasks or while its commit is in flight.
