@@ -61,6 +61,7 @@ final class Benchmark {
   private final Timeline hotTimeline;
   private final int liveRunCount;
   private final int stormRunCount;
+  private int firstStormIndex;
   private long stormDeadlineMillis;
   private CompletableFuture<Long> stormDecisionMillis = CompletableFuture.completedFuture(0L);
 
@@ -98,6 +99,8 @@ final class Benchmark {
     } else {
       try (var earlyChecker = new EarlyChecker(verifier, ledger, options.checkDelay)) {
         shipments.setFinishListener(earlyChecker::scheduleCheck);
+        earlyChecker.scheduleStormChecks(
+            firstStormIndex, firstStormIndex + stormRunCount, stormDeadlineMillis);
         generateLoad(clock, serverCpu, workerCpu);
       }
     }
@@ -150,7 +153,8 @@ final class Benchmark {
 
   private void startStormRuns(long startMillis) {
     stormDeadlineMillis = startMillis + getStormSecond() * 1_000L;
-    var sample = new RunSample(context.client, workload, ledger.getRunCount(), stormRunCount);
+    firstStormIndex = ledger.getRunCount();
+    var sample = new RunSample(context.client, workload, firstStormIndex, stormRunCount);
     shipments.startStormRuns(
         stormRunCount,
         stormDeadlineMillis,

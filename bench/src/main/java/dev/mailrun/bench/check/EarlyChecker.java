@@ -10,6 +10,12 @@ import java.util.concurrent.TimeUnit;
 public final class EarlyChecker implements AutoCloseable {
   private static final int CONCURRENCY = 4_096;
 
+  /** Storm runs are read after the storm and slowly, so that reads do not distort its figures. */
+  private static final long STORM_CHECK_DELAY_MILLIS = 30_000;
+
+  private static final int STORM_CHECKS_PER_BATCH = 125;
+  private static final long STORM_BATCH_PERIOD_MILLIS = 10;
+
   private final Verifier verifier;
   private final ShipmentLedger ledger;
   private final Duration delay;
@@ -28,6 +34,21 @@ public final class EarlyChecker implements AutoCloseable {
     ledger.setFlag(runIndex, ShipmentLedger.Flag.CHECKED, true);
     verifier.resetTimeout();
     threads.schedule(() -> verifier.checkShipment(runIndex), delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Takes over the runs from {@code firstIndex} to {@code endIndex}, exclusive, of a storm. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void scheduleStormChecks(int firstIndex, int endIndex, long deadlineMillis) {
+    long delayMillis = deadlineMillis - System.currentTimeMillis() + STORM_CHECK_DELAY_MILLIS;
+    for (int index = firstIndex; index < endIndex; index++) {
+      int runIndex = index;
+      int batchIndex = (runIndex - firstIndex) / STORM_CHECKS_PER_BATCH;
+      ledger.setFlag(runIndex, ShipmentLedger.Flag.CHECKED, true);
+      threads.schedule(
+          () -> verifier.checkShipment(runIndex),
+          delayMillis + batchIndex * STORM_BATCH_PERIOD_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Waits for the scheduled checks. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * by a new run as long as the ledger has room.
  */
 public final class ShipmentPopulation {
-  private static final int PREPARATION_WINDOW = 8_192;
+  private static final int PREPARATION_WINDOW = 16_384;
   private static final int MAX_SELECTION_ATTEMPTS = 256;
   private static final int NO_RUN = -1;
 

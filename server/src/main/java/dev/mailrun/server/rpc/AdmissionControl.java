@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * timeouts and purges do not pass through it: they drain the system, and have bounds of their own.
  */
 public final class AdmissionControl {
-  private static final int MAX_COMMANDS = 4_096;
+  static final int MAX_COMMANDS = 4_096;
   private static final long MAX_COMMAND_BYTES = 32 << 20;
   private static final int MAX_READS = 4_096;
   private static final int MAX_WAITING_READS = 65_536;

@@ -120,6 +120,32 @@ class DispatcherTest {
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
   }
 
+  @Test
+  void runsCountAsDelayedOnlyWhileCreditsWaitForTheLog() {
+    var worker = new TestWorker(harness, "build", 10);
+    for (int index = 0; index < 100; index++) {
+      harness.submit(createStart("run-" + index));
+    }
+    List<Task> tasks = worker.takeTasksAfter(50);
+    runTurns(50);
+    assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+
+    harness.setCommitDelayMillis(500);
+    tasks.forEach(task -> worker.commit(createCompletion(task)));
+    runTurns(50);
+    assertThat(harness.dispatcher.getDelayedRunCount()).isEqualTo(90);
+
+    runTurns(600);
+    assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+  }
+
+  private void runTurns(int turnCount) {
+    for (int turn = 0; turn < turnCount; turn++) {
+      harness.turns.requestTurn();
+      harness.advanceMillis(1);
+    }
+  }
+
   private void crashWorkers(int crashCount, boolean announceIsolatedTasks) {
     for (int crash = 0; crash < crashCount; crash++) {
       var worker = new TestWorker(harness, "build", 10);

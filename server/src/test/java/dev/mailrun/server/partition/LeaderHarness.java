@@ -39,7 +39,7 @@ public final class LeaderHarness implements Replica {
   public final Dispatcher dispatcher;
   public final List<Command> appliedCommands = new ArrayList<>();
   private final MemoryStateStore store = new MemoryStateStore();
-  private final TurnScheduler turns = new TurnScheduler(loop);
+  public final TurnScheduler turns = new TurnScheduler(loop);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
   private final Partitions partitions;
   private final StateMachine machine;
