@@ -219,7 +219,7 @@ final class Applier implements Replica {
     } else {
       EntryCache cache = group.log.cache;
       long backlogBytes = cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(applicableIndex);
-      inbox.limitBacklog(applicableIndex, backlogBytes, context.getNanoTime());
+      inbox.limitBacklog(appliedIndex, applicableIndex, backlogBytes, context.getNanoTime());
     }
   }
 

@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
  * a follower executes it when one is lost, when they stop, and when it may have to lead.
  */
 final class CheckpointInbox {
-  private static final int MAX_CHECKPOINTS = 4;
+  private static final int MAX_CHECKPOINTS = 64;
 
   /** A follower waits for a checkpoint for this many checkpoint intervals. */
   private static final int TIMEOUT_INTERVALS = 3;
 
   private final ReplicationSettings.Apply settings;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private long sizeBytes;
   private long executionLimit;
   private long lastProgressNanos;
 
@@ -35,11 +36,19 @@ final class CheckpointInbox {
     executionLimit = Math.max(executionLimit, index);
   }
 
+  /**
+   * Queues {@code checkpoint} unless the inbox is full. A slow follower needs the oldest ones: it
+   * would never reach the newest by execution, which costs several times as much.
+   */
   void add(Checkpoint checkpoint) {
-    if (checkpoints.size() == MAX_CHECKPOINTS) {
-      checkpoints.removeFirst();
+    if (checkpoints.size() < MAX_CHECKPOINTS && sizeBytes < settings.maxBacklogBytes()) {
+      checkpoints.add(checkpoint);
+      sizeBytes += checkpoint.getSerializedSize();
     }
-    checkpoints.add(checkpoint);
+  }
+
+  private void removeFirst() {
+    sizeBytes -= checkpoints.removeFirst().getSerializedSize();
   }
 
   /**
@@ -57,20 +66,23 @@ final class CheckpointInbox {
         return null;
       }
       requireExecution(first.getIndex());
-      checkpoints.removeFirst();
+      removeFirst();
     }
     return null;
   }
 
   /** Removes the result of {@link #findNext}. */
   void removeNext(long nowNanos) {
-    checkpoints.removeFirst();
+    removeFirst();
     lastProgressNanos = nowNanos;
   }
 
-  /** Requires execution up to {@code commitIndex} once the entries have waited too long. */
-  void limitBacklog(long commitIndex, long backlogBytes, long nowNanos) {
-    if (backlogBytes == 0) {
+  /**
+   * Requires execution up to {@code commitIndex} once the entries have waited too long. They do not
+   * wait while the follower executes its way to a queued checkpoint.
+   */
+  void limitBacklog(long appliedIndex, long commitIndex, long backlogBytes, long nowNanos) {
+    if (backlogBytes == 0 || (appliedIndex < executionLimit && !checkpoints.isEmpty())) {
       lastProgressNanos = nowNanos;
     } else if (backlogBytes > settings.maxBacklogBytes()
         || nowNanos - lastProgressNanos
