@@ -11,6 +11,8 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -24,6 +26,7 @@ import org.rocksdb.WriteOptions;
 final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int LEVEL0_COMPACTION_FILES = 8;
+  private static final int INDEX_SPACE_OVERHEAD_PERCENT = 60;
   private static final double MEMTABLE_BLOOM_RATIO = 0.01;
 
   private final List<AbstractNativeReference> ownedObjects = new ArrayList<>();
@@ -84,6 +87,15 @@ final class RocksOptions implements AutoCloseable {
       options
           .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
           .setMemtableWholeKeyFiltering(true);
+    }
+    if (family == ColumnFamily.INDEXES) {
+      // Leveled compaction rewrote this whole family for every few megabytes of changes. It is
+      // small, so the extra space of universal compaction costs little.
+      options
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setCompactionOptionsUniversal(
+              own(new CompactionOptionsUniversal())
+                  .setMaxSizeAmplificationPercent(INDEX_SPACE_OVERHEAD_PERCENT));
     }
     return new ColumnFamilyDescriptor(family.getStoredName().getBytes(UTF_8), options);
   }
