@@ -9,8 +9,9 @@ build:
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Pdistribution -pl cli -am package
 	rm -rf lib
 	mkdir -p bin lib
-	cp cli/target/*.jar cli/target/lib/*.jar scripts/find-jdk lib/
+	cp cli/target/*.jar cli/target/lib/*.jar scripts/find-jdk scripts/create-aot-cache lib/
 	install cli/src/main/bash/mailrun bin/mailrun
+	-lib/create-aot-cache
 
 demo: build
 	bin/mailrun demo
@@ -20,6 +21,7 @@ dist: build
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl testkit -am deploy
 	mkdir dist/$(ARCHIVE)
 	cp -R bin lib docs README.md LICENSE dist/maven dist/$(ARCHIVE)
+	rm -f dist/$(ARCHIVE)/lib/client.aot
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -r dist/$(ARCHIVE)
 

@@ -62,6 +62,7 @@ public final class Main {
           new Subcommand("backup", BackupCommand.class),
           new Subcommand("restore", RestoreCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
+          new Subcommand("aot-training", AotTrainingCommand.class),
           new Subcommand("bench", BenchCommand.class),
           new Subcommand("simulate", SimulateCommand.class),
           new Subcommand("verify", VerifyCommand.class));
