@@ -23,10 +23,12 @@ import dev.mailrun.simulator.history.RunHistory;
 import dev.mailrun.simulator.history.RunProgress;
 import dev.mailrun.simulator.history.Violation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** Reads the final state of every run from a healthy cluster, through an SDK client. */
@@ -35,9 +37,13 @@ public final class Auditor {
   private static final int CLOSE_WAIT_MILLIS = 20_000;
   private static final int PAGE_SIZE = 100;
 
+  /** A node rightly refuses thousands of reads at once, and here a refusal is a violation. */
+  private static final int MAX_QUERIES_IN_FLIGHT = 128;
+
   private final SimulatedCluster cluster;
   private final History history;
   private final Map<String, FinalState> finalStates = new HashMap<>();
+  private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
   private int pendingCount;
   private boolean settled;
 
@@ -164,6 +170,10 @@ public final class Auditor {
   }
 
   private void query(Query.Builder query, Consumer<QueryResult> onResult) {
+    if (pendingCount == MAX_QUERIES_IN_FLIGHT) {
+      deferredQueries.add(() -> query(query, onResult));
+      return;
+    }
     pendingCount++;
     Consumer<QueryResult> callback =
         result -> {
@@ -174,6 +184,9 @@ public final class Auditor {
                 "progress", "a healthy cluster answered " + query + "with " + result);
           }
           pendingCount--;
+          if (!deferredQueries.isEmpty()) {
+            deferredQueries.remove().run();
+          }
           onResult.accept(result);
         };
     cluster
