@@ -2,6 +2,7 @@ package dev.mailrun.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.TextFormat;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects the workers of a node to the partitions that it leads. A task token is checked here,
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dispatcher {
   public static final int MAX_WORKFLOWS = 1_024;
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final int MAX_COMMANDS_PER_TASK = 64;
 
   private final TurnScheduler turns;
@@ -99,6 +103,12 @@ public final class Dispatcher {
 
   /** Reassigns the tasks of a worker whose connection has closed. */
   public void detach(WorkerSession session) {
+    if (!session.assignmentsByCounter.isEmpty()) {
+      LOG.info(
+          "Reassigning {} tasks of worker \"{}\", which has disconnected or timed out",
+          session.assignmentsByCounter.size(),
+          TextFormat.escapeBytes(session.hello.getWorkerIdBytes()));
+    }
     session.attached = false;
     session.pools.forEach(pool -> pool.remove(session));
     workerCount--;

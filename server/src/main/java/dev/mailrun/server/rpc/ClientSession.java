@@ -127,14 +127,15 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
       reject(RequestHandler.createDenial(Right.WORKER));
       return;
     }
-    if (hello.getWorkflowsList().stream().allMatch(n -> n.length() <= Limits.MAX_NAME_BYTES)) {
+    if (hello.getWorkerId().length() <= Limits.MAX_NAME_BYTES
+        && hello.getWorkflowsList().stream().allMatch(n -> n.length() <= Limits.MAX_NAME_BYTES)) {
       worker = dispatcher.attach(this, hello);
     }
     if (worker == null) {
       reject(
           Results.create(
               ResultCode.RESULT_CODE_INVALID_ARGUMENT,
-              "A node accepts %d workflow names of at most %d bytes"
+              "A node accepts a workerId and %d workflow names of at most %d bytes each"
                   .formatted(Dispatcher.MAX_WORKFLOWS, Limits.MAX_NAME_BYTES)));
     }
   }
