@@ -2,8 +2,4 @@ package dev.mailrun.replication;
 
 /** Counters of a {@link ReplicaHost} since its start, and the current size of its log. */
 public record HostStatistics(
-    long walBytes,
-    long walSyncCount,
-    long walSyncNanos,
-    long storeFlushCount,
-    long installedSnapshotCount) {}
+    long walBytes, long walSyncCount, long storeFlushCount, long installedSnapshotCount) {}

@@ -14,7 +14,6 @@ final class LogWriter {
   private boolean writing;
   private long writeStartNanos;
   private long syncCount;
-  private long syncNanos;
 
   LogWriter(HostContext context) {
     this.context = context;
@@ -23,10 +22,6 @@ final class LogWriter {
 
   long getSyncCount() {
     return syncCount;
-  }
-
-  long getSyncNanos() {
-    return syncNanos;
   }
 
   /** Returns for how long the current batch has been in flight, or 0. */
@@ -65,7 +60,6 @@ final class LogWriter {
         () -> batch.appendTo(context.wal),
         () -> {
           syncCount++;
-          syncNanos += getStallNanos();
           writing = false;
           completions.forEach(Runnable::run);
         });

@@ -81,7 +81,6 @@ public final class ReplicaHost implements ReplicaManager {
     return new HostStatistics(
         context.wal.getEndPosition() - context.wal.getStartPosition(),
         writer.getSyncCount(),
-        writer.getSyncNanos(),
         truncator.getFlushCount(),
         snapshotReceiver.getInstalledCount());
   }
@@ -207,52 +206,9 @@ public final class ReplicaHost implements ReplicaManager {
   public @Nullable ReplicaStatus getStatus(int groupId) {
     Group group = context.groups.get(groupId);
     Applier applier = group == null ? null : group.getApplier();
-    if (group == null || applier == null) {
-      return null;
-    }
-    RaftNode leader = group.getLeader();
-    return new ReplicaStatus(
-        groupId,
-        applier.getSlots(),
-        describeRole(group.getRaft()),
-        applier.getLeaderNodeId(),
-        applier.getTerm(),
-        applier.getMembership().voters(),
-        applier.getMembership().learners(),
-        applier.getOutline().getConfigurationVersion(),
-        applier.hasPendingChange(),
-        group.getLastIndex(),
-        group.durable.getCommitIndex(),
-        applier.getAppliedIndex(),
-        group.durable.isSuspect(),
-        group.sizeBytes,
-        leader == null ? List.of() : describeFollowers(group, leader));
-  }
-
-  private static ReplicaStatus.Role describeRole(@Nullable RaftNode raft) {
-    if (raft == null) {
-      return ReplicaStatus.Role.FOLLOWER;
-    }
-    return switch (raft.getRole()) {
-      case FOLLOWER -> ReplicaStatus.Role.FOLLOWER;
-      case PRE_CANDIDATE, CANDIDATE -> ReplicaStatus.Role.CANDIDATE;
-      case LEADER -> ReplicaStatus.Role.LEADER;
-    };
-  }
-
-  private List<ReplicaStatus.Follower> describeFollowers(Group group, RaftNode leader) {
-    return leader.getMembership().getMembers().stream()
-        .filter(id -> id != context.nodeId)
-        .map(id -> new ReplicaStatus.Follower(id, leader.getMatchIndex(id), isCaughtUp(group, id)))
-        .toList();
-  }
-
-  /** A follower that is served from memory lags by a bounded number of bytes. */
-  private static boolean isCaughtUp(Group group, int nodeId) {
-    RaftNode leader = group.getLeader();
-    return leader != null
-        && leader.isFollowerResponsive(nodeId)
-        && leader.getMatchIndex(nodeId) + 1 >= group.log.cache.getFirstIndex();
+    return group == null || applier == null
+        ? null
+        : ReplicaStatuses.describeReplica(group, applier);
   }
 
   @Override
@@ -275,7 +231,7 @@ public final class ReplicaHost implements ReplicaManager {
         groupId,
         (group, leader) ->
             leader.getMembership().learners().contains(nodeId)
-                && isCaughtUp(group, nodeId)
+                && ReplicaStatuses.isCaughtUp(group, nodeId)
                 && leader.proposeMembership(leader.getMembership().withVoter(nodeId)) != 0);
   }
 
@@ -292,7 +248,9 @@ public final class ReplicaHost implements ReplicaManager {
   @Override
   public boolean transferLeadership(int groupId, int nodeId) {
     return startChange(
-        groupId, (group, leader) -> isCaughtUp(group, nodeId) && leader.transferLeadership(nodeId));
+        groupId,
+        (group, leader) ->
+            ReplicaStatuses.isCaughtUp(group, nodeId) && leader.transferLeadership(nodeId));
   }
 
   @Override
