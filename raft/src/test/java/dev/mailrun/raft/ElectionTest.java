@@ -41,11 +41,11 @@ class ElectionTest {
   void closedConnectionElectsLongestLogWithoutTimeout() {
     group.isolate(2);
     group.get(1).propose("only on 1 and 3");
-    group.settle();
+    group.runUntilIdle();
     group.isolate(1);
     group.getNode(2).onPeerDisconnected(1);
     group.getNode(3).onPeerDisconnected(1);
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(group.getNode(3).isLeader()).isTrue();
     assertThat(group.get(3).getCommittedCommands()).containsExactly("only on 1 and 3");
@@ -56,7 +56,7 @@ class ElectionTest {
     group.isolate(1);
     group.getNode(2).campaign();
     group.getNode(3).campaign();
-    group.settle();
+    group.runUntilIdle();
     assertThat(group.getNode(3).getRole()).isEqualTo(Role.CANDIDATE);
 
     group.runTicks(2);
@@ -105,7 +105,7 @@ class ElectionTest {
     group.get(1).propose("before transfer");
     assertThat(group.getNode(1).transferLeadership(3)).isTrue();
     assertThat(group.get(1).propose("during transfer")).isZero();
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(group.getLeaderIds()).containsExactly(3);
     assertThat(group.get(3).getCommittedCommands()).containsExactly("before transfer");
@@ -126,7 +126,7 @@ class ElectionTest {
     TestGroup single = TestGroup.createWithLeader(1, 0);
     single.get(1).propose("a");
     long readId = single.getNode(1).requestRead();
-    single.settle();
+    single.runUntilIdle();
 
     assertThat(single.get(1).getCommittedCommands()).containsExactly("a");
     assertThat(single.getNode(1).getConfirmedReadId()).isEqualTo(readId);

@@ -17,7 +17,7 @@ class MembershipChangeTest {
     group.runUntil(() -> leader.isFollowerResponsive(4));
     group.isolate(2, 3);
     group.get(1).propose("a");
-    group.settle();
+    group.runUntilIdle();
     assertThat(group.get(1).getCommittedCommands()).isEmpty();
 
     group.isolate(3);
@@ -53,7 +53,7 @@ class MembershipChangeTest {
   void changeWaitsForCommitInOwnTerm() {
     group.dropFilter = envelope -> envelope.payload() instanceof Append;
     leader.transferLeadership(2);
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(group.getLeaderIds()).containsExactly(2);
     assertThat(group.getNode(2).proposeMembership(leader.getMembership().without(3))).isZero();
@@ -68,7 +68,7 @@ class MembershipChangeTest {
   @Test
   void removedLeaderHandsOverWithoutTimeout() {
     leader.proposeMembership(leader.getMembership().without(1));
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(group.getLeaderIds()).hasSize(1).doesNotContain(1);
   }
@@ -88,11 +88,11 @@ class MembershipChangeTest {
   @Test
   void forcedMembershipRestoresGroupThatLostItsMajority() {
     group.get(1).propose("a");
-    group.settle();
+    group.runUntilIdle();
     group.isolate(1, 2);
     group.runTicks(30);
     group.getNode(3).forceMembership(new Membership(List.of(3), List.of(4)));
-    group.settle();
+    group.runUntilIdle();
     group.get(3).propose("b");
     group.runTicks(2);
 

@@ -123,7 +123,7 @@ class RecoveryTest {
   private void commitWithout(int nodeId, String command) {
     group.isolate(nodeId);
     group.get(1).propose(command);
-    group.settle();
+    group.runUntilIdle();
     assertThat(group.get(1).getCommittedCommands()).contains(command);
   }
 }

@@ -24,7 +24,7 @@ class ReplicationTest {
     assertThat(leader.getCommittedCommands()).isEmpty();
 
     group.get(2).diskStalled = false;
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(leader.getCommittedCommands()).containsExactly("a");
     assertThat(leader.node.getDurableIndex()).isLessThan(leader.node.getCommitIndex());
@@ -33,7 +33,7 @@ class ReplicationTest {
   @Test
   void idleGroupExchangesOnlyHeartbeats() {
     leader.propose("a");
-    group.settle();
+    group.runUntilIdle();
     group.sent.clear();
     group.runTicks(10);
 
@@ -69,7 +69,7 @@ class ReplicationTest {
     proposeMany(leader, 300);
     group.runUntil(() -> !leader.node.isLeader() && !group.getLeaderIds().isEmpty());
     proposeMany(group.get(group.getLeaderIds().getFirst()), 200);
-    group.settle();
+    group.runUntilIdle();
     group.heal();
     group.sent.clear();
     group.runTicks(4);
@@ -83,7 +83,7 @@ class ReplicationTest {
   void entryOfEarlierTermIsNotCommittedByCountingReplicas() {
     group.isolate(1);
     long index = leader.propose("x".repeat(300));
-    group.settle();
+    group.runUntilIdle();
     leader.restart();
     group.dropFilter =
         envelope ->
@@ -92,7 +92,7 @@ class ReplicationTest {
                 && group.get(envelope.receiverId()).log.getLastIndex() >= index;
     group.get(2).restart();
     leader.node.campaign();
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(leader.node.getMatchIndex(2)).isEqualTo(index);
     assertThat(leader.node.getCommitIndex()).isLessThan(index);
@@ -102,7 +102,7 @@ class ReplicationTest {
   void followerBehindCompactedLogReceivesSnapshot() {
     group.isolate(3);
     proposeMany(leader, 100);
-    group.settle();
+    group.runUntilIdle();
     leader.compact();
     group.heal();
     group.runTicks(4);
@@ -119,7 +119,7 @@ class ReplicationTest {
     long firstId = leader.node.requestRead();
     long secondId = leader.node.requestRead();
     assertThat(leader.node.getConfirmedReadId()).isLessThan(firstId);
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(leader.node.getConfirmedReadId()).isEqualTo(secondId);
     assertThat(group.sent).hasSize(4);
@@ -130,10 +130,10 @@ class ReplicationTest {
     group.isolate(1);
     group.getNode(2).onPeerDisconnected(1);
     group.getNode(3).onPeerDisconnected(1);
-    group.settle();
+    group.runUntilIdle();
     assertThat(group.getLeaderIds()).containsExactly(1, 2);
     long readId = leader.node.requestRead();
-    group.settle();
+    group.runUntilIdle();
 
     assertThat(leader.node.getConfirmedReadId()).isLessThan(readId);
   }

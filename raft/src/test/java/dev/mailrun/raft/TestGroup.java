@@ -29,7 +29,7 @@ final class TestGroup {
   final List<TestReplica> replicas = new ArrayList<>();
   final List<Envelope> inFlight = new ArrayList<>();
 
-  /** Every envelope that {@link #settle} delivered or dropped. */
+  /** Every envelope that {@link #runUntilIdle} delivered or dropped. */
   final List<Envelope> sent = new ArrayList<>();
 
   Predicate<Envelope> dropFilter = envelope -> false;
@@ -53,7 +53,7 @@ final class TestGroup {
   static TestGroup createWithLeader(int voterCount, int spareCount) {
     TestGroup group = new TestGroup(1, voterCount, spareCount);
     group.getNode(1).campaign();
-    group.settle();
+    group.runUntilIdle();
     group.runTicks(1);
     return group;
   }
@@ -79,7 +79,7 @@ final class TestGroup {
   }
 
   /** Syncs disks and delivers messages in order until none is left. No time passes. */
-  void settle() {
+  void runUntilIdle() {
     for (int round = 0; round < 10_000; round++) {
       for (TestReplica replica : replicas) {
         replica.node.flush();
@@ -117,7 +117,7 @@ final class TestGroup {
     for (int i = 0; i < tickCount; i++) {
       for (TestReplica replica : replicas) {
         replica.node.tick();
-        settle();
+        runUntilIdle();
       }
     }
   }

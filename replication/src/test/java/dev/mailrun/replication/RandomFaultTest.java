@@ -20,7 +20,7 @@ class RandomFaultTest {
   private int nextGroupId = TestCluster.FIRST_GROUP_ID + 1;
 
   /** The only node that loses its disk, since two losses can defeat any protocol. */
-  private TestNode victim;
+  private TestNode faultyNode;
 
   private TestNode.Backup backup;
   private TestNode.Backup image;
@@ -35,7 +35,7 @@ class RandomFaultTest {
   void acknowledgedCommandsSurvive(long seed) {
     cluster = TestCluster.createWithGroup(seed, NODE_COUNT);
     random = cluster.random;
-    victim = pickNode();
+    faultyNode = pickNode();
     cluster.messageFaultRate = random.nextBoolean() ? 0 : 0.03;
     for (int step = 0; step < 150; step++) {
       if (random.nextInt(3) == 0) {
@@ -90,8 +90,8 @@ class RandomFaultTest {
         node.diskFaultInjected = true;
         node.disk.failAfter(random.nextInt(40));
       }
-      case 8, 9 -> damageVictim();
-      case 10 -> rollBackVictimInPlace();
+      case 8, 9 -> damageFaultyNode();
+      case 10 -> rollBackFaultyNodeInPlace();
       default -> {
         cluster.heal();
         cluster.nodes.forEach(this::startIfDown);
@@ -105,40 +105,40 @@ class RandomFaultTest {
     }
   }
 
-  private void damageVictim() {
-    if (!victim.isUp()) {
+  private void damageFaultyNode() {
+    if (!faultyNode.isUp()) {
       return;
     }
-    victim.losePower();
+    faultyNode.losePower();
     switch (random.nextInt(4)) {
-      case 0 -> victim.emptyDisk();
-      case 1 -> victim.corruptLog();
-      case 2 -> victim.store = new MemoryStateStore();
+      case 0 -> faultyNode.emptyDisk();
+      case 1 -> faultyNode.corruptLog();
+      case 2 -> faultyNode.store = new MemoryStateStore();
       default -> {
         if (backup == null) {
-          backup = victim.copyFiles();
+          backup = faultyNode.copyFiles();
         } else {
-          victim.restore(backup);
+          faultyNode.restore(backup);
           backup = null;
         }
       }
     }
-    victim.start();
+    faultyNode.start();
   }
 
   /** Only a reachable peer can reveal this fault, so it strikes while the cluster is healthy. */
-  private void rollBackVictimInPlace() {
+  private void rollBackFaultyNodeInPlace() {
     if (image == null) {
-      image = victim.copyBlocks();
+      image = faultyNode.copyBlocks();
       return;
     }
     double messageFaultRate = cluster.messageFaultRate;
     repairCluster();
     runLoad(300);
-    victim.losePower();
-    victim.restore(image);
+    faultyNode.losePower();
+    faultyNode.restore(image);
     image = null;
-    victim.start();
+    faultyNode.start();
     runLoad(100);
     cluster.messageFaultRate = messageFaultRate;
   }

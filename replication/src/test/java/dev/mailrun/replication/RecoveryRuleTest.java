@@ -28,36 +28,36 @@ class RecoveryRuleTest {
 
   private final TestCluster cluster = TestCluster.createWithGroup(2, 3);
   private final TestNode leader = cluster.getNode(1);
-  private final TestNode victim = cluster.getNode(2);
+  private final TestNode faultyNode = cluster.getNode(2);
   private final TestNode lagging = cluster.getNode(3);
-  private final TestNode.Backup files = victim.copyFiles();
-  private final TestNode.Backup blocks = victim.copyBlocks();
+  private final TestNode.Backup files = faultyNode.copyFiles();
+  private final TestNode.Backup blocks = faultyNode.copyBlocks();
 
-  /** Commits entries that only the leader and the victim hold, and then kills both. */
+  /** Commits entries that only the leader and the faulty node hold, and then kills both. */
   private void commitWithoutThirdNode() {
     cluster.block(leader.id, lagging.id);
     cluster.write(600);
     leader.losePower();
-    victim.losePower();
+    faultyNode.losePower();
     cluster.heal();
   }
 
   private void restartDamaged(Damage damage) {
     switch (damage) {
-      case EMPTY_DISK -> victim.emptyDisk();
-      case RESTORED_FILES -> victim.restore(files);
-      case RESTORED_BLOCKS -> victim.restore(blocks);
-      case CORRUPT_LOG -> victim.corruptLog();
-      case EMPTY_STORE -> victim.store = new MemoryStateStore();
-      case RESTORED_STORE -> victim.store = files.store();
+      case EMPTY_DISK -> faultyNode.emptyDisk();
+      case RESTORED_FILES -> faultyNode.restore(files);
+      case RESTORED_BLOCKS -> faultyNode.restore(blocks);
+      case CORRUPT_LOG -> faultyNode.corruptLog();
+      case EMPTY_STORE -> faultyNode.store = new MemoryStateStore();
+      case RESTORED_STORE -> faultyNode.store = files.store();
     }
-    victim.start();
+    faultyNode.start();
   }
 
   @Test
   void intactRestartCountsTowardAMajorityAtOnce() {
     commitWithoutThirdNode();
-    victim.start();
+    faultyNode.start();
 
     assertThat(cluster.tryWrite(3_000)).isTrue();
     cluster.waitForConvergence();
@@ -70,8 +70,8 @@ class RecoveryRuleTest {
     restartDamaged(damage);
 
     assertThat(cluster.tryWrite(5_000)).isFalse();
-    victim.losePower();
-    victim.start();
+    faultyNode.losePower();
+    faultyNode.start();
     assertThat(cluster.tryWrite(5_000)).as("progress after another restart").isFalse();
 
     leader.start();
@@ -89,18 +89,18 @@ class RecoveryRuleTest {
     restartDamaged(Damage.RESTORED_BLOCKS);
 
     assertThat(cluster.tryWrite(5_000)).isFalse();
-    assertThat(victim.hasSuspectReplica()).isTrue();
+    assertThat(faultyNode.hasSuspectReplica()).isTrue();
   }
 
   @Test
   void restartsWithoutContactDoNotEraseTheEvidence() {
     commitWithoutThirdNode();
-    cluster.isolate(victim.id);
+    cluster.isolate(faultyNode.id);
     restartDamaged(Damage.RESTORED_BLOCKS);
     for (int i = 0; i < 3; i++) {
       cluster.runFor(2_000);
-      victim.kill();
-      victim.start();
+      faultyNode.kill();
+      faultyNode.start();
     }
     cluster.heal();
 
@@ -145,7 +145,7 @@ class RecoveryRuleTest {
     cluster.write(5);
     cluster.runFor(300);
     leader.kill();
-    victim.kill();
+    faultyNode.kill();
     cluster.heal();
     restartDamaged(Damage.RESTORED_BLOCKS);
     cluster.waitUntil(() -> !cluster.listLeaders().isEmpty());
@@ -158,7 +158,7 @@ class RecoveryRuleTest {
   void groupRefillsTwoEmptyDisksFromTheThird() {
     cluster.write(100);
     cluster.waitForConvergence();
-    for (TestNode node : List.of(leader, victim)) {
+    for (TestNode node : List.of(leader, faultyNode)) {
       node.losePower();
       node.emptyDisk();
       node.start();
@@ -175,7 +175,7 @@ class RecoveryRuleTest {
       node.restore(node.copyFiles());
     }
     leader.start();
-    victim.start();
+    faultyNode.start();
     assertThat(cluster.tryWrite(5_000)).isFalse();
 
     lagging.start();
@@ -262,32 +262,32 @@ class RecoveryRuleTest {
     commitWithoutThirdNode();
     lagging.kill();
     restartDamaged(Damage.EMPTY_DISK);
-    victim.kill();
+    faultyNode.kill();
     restartDamaged(Damage.RESTORED_STORE);
 
-    assertThat(victim.hasSuspectReplica()).isTrue();
+    assertThat(faultyNode.hasSuspectReplica()).isTrue();
   }
 
   @Test
   void failedSyncStopsTheNodeWithoutAnAcknowledgement() {
     lagging.kill();
-    victim.diskFaultInjected = true;
-    victim.disk.failSyncs();
+    faultyNode.diskFaultInjected = true;
+    faultyNode.disk.failSyncs();
 
     assertThat(cluster.tryWrite(2_000)).isFalse();
-    assertThat(victim.fatalError).isInstanceOf(UncheckedIOException.class);
+    assertThat(faultyNode.fatalError).isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
   void fullDiskStopsTheNodeAndCorruptsNothing() {
-    victim.diskFaultInjected = true;
-    victim.disk.setCapacityBytes(0);
+    faultyNode.diskFaultInjected = true;
+    faultyNode.disk.setCapacityBytes(0);
     cluster.write(1_000);
-    assertThat(victim.fatalError).isInstanceOf(UncheckedIOException.class);
+    assertThat(faultyNode.fatalError).isInstanceOf(UncheckedIOException.class);
 
-    victim.disk.setCapacityBytes(Long.MAX_VALUE);
-    victim.start();
-    assertThat(victim.hasSuspectReplica()).isFalse();
+    faultyNode.disk.setCapacityBytes(Long.MAX_VALUE);
+    faultyNode.start();
+    assertThat(faultyNode.hasSuspectReplica()).isFalse();
     cluster.waitForConvergence();
   }
 }

@@ -14,19 +14,19 @@ final class Mismatch extends Exception {
     this.temporary = temporary;
   }
 
-  static Mismatch wrongAnswer(String message) {
+  static Mismatch createWrongAnswer(String message) {
     return new Mismatch(message, false);
   }
 
   /** A handler has not caught up yet. */
-  static Mismatch pending(String message) {
+  static Mismatch createPending(String message) {
     return new Mismatch(message, true);
   }
 
   static void requireEqual(String name, @Nullable Object actual, @Nullable Object expected)
       throws Mismatch {
     if (!Objects.equals(actual, expected)) {
-      throw wrongAnswer(name + " is " + actual + ", expected " + expected);
+      throw createWrongAnswer(name + " is " + actual + ", expected " + expected);
     }
   }
 

@@ -50,13 +50,15 @@ public final class ShipmentChecker {
   Outcome checkRun(int runIndex) throws Mismatch {
     String runId = workload.formatShipmentId(runIndex);
     RunInfo run =
-        source.describe(runId).orElseThrow(() -> Mismatch.wrongAnswer("the run does not exist"));
+        source
+            .describe(runId)
+            .orElseThrow(() -> Mismatch.createWrongAnswer("the run does not exist"));
     requireEqual("eventCount", run.eventCount(), (long) ledger.getEventCount(runIndex));
     return switch (run.state()) {
       case COMPLETED -> checkCompletedRun(runIndex, run);
       case RUNNING -> checkOpenRun(runIndex, run);
       default ->
-          throw Mismatch.wrongAnswer(
+          throw Mismatch.createWrongAnswer(
               "the run is " + run.state() + run.failure().map(f -> ": " + f.message()).orElse(""));
     };
   }
@@ -66,11 +68,11 @@ public final class ShipmentChecker {
     if (eventCount == ShipmentLedger.EVENTS_PER_RUN
         || ledger.hasFlag(runIndex, Flag.STORM)
         || ledger.hasFlag(runIndex, Flag.REFUSED_AS_CLOSED)) {
-      throw Mismatch.pending("the run has not completed");
+      throw Mismatch.createPending("the run has not completed");
     }
     List<String> expectedNames = List.of(Workload.SHIPMENT_EVENTS.get(eventCount).name());
     if (!run.openWait().map(HistoryItem.Wait::names).equals(Optional.of(expectedNames))) {
-      throw Mismatch.pending("the run does not wait for " + expectedNames);
+      throw Mismatch.createPending("the run does not wait for " + expectedNames);
     }
     requireEqual("unreadCount", run.unreadCount(), 0L);
     List<Milestone> milestones = new ArrayList<>();
@@ -82,7 +84,7 @@ public final class ShipmentChecker {
       }
     }
     if (milestones.size() > eventCount && milestones.getLast().timedOut()) {
-      throw Mismatch.pending("the run timed out between two reads");
+      throw Mismatch.createPending("the run timed out between two reads");
     }
     requireEqual("the number of steps", milestones.size(), eventCount);
     checkEvents(run.runId(), milestones);
@@ -95,7 +97,7 @@ public final class ShipmentChecker {
     boolean timedOut = !milestones.isEmpty() && milestones.getLast().timedOut();
     int readCount = milestones.size() - (timedOut ? 1 : 0);
     if (readCount > run.eventCount()) {
-      throw Mismatch.wrongAnswer("the handler read " + readCount + " of " + run.eventCount());
+      throw Mismatch.createWrongAnswer("the handler read " + readCount + " of " + run.eventCount());
     }
     checkEvents(run.runId(), milestones.subList(0, readCount));
     requireEqual("the outcome", result.outcome(), OUTCOMES_BY_EVENT_COUNT.get(readCount));
@@ -125,16 +127,17 @@ public final class ShipmentChecker {
     if (timeout.recordedAtMillis < timeout.deadlineMillis
         || milestones.getLast().handledAtMicros()
             < timeout.deadlineMillis * 1_000 - CLOCK_TOLERANCE_MICROS) {
-      throw Mismatch.wrongAnswer(milestones.getLast() + " is early for " + timeout);
+      throw Mismatch.createWrongAnswer(milestones.getLast() + " is early for " + timeout);
     }
     int awaitedSequence = milestones.size();
     if (run.eventCount() >= awaitedSequence) {
       if (awaitedSequence == 1) {
-        throw Mismatch.wrongAnswer("the payment was accepted, and the run ended as unpaid");
+        throw Mismatch.createWrongAnswer("the payment was accepted, and the run ended as unpaid");
       }
       Instant acceptedAt = source.readAcceptanceTime(run.runId(), awaitedSequence);
       if (acceptedAt.toEpochMilli() < timeout.deadlineMillis) {
-        throw Mismatch.wrongAnswer("an event accepted at " + acceptedAt + " lost to " + timeout);
+        throw Mismatch.createWrongAnswer(
+            "an event accepted at " + acceptedAt + " lost to " + timeout);
       }
     }
     return timeout;
@@ -150,18 +153,18 @@ public final class ShipmentChecker {
         if (ledger.hasFlag(runIndex, Flag.STORM)) {
           requireEqual("the deadline", deadlineMillis, stormDeadlineMillis);
         } else if (deadlineMillis < previousTime.toEpochMilli() + workload.waitTimeoutMillis()) {
-          throw Mismatch.wrongAnswer("the deadline " + deadlineMillis + " is too early");
+          throw Mismatch.createWrongAnswer("the deadline " + deadlineMillis + " is too early");
         }
         return new Timeout(deadlineMillis, recordedAt.toEpochMilli());
       }
       previousTime = recordedAt;
     }
-    throw Mismatch.wrongAnswer("the result has a timeout, but the history has none");
+    throw Mismatch.createWrongAnswer("the result has a timeout, but the history has none");
   }
 
   static <T> T decodeValue(Optional<EncodedValue> encoded, Class<T> type) throws Mismatch {
     return encoded
         .map(value -> value.decode(type))
-        .orElseThrow(() -> Mismatch.wrongAnswer("a " + type.getSimpleName() + " is missing"));
+        .orElseThrow(() -> Mismatch.createWrongAnswer("a " + type.getSimpleName() + " is missing"));
   }
 }

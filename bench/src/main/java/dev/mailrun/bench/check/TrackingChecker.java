@@ -23,9 +23,9 @@ final class TrackingChecker {
     RunInfo run =
         source
             .describe(expected.runId())
-            .orElseThrow(() -> Mismatch.wrongAnswer("the run does not exist"));
+            .orElseThrow(() -> Mismatch.createWrongAnswer("the run does not exist"));
     if (run.state() == RunState.RUNNING) {
-      throw Mismatch.pending("the run has not completed");
+      throw Mismatch.createPending("the run has not completed");
     }
     requireEqual("the state", run.state(), RunState.COMPLETED);
     TrackingResult result = ShipmentChecker.decodeValue(run.result(), TrackingResult.class);
@@ -57,7 +57,8 @@ final class TrackingChecker {
     for (int offset = 0; offset < batch.scanCount(); offset++) {
       long sequence = batch.firstSequence() + offset;
       if (!ledger.hasScan(sequence)) {
-        throw Mismatch.wrongAnswer("sequence " + sequence + " was read but never acknowledged");
+        throw Mismatch.createWrongAnswer(
+            "sequence " + sequence + " was read but never acknowledged");
       }
       sum += ledger.getChecksum((int) sequence);
     }

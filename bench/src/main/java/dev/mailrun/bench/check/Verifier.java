@@ -141,8 +141,8 @@ public final class Verifier {
         instanceof SendResult.Refused refused) {
       String message = "the last event was refused with " + refused.code();
       throw refused.code().isRetryable()
-          ? Mismatch.pending(message)
-          : Mismatch.wrongAnswer(message);
+          ? Mismatch.createPending(message)
+          : Mismatch.createWrongAnswer(message);
     }
   }
 

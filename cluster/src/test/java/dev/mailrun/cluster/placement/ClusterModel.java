@@ -60,7 +60,7 @@ final class ClusterModel {
   }
 
   /** Runs rounds until a whole rotation of the bounded searches changes nothing. */
-  void settle() {
+  void runUntilIdle() {
     for (int idleRounds = 0; idleRounds <= map.getNodesCount() / 32; ) {
       assertThat(roundCount).as("rounds until settled").isLessThan(MAX_ROUNDS);
       ClusterMap planned = planRound();

@@ -36,12 +36,12 @@ class PlannerTest {
     var cluster = new ClusterModel(3 * initialPerZone, zoned ? 3 : 1, 3);
 
     cluster.addNodes(3 * addedPerZone);
-    cluster.settle();
+    cluster.runUntilIdle();
     assertBalanced(cluster, zoned);
     assertThat(cluster.map.getPartitionsCount()).isEqualTo(4 * cluster.map.getNodesCount());
 
     IntStream.rangeClosed(1, 3 * initialPerZone).forEach(cluster::drain);
-    cluster.settle();
+    cluster.runUntilIdle();
     assertBalanced(cluster, zoned);
     assertThat(cluster.listHolderIds()).hasSameElementsAs(cluster.listServingNodeIds());
   }
@@ -55,7 +55,7 @@ class PlannerTest {
     }
     assertThat(cluster.computeReplicaImbalance()).isGreaterThan(0.4);
 
-    cluster.settle();
+    cluster.runUntilIdle();
 
     assertThat(cluster.computeReplicaImbalance()).isLessThan(0.2);
   }
@@ -64,7 +64,7 @@ class PlannerTest {
   void noiseInTheLoadMovesNothing() {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.addNodes(7);
-    cluster.settle();
+    cluster.runUntilIdle();
     var random = new SplittableRandom(1);
 
     for (int round = 0; round < 200; round++) {
@@ -82,7 +82,7 @@ class PlannerTest {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.slotLoads[77] = 1e9;
 
-    cluster.settle();
+    cluster.runUntilIdle();
 
     assertThat(cluster.map.getPartitionsCount()).isBetween(13, 24);
   }
@@ -93,13 +93,13 @@ class PlannerTest {
     List<Integer> deadNodeIds = IntStream.range(0, 100).mapToObj(i -> 10 * i + 1).toList();
     deadNodeIds.forEach(nodeId -> cluster.setDead(nodeId, true));
 
-    cluster.settle();
+    cluster.runUntilIdle();
     assertThat(cluster.moveCount).as("moves before the repair delay").isZero();
     assertThat(cluster.map.getPartitionsList())
         .noneMatch(partition -> deadNodeIds.contains(partition.getReplicaNodeIds(0)));
 
     cluster.lostNodeIds.addAll(deadNodeIds);
-    cluster.settle();
+    cluster.runUntilIdle();
     assertThat(cluster.listHolderIds()).doesNotContainAnyElementsOf(deadNodeIds);
     assertThat(cluster.moveCount).isBetween(1200, 1300);
     assertThat(cluster.computeReplicaImbalance()).isLessThan(0.2);
@@ -113,12 +113,12 @@ class PlannerTest {
       cluster.setDead(nodeId, true);
       cluster.lostNodeIds.add(nodeId);
     }
-    cluster.settle();
+    cluster.runUntilIdle();
     assertThat(cluster.computeMaxReplicasPerZone()).isEqualTo(2);
 
     List.of(1, 4).forEach(nodeId -> cluster.setDead(nodeId, false));
     cluster.lostNodeIds.clear();
-    cluster.settle();
+    cluster.runUntilIdle();
 
     assertBalanced(cluster, true);
   }
@@ -157,7 +157,7 @@ class PlannerTest {
     cluster.addNodes(2);
     cluster.fullNodeIds.add(5);
 
-    cluster.settle();
+    cluster.runUntilIdle();
 
     assertThat(cluster.listHolderIds()).containsExactlyInAnyOrder(1, 2, 3, 4);
   }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class FaultSchedule {
   private static final int MAX_FAULT_COUNT = 12;
-  private static final List<FaultKind> PIVOT_FAULTS =
+  private static final List<FaultKind> SHARED_NODE_FAULTS =
       List.of(
           FaultKind.POWER_LOSS,
           FaultKind.POWER_LOSS,
@@ -127,21 +127,21 @@ public final class FaultSchedule {
     if (nodes.size() <= 2 * minorityCount) {
       return;
     }
-    SimulatedNode pivot = nodes.removeLast();
+    SimulatedNode sharedNode = nodes.removeLast();
     List<Runnable> reconnectActions = new ArrayList<>();
-    for (SimulatedNode laggard : nodes.subList(0, minorityCount)) {
-      reconnectActions.add(inject(FaultKind.ISOLATE_NODE, laggard, Duration.ofSeconds(4)));
+    for (SimulatedNode laggingNode : nodes.subList(0, minorityCount)) {
+      reconnectActions.add(inject(FaultKind.ISOLATE_NODE, laggingNode, Duration.ofSeconds(4)));
     }
     reconnectActions.add(
         random.nextBoolean()
-            ? inject(FaultKind.SLOW_DISK, pivot, Duration.ofSeconds(4))
+            ? inject(FaultKind.SLOW_DISK, sharedNode, Duration.ofSeconds(4))
             : () -> {});
     Runnable switchOver =
         () -> {
           for (SimulatedNode holder : nodes.subList(minorityCount, 2 * minorityCount)) {
             inject(FaultKind.ISOLATE_NODE, holder, duration.plusSeconds(2));
           }
-          inject(faults.draw(PIVOT_FAULTS), pivot, Duration.ofMillis(10));
+          inject(faults.draw(SHARED_NODE_FAULTS), sharedNode, Duration.ofMillis(10));
           reconnectActions.forEach(Runnable::run);
         };
     scheduler.schedule(

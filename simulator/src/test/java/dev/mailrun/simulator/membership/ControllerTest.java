@@ -63,11 +63,11 @@ class ControllerTest {
         cluster.setIntent(cluster.getNode(0).name, NODE_INTENT_DRAIN);
       }
       cluster.scheduler.runFor(Duration.ofMillis(cluster.random.nextInt(5_000)));
-      List<MemberNode> victims =
+      List<MemberNode> faultyNodes =
           cluster.nodes.stream().filter(_ -> cluster.random.nextInt(5) == 0).toList();
-      victims.forEach(MemberNode::losePower);
+      faultyNodes.forEach(MemberNode::losePower);
       cluster.scheduler.runFor(Duration.ofMillis(cluster.random.nextInt(2_000)));
-      victims.forEach(MemberNode::start);
+      faultyNodes.forEach(MemberNode::start);
     }
 
     cluster.waitUntilSettled();
@@ -77,18 +77,18 @@ class ControllerTest {
   @Test
   void rebuildsTheReplicasOfADeadControllerAfterTheRepairDelay() {
     var cluster = MemberCluster.form(1, 5, 1);
-    MemberNode victim = cluster.findLeader(0);
-    int victimId = victim.member.getNodeId();
+    MemberNode faultyNode = cluster.findLeader(0);
+    int faultyNodeId = faultyNode.member.getNodeId();
 
-    victim.losePower();
+    faultyNode.losePower();
     cluster.runSeconds(30);
-    assertThat(countReplicas(cluster.getMap(), victimId)).isEqualTo(12);
+    assertThat(countReplicas(cluster.getMap(), faultyNodeId)).isEqualTo(12);
     cluster.waitUntilSettled();
 
-    assertThat(countReplicas(cluster.getMap(), victimId)).isZero();
-    assertThat(cluster.getMap().getControllerNodeIdsList()).hasSize(3).doesNotContain(victimId);
+    assertThat(countReplicas(cluster.getMap(), faultyNodeId)).isZero();
+    assertThat(cluster.getMap().getControllerNodeIdsList()).hasSize(3).doesNotContain(faultyNodeId);
     cluster.verifyKeys();
-    victim.start();
+    faultyNode.start();
     cluster.waitUntilSettled();
     assertEvenLoad(cluster, 5);
     cluster.verifyKeys();
