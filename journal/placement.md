@@ -65,8 +65,7 @@ Growing from 3 nodes to each size from 4 to 40, and then 200 rounds with ±5% no
 | **Chains, gap of 1.45** | 14%, 23% | 9% | 0 |
 
 Leader balance misses 20% at some sizes, because one partition is a fifth or more of a node's
-leadership. Followers execute every command too, so replica balance is the larger part of CPU use.
-3 to 12 to 6 ends exactly even.
+leadership. 3 to 12 to 6 ends exactly even.
 
 A partition's weight is its measured load plus an assumed load by slots, which keeps disks balanced.
 With 25% assumed load, a skewed workload stayed up to 24% out of balance; with 10% it is under 20%.
@@ -111,7 +110,17 @@ On the 9 nodes, without load and with `--repair-delay 5s`, a destroyed node's 12
   only a minority on controller nodes.
 - **Each node smoothed its own load.** A recently restarted node had a shorter window. When an even
   load started, its partitions looked 40% heavier, and a replica moved for nothing. Nodes now report
-  raw rates, the controller smooths all with one window, and it does not balance during a steep rise.
+  raw rates, and the controller compares them.
+- **A moving average followed stalls.** On 12 saturated machines under uniform load it caused 9 hot
+  splits and about 100 moves in 4 minutes; on 120 it changed the map 50 times during a bulk load. Each
+  partition's estimate now moves only when 90% of the last 60 samples lie on one side of it.
+- **Leadership went to followers that had not applied the log.** "Caught up" meant 2,048 entries,
+  which is seconds of load, and a leader that was leaving did not check at all. The new leader then
+  stalled its partition for up to 9 s. Now only the follower asks, after three ticks in which it
+  applied what was committed a tick earlier, and for one partition every 2 s.
+- **A failed transfer was repeated every second.** A leader accepts no command during a transfer, so
+  that can stop a partition for good. One partition did refuse sends for 120 s on saturated nodes;
+  this cause is inferred from the code, not confirmed. The retry now waits 15 s.
 - **The end of a mass failure started repairs.** When a cut-off tenth of 850 nodes returned, the dead
   count fell below the threshold before the last nodes had reported, and they were already past the
   normal delay. 21 moves were running 8 s later, where the one dead node explained at most 12. The

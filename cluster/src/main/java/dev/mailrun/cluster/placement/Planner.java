@@ -3,7 +3,7 @@ package dev.mailrun.cluster.placement;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.ClusterMap;
 
-/** Plans one round of repairs, splits, moves and leader changes, in that order of priority. */
+/** Plans one round of repairs, moves, splits and leader changes, in that order of priority. */
 public final class Planner {
   private Planner() {}
 
@@ -12,10 +12,11 @@ public final class Planner {
     var layout = new Layout(topology, observations);
     LeaderBalancer.replaceUnavailableLeaders(layout);
     new RepairPlanner(layout).plan();
-    // Each step changes the weights that the next would balance.
+    // Each step changes the weights that the next would balance. Moves precede splits, which cost
+    // CPU, so that the nodes of a growing cluster are relieved first.
     if (observations.loadKnown()
-        && !SplitPlanner.plan(layout)
-        && !new ReplicaBalancer(layout).plan(observations.round())) {
+        && !new ReplicaBalancer(layout).plan(observations.round())
+        && !SplitPlanner.plan(layout)) {
       LeaderBalancer.balanceLeaders(layout);
     }
     return layout.buildMap();

@@ -31,11 +31,17 @@ final class SplitPlanner {
         break;
       }
       partitionCount++;
-      if (partition.isStable()) {
+      if (partition.isStable() && partition.members.stream().allMatch(SplitPlanner::canSplit)) {
         layout.splitPartition(partition);
         splitCount++;
       }
     }
     return splitCount > 0;
+  }
+
+  /** A split makes every replica execute the log and restart with an empty cache. */
+  private static boolean canSplit(PlannedNode node) {
+    return node.outgoingMoveCount == 0
+        && node.partitions.stream().noneMatch(p -> p.splitting || p.isMoving());
   }
 }
