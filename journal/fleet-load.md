@@ -1,0 +1,65 @@
+# Twelve nodes under Zefra's load
+
+Twelve VMs of 2 cores, 600 workers and 40,000 sends/s. [docs/performance.md](../docs/performance.md)
+has the commands and the current figures. Each row here is one run, with other commits between the
+rows, and the last is on another set of VMs. No gain below is isolated by alternating runs.
+
+| Build | Live runs | Acked a second | Ack p50, ms | Ack p99, ms | Server CPU a send, µs |
+|---|---|---|---|---|---|
+| 302be35: followers execute, G1 | 1M | 31,345 | 375 | 5,505 | 439 |
+| 4e18c30: followers adopt checkpoints, mixed collectors | 1M | about 20,000, falling | about 400 | seconds | |
+| 74cc2a8 with pacing: throughput collectors | 1M | 38,359 | 59 | 2,310 | 281 |
+| e024511, 10 minutes, two storms, a node killed | 20M | 35,245 | 78 | 3,850 | 332 |
+| d9af6de with 8fe926a and 241ded9, one storm | 5M | 39,977 | 27 | 518; about 80 before the storm | 250 |
+
+The first three rows completed a run for every third event, which the last two do not.
+
+## What limited it
+
+**The slowest VM.** Each node leads a twelfth of the runs, so one slow node sets every percentile
+above p92. In the first set of VMs, two had no idle time and 20 to 30% steal while others were half
+idle. Placement balances commands, not capacity.
+
+**A slow follower could not return to the leader's checkpoints.** It kept the newest four (1.6 s).
+Once it was further behind, it executed the log for eight more partitions, which made it slower
+still. One node had 37,541 unapplied entries and three times the others' read CPU. In the 10-minute
+run, the first storm started this, and the cluster never recovered: 39,247 acks a second in the first
+100 s, then 36,635, then 32,257. Now the inbox keeps the oldest 64, and the timeout does not run while
+the follower executes up to them (8fe926a). On three nodes, recovery after a surge went from 8 s to
+3 s, one run each.
+
+**The controller reacted to noise.** After a restart under uniform load it made nine hot splits and
+dozens of snapshot transfers in four minutes. It now needs a persistent skew (933df19). In that run and
+in the 10-minute one, some requests got no definite answer for 2 to 5 minutes. The cause was not
+established; the overloaded followers and repeated leadership transfers are both candidates.
+
+**Compaction.** With 7.7M runs a node it took 30 to 49% of a core, against 23 to 32% for the event loop.
+The periodic flush makes small files, and the index family rewrote 200 MB for each 15 MB of them.
+That family now uses universal compaction (241ded9). Its gain at that size was not measured.
+
+**The collector.** G1 with a 20 ms goal paused for 30 to 150 ms twice a second, because the 64 MiB run
+cache outlived every young collection. The throughput collectors with a 16 MiB cache pause for 20 to
+80 ms every 4 to 7 s. That alone is enough to miss an ack p99 of 50 ms.
+
+**Heartbeats.** 600 workers at one ping every 400 ms are 1,500 pings a second for each node. They
+now ping once a second. The gain was not measured alone.
+
+## Wrong guesses
+
+- That 7,200 connections would be the problem. They attached in seconds, and I/O for clients was
+  about a quarter of the event loop.
+- That a 10 ms linger would rescue the second row. The nodes with G1 still saturated.
+- That `-XX:+AlwaysPreTouch` should be the default. It removes page faults from collections, but
+  commits 1.5 GiB for every idle test node, and delayed start-up by seconds on these VMs.
+
+## Runs that the benchmark reported as missing
+
+With a retention of 1 to 3 minutes, the four degraded runs reported missing runs: 127,683, 746,205,
+2,403 and 110. The two storms of the 10-minute run reported 275,608 and 421,245. In each, some
+requests or checks were minutes late: the checker's threads waited on the slow partitions while other
+finished runs passed their retention, and retried sends took up to 289 s. Every finding that was
+printed is a run that does not exist, which fits that. **It was not proved for each run.** Runs that
+kept up, and all runs with the default retention, reported none.
+
+The benchmark had also read a storm's runs only at the end, after any short retention. It now reads
+them from 30 s after the deadline.
