@@ -82,3 +82,19 @@ rejected: after a laptop sleeps for an hour, every new timeout would wait for th
 A machine whose two clocks both stop can compute one early deadline before it hears from a peer.
 Closing that needs a round trip before each deadline. Followers could instead raise `latest` when
 they acknowledge an entry, but that makes the entry's contents depend on the acknowledgements.
+
+## Open: a majority that was suspended
+
+When a majority of machines resume from a suspension and reach no node that kept running, their
+monotonic clocks lag and their wall clocks are right. That looks exactly like a forward step of the
+wall clocks, so it is quarantined. A timeout that starts during the quarantine and is still open when
+cluster time catches up fires early by the lag. This follows from the code; it was not run.
+
+| Option | Cost |
+|---|---|
+| Keep the quarantine (today) | That early timeout. [guarantees.md](../docs/guarantees.md) states the assumption. |
+| Widen `latest` to the majority of wall clocks | No early timeout, but every timeout that starts in the quarantine lasts until its end: 500 ms becomes 15 minutes. After a wrong step that is then corrected, it is late by the whole step. |
+| Log the possible lag, and add it only to timeouts that outlast the quarantine | Needs a field in the log entry, and misses a catch-up caused by a node that answers sooner. |
+| Read `CLOCK_BOOTTIME` | Tells a laptop's sleep from a step, but not a virtual machine's. |
+
+None of the other three was built. The last two together look best.

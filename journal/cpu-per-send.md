@@ -65,7 +65,7 @@ Compaction now runs at low priority. Flushes do not, because restart time depend
 
 - I expected a rate limit to smooth the disk. It slowed flushes, which stalled writes.
 - I expected huge pages to help the memtable's skip list. No effect was measurable.
-- The first pair of each session on a fresh machine was up to twice as slow (224 and 277 µs at
+- The first pair of each series on a fresh machine was up to twice as slow (224 and 277 µs at
   25,000/s; 144 to 177 µs at 40,000/s, with refusals), with vCPUs waiting for the host. Those rows
   say nothing about their variants and are left out above.
 - The first saturated runs were limited by worker credits, not by CPU: two workers with 1,024 credits

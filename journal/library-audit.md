@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator replaces RocksDB, Netty, TLS and the file system with models, so a wrong belief about
-one of them is in both the code and its tests. A session that had written none of the code read those
+one of them is in both the code and its tests. A model that had written none of the code read those
 boundaries, and the replication, partition and dispatch code above them.
 
 ## Findings

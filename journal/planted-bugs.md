@@ -2,7 +2,7 @@
 
 ## Problem
 
-A fault test that passes says nothing until it is known to fail on a wrong system. A session that had
+A fault test that passes says nothing until it is known to fail on a wrong system. A model that had
 written none of the code planted 25 bugs, one at a time, in a copy of `0f03f9a`.
 
 ## Method
@@ -12,7 +12,7 @@ Each changed class was compiled alone and put first on the class path.
 - **Simulator:** `mailrun simulate --count 200 --threads 1 --max-failures 1`. The seed in the table is
   therefore the number of seeds that it took. Survivors that can break a promise got 2,000 seeds.
 - **Processes:** `mailrun verify faults --duration 40s --scale 0.15 --ignore-time-limits`, one run each,
-  for eight bugs. Only two faults fit into such a run. The unchanged code passed it.
+  for nine bugs. Only two faults fit into such a run. The unchanged code passed it.
 - **Unit tests:** the tests of the changed module, for the bugs that survived 200 seeds.
 
 A dash means not run. Later commits draw other faults from the same seeds.

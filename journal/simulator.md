@@ -111,6 +111,7 @@ follower's early acknowledgement from seed 300 to seed 7.
 | 8547253 | 100,002 | 1: the paused leader in the fault budget |
 | 2d89e0e, with a fault that rolls back only the store | 100,002 | 4: three from the old store and the shutdown, and the removed node |
 | 933df19 with the changes of 5419fe1 and b3d6ac6 | 100,002 | 1: the retained clock bounds, fixed in 32dc1e5 |
+| 32dc1e5 | 100,002 | 0 |
 
 Each covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
 5 to 6 minutes on three machines of 8 cores.
