@@ -1,0 +1,112 @@
+# Fault tests on real processes
+
+The workload, checker and fault runner in `verification/` were written by a model that wrote none of
+the engine, from the specification and the public API.
+
+## Design of the checker
+
+| Question | Options | Choice |
+|---|---|---|
+| How to judge linearizability | A general search, as in Knossos; lower bounds over time | Lower bounds. A run's phase, event count and history only advance, so each answer is compared with what anyone knew before its request. That needs no search: 826,000 runs (0.8 GB) took 25 s on 8 cores. |
+| What handlers record | Results only; every replay | Every replay. A result shows only the last execution, and would hide a timeout that one worker saw before a failover took it back. |
+| How records survive SIGKILL | A `write` per record; mapped files | Mapped files, with the length written last. The other was not measured. |
+| How many workflows | One per scenario; one interpreter of scripts | One interpreter, so every check applies to every scenario. |
+
+A handler may see a step's result before it is durable, because one commit carries the result and
+the next wait. Requiring every execution to see the same result would be wrong. Each later
+observation carries a digest of the results so far, and that must match the history.
+
+## Mistakes in the tests themselves
+
+- **The first proxy partitioned nothing.** It looked for the sender's address in the first read,
+  which held only the transport's preamble. No promise check noticed. The table of maxima did: sends
+  took 13 to 105 ms while "the leader was isolated". A partition that holds no traffic now fails.
+- **A restored directory was not synced.** In run M1, a later power loss truncated the files that
+  the test had copied. The node reported a corrupt store, moved it away and refilled, so the run
+  gained an unplanned double fault. The copy is now synced.
+- **The start of the load had no entry in the fault log.** In M0, cold JVMs under full load took up
+  to 3.4 s for a send, against a limit of 2 s that is meant for a killed leader. The start now
+  counts as a restart of all nodes, with 5 s. This is the only limit that changed after a run.
+
+## Runs on one machine
+
+Three nodes. The machine was shared with builds and benchmarks, at a load average of 13 to 80 on 32
+cores, so delays are upper bounds. "Answers" means every check but the time limits.
+
+| Run | Commit | Workload and faults | Runs | Answers | Delays |
+|---|---|---|---|---|---|
+| L1 | before 102bc51 | Scale 0.3, one kill | 5,013 | Clean | Not judged; up to 21 s at load average 75 |
+| L2 | 102bc51 | Scale 0.2, all 14 process, disk and worker faults | 70,150 | Clean | Not judged. Sends resumed 0.2 to 0.5 s after one kill, and 0.6 s after one of two returned. **15 s after all returned.** |
+| L3 | 0b7c2bf | `race=6500,storm=2000`, leader killed twice, once in a storm | 1,058,814 | Clean | **Failed.** Cold JVMs were overloaded past the first kill: sends 27 s, handlers 50 s. Second kill: 0.6 s and 1.1 s. |
+| L4 | d35d40a | Scale 0.2, corruption, dropped connections, the ineffective partitions | 33,363 | Clean | **Failed.** A stall of 2.9 s, 7 s after a restart |
+| L5 | 04e9613 | As L3 | 1,012,712 | Clean | **Failed.** Both kills passed (sends 0.7 s, handlers 1.1 s), but the cold start took 15 s, and a stall of 7.5 s came 14 s after a restart |
+| L6 | 04e9613 | As L4, with real partitions | 34,698 | Clean | **Failed.** Partitions passed (sends 1.0 to 2.0 s), but the first crash took 4.9 s, and a stall of 6.9 s came 8 s after that restart |
+| L7 | 45900df | One round of L6, to look for disk stalls with an `fdatasync` probe | 12,057 | Clean | Passed. Neither the stall nor a slow `fdatasync` occurred |
+| L8 | 933df19 | Scale 0.5, all 17 faults, seed 1 | 309,100 | Clean | **Failed** 4,766 checks. Stalls of up to 19 s, 7 s after a restart |
+| L9 | 79bf9f1 | As L8 | 310,251 | Clean | **Failed** 3 checks: decisions of 1.2 to 1.4 s against 1 s, just over 5 s after all nodes had returned. P7 and failover passed. Sends resumed 0.2 to 0.3 s after a kill, and about 0.9 s after one of two returned |
+
+L5 started 6,500 races a second. 542,000 of 762,000 (about 4,600 a second) were within 5 ms of the
+deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so
+5,000 a second was not shown over a whole run.
+
+## Runs on separate machines
+
+Five servers of 2 virtual cores, and a recorder of 8 with three workers, with TLS and tokens. The
+default workload is 815 runs and about 1,800 sends a second, and a worker was killed every 20 s. The
+servers' clocks were corrected toward the recorder's every 10 s; the tolerance was 3 ms. Traffic
+went through tunnels that took about a quarter of a core per server, and speeds vary between such
+machines by up to a factor of 2.
+
+| Run | Commit | Length and faults | Runs | Answers | Time limits |
+|---|---|---|---|---|---|
+| M0 | 102bc51 | 50 s, only worker kills | 41,761 | Clean | **Failed** at the cold start: 1,172 sends over 2 s, decision p99 243 ms |
+| M1 | 102bc51 | 16.5 min checked, 31 faults; stopped for the fixes below, so its last minutes were not read back | 825,969 | Clean | **Failed** 7,702 checks. Timeouts came up to 22 s after all nodes had returned |
+| M2 | 04e9613 | 30 min, 52 faults | 1,510,203 | Clean | **Failed** 6,132 checks: 148 of P7, 5,688 of sends, 283 of decisions, 13 of completions |
+
+The longest delays of M2, by fault:
+
+| Fault | Send | Timeout decided | Handler |
+|---|---|---|---|
+| Power loss of one node, also with an emptied, restored or rolled-back disk or a wrong clock | 1.7 s | 1.4 s | 1.5 s |
+| Partitions that leave a majority, also one-way; pause of one node | 1.5 s | 1.2 s | 1.3 s |
+| One clock jumps by an hour either way | 0.6 s | 0.5 s | 1.3 s |
+| One disk at 20 operations a second | 1.4 s | 1.4 s | 2.0 s |
+| One disk is filled; the node stops and is restarted | 4.9 s | 0.9 s | 1.2 s |
+| Two nodes lose power and one returns; longest delay minus the outage | 1.0 s | 0.6 s | 0.7 s |
+| All nodes lose power, five times; longest delay minus the outage | 3.5 to **6.7 s** | 2.0 to **5.7 s** | 2.1 to **5.7 s** |
+| All disks at 10 operations a second for 35 s, through a storm, while a node loses power | 27 s | 19 s | 20 s |
+
+Outside faults, the decision's p99 was 43 ms and the handler's 415 ms. The report lists eight
+violations per promise. All 32 listed ones lie in the outage or within 12 s after a restart of all
+nodes, including a further stall of 6 s that began 6 s after one. The others were not attributed.
+
+## Bugs found
+
+None gave a wrong answer.
+
+| Symptom | Cause | Fix | Checked again |
+|---|---|---|---|
+| Timeouts 15 to 22 s after all nodes returned (L2, M1) | A restart applied up to 64 MiB of log again, on a cold JVM | 0a05990 flushes by age | M2: at most 5.7 s, still over the limit. L9: about 1 s |
+| One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | Unconfirmed. I guessed a backlog of TLS handshakes, but a second pause did not stall, and only 2 of its 30 stack samples were in a handshake | 04e9613 (BoringSSL), f05703d | M2 had no such stall after three pauses of one node |
+| Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. Not repeated on separate machines |
+
+## Planted bugs
+
+Each was compiled over the production classes of 933df19, and run once with `verify faults` at scale
+0.1. [The simulator's list](simulator.md) is longer.
+
+| Planted bug | Caught as |
+|---|---|
+| No deduplication after the run closes | `ANSWERS`, 112 violations |
+| `closeOnTimeout` closes nothing | `CLOSE_ON_TIMEOUT`, 227 |
+| Deadlines are computed from the earliest bound | P6, 287 |
+| Reads skip the leadership check | `READS`, 29, under partitions and pauses of the leader |
+
+## Not covered
+
+- M2 predates the last fixes, and no later commit ran on separate machines.
+- No machine was destroyed and replaced, and no node stayed down long enough for a repair. Splits and
+  replica moves happened only when the controller chose them.
+- `corrupt-disk` also hit the log's header in every run, so it never tested damage that is only in
+  the middle of a log. The storage tests do.
+- The workload has no continue-as-new, failing or parallel steps, parking, retention or backup.
