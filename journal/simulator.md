@@ -121,3 +121,31 @@ Each covers about 2.9 million workflow runs, 13 million sends, 570,000 faults an
 Retention expiry, forced recovery, backup and restore, clusters above seven nodes, and handlers on
 blocking threads with their cache. A step takes no simulated time, so a worker loses its task only
 between tasks or while its commit is in flight.
+
+## Independent review
+
+A model that wrote neither the simulator nor these changes reviewed them. The storm's old bound
+predates the first commit, so only its replacement could be read.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| A suspension counts as the wrong clock | **No.** Every wall clock was right, so docs/guarantees.md promised P6, and the product broke it. | No: it hides a limit of the product, which docs/guarantees.md now states. Widening the interval would make such timeouts late instead of early, but a 500 ms timeout could then take the 15 minutes of the quarantine. |
+| Clocks are corrected at heal | Yes. Two restarted nodes that disagree cannot tell which is right. The assumption is now in docs/guarantees.md. | No. It applied whenever no node was ready, also with three right clocks of five, and always before the final power loss. It now also needs that no initial member has run throughout and that the right clocks which are up are no majority. |
+| The old snapshot predates the first election | Yes. The loss was undetectable fault 2: that disk looks like an intact one, which must vote for P7. | Weaker: any peer is a witness of so old a snapshot. Recent snapshots are injected only while all witnesses answer, so a recent one with some witnesses cut off is not simulated. |
+| The storm counts commands | Yes. Children inherit indexes. | No. The count is per process and followers do not normally execute, so each node saw only its share, and the power loss erased the leader's. Fault-free seeds now bound the sum, and the others also check before the power loss. With faults the bound is still per node. |
+| The audit waits for the record of a forward | Yes. The two partitions commit separately. | Yes. An event that stays unread fails the seed at the timeout. |
+| No stack trace in the failure | Yes. The trace was an input from outside the seed. | Yes. |
+| Paused leaders do not release the data loss budget | Yes. The budget allowed a second loss before the refill, against its own rule. | Yes. |
+| Removed nodes are not compared | Yes. Such a node is in no group. | No. It skipped any node absent from its own map. Now the seed must also have requested the removal. |
+| The final reads are limited to 128 at once | Yes. A node admits 4,096 reads, and the audit sent 5,000. | Yes. Every run is read, under the same timeout, and a refusal still fails. |
+
+The budget also kept every corrupt file apart from all other faults, although only damage together
+with a power loss is undetectable. A new fault kind corrupts a file after a kill and overlaps freely,
+and clock and worker faults may now overlap a rollback. With these changes 2,000 seeds passed, and
+then 400 storm seeds with the stricter bound. Two exclusions remain wider than the undetectable
+faults, because the simulator tracks neither the copies of a command nor the witnesses of a rollback.
+docs/testing.md lists them.
+
+To measure the first row, a temporary build allowed frequent overlapping suspensions and no wrong wall
+clock. Three of roughly the first 300 seeds broke P6, with deadlines 0.08 to 4.6 s early. Without the
+checks of P6 and P7, all of 400 seeds passed, so no other promise was seen to break.

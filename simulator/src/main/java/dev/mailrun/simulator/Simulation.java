@@ -94,12 +94,12 @@ final class Simulation {
     auditor.waitUntilPlacementSettles();
     cluster.waitUntil(
         "all replicas are equal",
-        () -> ReplicaComparison.haveConverged(cluster.getNodes()),
+        () -> ReplicaComparison.haveConverged(faults.listMembers()),
         PROGRESS_TIMEOUT);
     if (random.nextInt(4) == 0) {
-      faults.correctClocks();
       cluster.getNodes().forEach(SimulatedNode::losePower);
       faults.restartNodes();
+      faults.correctClocksIfTimeCannotResume();
     }
     new HistoryChecker(history, auditor.readFinalStates(), timeliness).check();
   }

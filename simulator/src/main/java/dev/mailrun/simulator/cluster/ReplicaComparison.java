@@ -17,13 +17,10 @@ import java.util.Map;
 public final class ReplicaComparison {
   private ReplicaComparison() {}
 
-  /**
-   * Returns whether all replicas with equal slots hold the same keys and values, except on removed
-   * nodes.
-   */
+  /** Returns whether all replicas with equal slots hold the same keys and values. */
   public static boolean haveConverged(List<SimulatedNode> nodes) {
     Map<SlotRange, List<ByteBuffer>> contentsBySlots = new HashMap<>();
-    for (SimulatedNode node : nodes.stream().filter(SimulatedNode::isInMap).toList()) {
+    for (SimulatedNode node : nodes) {
       for (ReplicaStatus replica : node.listReplicas()) {
         List<ByteBuffer> contents = readContents(node.getStorage().store(), replica.slots());
         if (!contentsBySlots.computeIfAbsent(replica.slots(), _ -> contents).equals(contents)) {

@@ -26,6 +26,8 @@ public enum FaultKind {
   /** Rolls back to a volume snapshot of any age. */
   RESTORED_VOLUME,
   CORRUPT_FILE,
+  /** Without a power loss the node detects any damage itself, so this overlaps other faults. */
+  CORRUPT_FILE_AFTER_KILL,
   LOST_STORE,
   /** Rolls back the store but not the log, as a truncated RocksDB manifest does. */
   RESTORED_STORE,
@@ -42,5 +44,13 @@ public enum FaultKind {
   /** Returns whether a node can lose synced data without any trace on its own disk. */
   boolean isLocallyInvisible() {
     return this == RESTORED_VOLUME || this == CORRUPT_FILE;
+  }
+
+  /** Returns whether the fault can keep a peer from reporting a rollback of another node. */
+  boolean canHideWitness() {
+    return switch (this) {
+      case CLOCK_JUMP, CLOCK_DRIFT, KILL_WORKER, PAUSE_WORKER, WORKER_CLOCK_JUMP -> false;
+      default -> true;
+    };
   }
 }

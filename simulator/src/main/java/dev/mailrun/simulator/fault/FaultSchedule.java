@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  *
  * <p>One combination is left out because it is undetectable: a loss of data that only peers can
  * notice, while the peers that know of that data are unreachable or have forgotten it. Such a fault
- * therefore overlaps no other until the node has restarted and heard from its peers.
+ * therefore overlaps only clock and worker faults until the node has restarted and heard from its
+ * peers.
  */
 public final class FaultSchedule {
   private static final int MAX_FAULT_COUNT = 12;
@@ -30,6 +31,7 @@ public final class FaultSchedule {
           FaultKind.POWER_LOSS,
           FaultKind.POWER_LOSS,
           FaultKind.EMPTY_DISK,
+          FaultKind.CORRUPT_FILE_AFTER_KILL,
           FaultKind.RESTORED_OLD_VOLUME);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -48,6 +50,7 @@ public final class FaultSchedule {
   private final List<Runnable> endActions = new ArrayList<>();
   private final Map<FaultKind, Long> injectedCounts = new EnumMap<>(FaultKind.class);
   private long exclusiveUntilNanos;
+  private int witnessHidingFaultCount;
   private boolean healed;
 
   public FaultSchedule(
@@ -153,7 +156,7 @@ public final class FaultSchedule {
     if (healed) {
       return Faults.SKIPPED;
     }
-    if (scheduler.getNowNanos() < exclusiveUntilNanos
+    if ((kind.canHideWitness() && scheduler.getNowNanos() < exclusiveUntilNanos)
         || (kind.isLocallyInvisible() && !isQuiet())) {
       scheduler.schedule(RETRY_DELAY, () -> inject(kind, node, duration));
       return Faults.SKIPPED;
@@ -162,7 +165,7 @@ public final class FaultSchedule {
   }
 
   private boolean isQuiet() {
-    return endActions.isEmpty()
+    return witnessHidingFaultCount == 0
         && cluster.getNodes().stream()
             .allMatch(node -> node.getUptime().compareTo(WITNESS_TIME) > 0 && !node.hasSlowDisk());
   }
@@ -177,9 +180,12 @@ public final class FaultSchedule {
     }
     scheduler.trace("FAULT", kind, node, "for", duration);
     injectedCounts.merge(kind, 1L, Long::sum);
+    int witnessHidingIncrement = kind.canHideWitness() ? 1 : 0;
+    witnessHidingFaultCount += witnessHidingIncrement;
     Runnable tracedEndAction =
         () -> {
           scheduler.trace("END", kind, node);
+          witnessHidingFaultCount -= witnessHidingIncrement;
           endAction.run();
         };
     endActions.add(tracedEndAction);
@@ -200,11 +206,6 @@ public final class FaultSchedule {
   public void heal(boolean keepOneNodeDown) {
     healed = true;
     boolean hasDataLoss = faults.hasDataLoss();
-    if ((keepOneNodeDown || faults.hasDestroyedNode())
-        && cluster.getNodes().stream().noneMatch(SimulatedNode::isReady)) {
-      // After a restart of all nodes, time resumes only once a majority of wall clocks agree.
-      correctClocks();
-    }
     endActions.forEach(Runnable::run);
     endActions.clear();
     restartNodes();
@@ -215,11 +216,43 @@ public final class FaultSchedule {
           .findFirst()
           .ifPresent(SimulatedNode::losePower);
     }
+    correctClocksIfTimeCannotResume();
     scheduler.trace("HEALTHY");
   }
 
-  public void correctClocks() {
-    cluster.getNodes().forEach(node -> node.getMachine().getClock().setWallError(Duration.ZERO, 0));
+  /**
+   * After a restart of all nodes, time resumes only once the wall clocks of a majority of all nodes
+   * agree. In any other state a wrong clock stays wrong, and must cause no lasting delay.
+   */
+  public void correctClocksIfTimeCannotResume() {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    // An added node may not have joined, and a removed one may have left.
+    List<SimulatedNode> runningMembers =
+        nodes.stream()
+            .limit(cluster.getShape().nodeCount())
+            .filter(node -> node.getProcess() != null && !faults.isRemovalRequested(node))
+            .toList();
+    long correctClockCount =
+        runningMembers.stream()
+            .filter(node -> node.getMachine().getClock().isWallCorrect())
+            .count();
+    if (2 * correctClockCount <= nodes.size()
+        && runningMembers.stream().noneMatch(this::hasSynchronizedClock)) {
+      scheduler.trace("all wall clocks are corrected");
+      nodes.forEach(node -> node.getMachine().getClock().setWallError(Duration.ZERO, 0));
+    }
+  }
+
+  /** A process that has run since the start of the simulation was ready before the first fault. */
+  private boolean hasSynchronizedClock(SimulatedNode node) {
+    return node.isReady() || node.getUptime().toMillis() == scheduler.getElapsedMillis();
+  }
+
+  /** Returns all nodes but one that was told to leave and knows that it has left. */
+  public List<SimulatedNode> listMembers() {
+    return cluster.getNodes().stream()
+        .filter(node -> node.isInMap() || !faults.isRemovalRequested(node))
+        .toList();
   }
 
   /** Starts every node that is down and was not destroyed. */

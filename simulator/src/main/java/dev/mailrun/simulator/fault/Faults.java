@@ -64,6 +64,10 @@ final class Faults {
     return !destroyedNodes.isEmpty();
   }
 
+  boolean isRemovalRequested(SimulatedNode node) {
+    return removedNodes.contains(node);
+  }
+
   /** Takes the backup that a later fault of {@code kind} restores. */
   void takeBackup(FaultKind kind, SimulatedNode node) {
     NodeStorage storage = node.getStorage();
@@ -111,6 +115,7 @@ final class Faults {
       case RESTORED_FILES, RESTORED_OLD_VOLUME, RESTORED_VOLUME, RESTORED_STORE ->
           restoreBackup(kind, node);
       case CORRUPT_FILE -> replaceStorage(node, () -> corruptFile(node.getStorage()));
+      case CORRUPT_FILE_AFTER_KILL -> corruptFileAfterKill(node);
       case LOST_STORE -> replaceStorage(node, () -> node.getStorage().withEmptyStore());
       case DESTROY_NODE -> destroy(node);
       case CLOCK_JUMP -> breakClock(node, drawClockJump(), 0);
@@ -262,6 +267,17 @@ final class Faults {
   private NodeStorage corruptFile(NodeStorage storage) {
     scheduler.trace(storage.corruptFile(random));
     return storage;
+  }
+
+  /** Restarts the node at once, so that no power loss comes between the damage and the recovery. */
+  private Runnable corruptFileAfterKill(SimulatedNode node) {
+    if (!dataLossBudget.tryCharge(node)) {
+      return SKIPPED;
+    }
+    node.kill();
+    corruptFile(node.getStorage());
+    node.start();
+    return Faults::keepFault;
   }
 
   private Runnable destroy(SimulatedNode node) {
