@@ -63,3 +63,42 @@ kept up, and all runs with the default retention, reported none.
 
 The benchmark had also read a storm's runs only at the end, after any short retention. It now reads
 them from 30 s after the deadline.
+
+### A local reproduction, checked for each run
+
+**The code.** Only `Retention.purgeRun` hides or deletes a run. It decides from the run's record, not
+from the index entry that triggered it: the run must be closed, and log time must have reached
+`closedAt` plus the retention. A stale or repeated `PurgeRun` therefore cannot delete a run early. A
+read confirms leadership and loads the record first, and a moved slot has its own result code. Splits,
+snapshot transfers and checkpoint adoption were not part of this review.
+
+**The experiment.** Three nodes of one core each had `--run-retention 10s --history-retention 10s`.
+In each benchmark one node was killed with SIGKILL and restarted 8 to 12 s later. Temporary logging
+recorded every deletion on every node (time, `closedAt`, status, event count) and every missing run in
+the benchmark (time, event count, last send). The two logs were joined by run ID.
+
+```sh
+scripts/bench-local --runs 30000 --steady-state --warmup 5s --run-retention 10s ...
+```
+
+| Further options | Acked a second | Runs deleted | Missing | Least time from the last send, or deadline, to the read |
+|---|---|---|---|---|
+| `--rate 20000 --duration 45s --check-after 8s --storm-runs 10000 --storm-at 10s` | 8,080 | 122,272 | 860, all of the storm | 37.0 s |
+| `--rate 16000 --duration 40s --check-after 11s`, late on purpose | 9,275 | 124,239 | 20,652 | 11.1 s |
+| `--rate 14000 --duration 55s --check-after 3s`, generator stopped for 25 s | 5,245 | 80,517 | 9,447 | 26.3 s |
+
+- All 327,028 deleted runs were completed, at least 10,000 ms of log time earlier.
+- Each of the 30,959 missing runs had a logged deletion before the read, with all its events: three,
+  or none for a storm's run. No other run was missing.
+- The time of the acknowledgement is the wrong criterion. In the third row, 693 runs were missing less
+  than 10 s after the generator processed their last acknowledgement, and one after 3.1 s. They had
+  closed while it was stopped. The send's scheduled time is a lower bound on the closing time.
+- In the third row, 15 duplicates were refused with `run_not_found`, each after its run's logged
+  deletion. The guarantee excludes such a retry, but the benchmark still counts it as a wrong answer.
+
+**The decision.** The benchmark's verdict was wrong for these runs, and the engine was right. Ignoring
+all missing runs under `--check-after` would hide a real loss. With `--run-retention`, a missing run is
+now `unchecked` (exit code 3) only if its third send or its storm's deadline is that old.
+
+This shows the mechanism, on three nodes with one clock. The twelve-node runs had no such logs, so
+their missing runs remain unproved individually.

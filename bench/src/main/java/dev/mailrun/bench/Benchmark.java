@@ -1,6 +1,7 @@
 package dev.mailrun.bench;
 
 import dev.mailrun.bench.check.EarlyChecker;
+import dev.mailrun.bench.check.RunExpiry;
 import dev.mailrun.bench.check.RunSample;
 import dev.mailrun.bench.check.Verifier;
 import dev.mailrun.bench.load.BenchException;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -87,10 +89,11 @@ final class Benchmark {
 
   void run(CpuMeter serverCpu, CpuMeter workerCpu, @Nullable Path stateFile) throws IOException {
     PhaseClock clock = prepareRuns();
+    var expiry = new RunExpiry(options.runRetention, clock, InstantSource.system());
     var verifier =
         new Verifier(
             context.client,
-            new Verifier.Expectations(workload, ledger, stormDeadlineMillis),
+            new Verifier.Expectations(workload, ledger, stormDeadlineMillis, expiry),
             context.findings,
             new OutcomeRecorder(ledger, clock, plan.warmupSeconds(), timeline, context.summary),
             context.timeout);

@@ -139,6 +139,12 @@ final class LoadOptions {
   @Nullable Duration checkDelay;
 
   @Option(
+      names = "--run-retention",
+      paramLabel = "TIME",
+      description = "The nodes' setting. A missing run that finished this long ago is unchecked.")
+  @Nullable Duration runRetention;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Selects payloads and arrival times (default: new each time).")

@@ -7,20 +7,31 @@ import org.jspecify.annotations.Nullable;
 final class Mismatch extends Exception {
   private static final long serialVersionUID = 1;
 
-  private final boolean temporary;
+  private enum Kind {
+    WRONG_ANSWER,
+    PENDING,
+    EXPIRED
+  }
 
-  private Mismatch(String message, boolean temporary) {
+  private final Kind kind;
+
+  private Mismatch(String message, Kind kind) {
     super(message, null, false, false);
-    this.temporary = temporary;
+    this.kind = kind;
   }
 
   static Mismatch createWrongAnswer(String message) {
-    return new Mismatch(message, false);
+    return new Mismatch(message, Kind.WRONG_ANSWER);
   }
 
   /** A handler has not caught up yet. */
   static Mismatch createPending(String message) {
-    return new Mismatch(message, true);
+    return new Mismatch(message, Kind.PENDING);
+  }
+
+  /** The run is missing, and its retention may have ended. */
+  static Mismatch createExpired(String message) {
+    return new Mismatch(message, Kind.EXPIRED);
   }
 
   static void requireEqual(String name, @Nullable Object actual, @Nullable Object expected)
@@ -31,6 +42,10 @@ final class Mismatch extends Exception {
   }
 
   boolean isTemporary() {
-    return temporary;
+    return kind == Kind.PENDING;
+  }
+
+  boolean isExpired() {
+    return kind == Kind.EXPIRED;
   }
 }

@@ -37,22 +37,25 @@ public final class ShipmentChecker {
   private final Workload workload;
   private final ShipmentLedger ledger;
   private final long stormDeadlineMillis;
+  private final RunExpiry expiry;
   private final RunSource source;
 
   public ShipmentChecker(
-      Workload workload, ShipmentLedger ledger, long stormDeadlineMillis, RunSource source) {
+      Workload workload,
+      ShipmentLedger ledger,
+      long stormDeadlineMillis,
+      RunExpiry expiry,
+      RunSource source) {
     this.workload = workload;
     this.ledger = ledger;
     this.stormDeadlineMillis = stormDeadlineMillis;
+    this.expiry = expiry;
     this.source = source;
   }
 
   Outcome checkRun(int runIndex) throws Mismatch {
     String runId = workload.formatShipmentId(runIndex);
-    RunInfo run =
-        source
-            .describe(runId)
-            .orElseThrow(() -> Mismatch.createWrongAnswer("the run does not exist"));
+    RunInfo run = source.describe(runId).orElseThrow(() -> createMissingRunMismatch(runIndex));
     requireEqual("eventCount", run.eventCount(), (long) ledger.getEventCount(runIndex));
     return switch (run.state()) {
       case COMPLETED -> checkCompletedRun(runIndex, run);
@@ -61,6 +64,12 @@ public final class ShipmentChecker {
           throw Mismatch.createWrongAnswer(
               "the run is " + run.state() + run.failure().map(f -> ": " + f.message()).orElse(""));
     };
+  }
+
+  private Mismatch createMissingRunMismatch(int runIndex) {
+    return expiry.mayHaveExpired(ledger, runIndex, stormDeadlineMillis)
+        ? Mismatch.createExpired("the run does not exist, and --run-retention may have elapsed")
+        : Mismatch.createWrongAnswer("the run does not exist");
   }
 
   private Outcome checkOpenRun(int runIndex, RunInfo run) throws Mismatch {

@@ -54,12 +54,14 @@ public final class Verifier {
   private volatile boolean unreachable;
 
   /** What the runs are compared with. */
-  public record Expectations(Workload workload, ShipmentLedger ledger, long stormDeadlineMillis) {
+  public record Expectations(
+      Workload workload, ShipmentLedger ledger, long stormDeadlineMillis, RunExpiry expiry) {
     public static Expectations of(SavedState state) {
       return new Expectations(
           state.workload(),
           ShipmentLedger.importStates(state.shipmentStates()),
-          state.stormDeadlineMillis());
+          state.stormDeadlineMillis(),
+          RunExpiry.NEVER);
     }
   }
 
@@ -77,7 +79,8 @@ public final class Verifier {
     this.timeout = timeout;
     RunSource source = RunSource.of(client);
     shipmentChecker =
-        new ShipmentChecker(workload, ledger, expectations.stormDeadlineMillis, source);
+        new ShipmentChecker(
+            workload, ledger, expectations.stormDeadlineMillis, expectations.expiry, source);
     trackingChecker = new TrackingChecker(source);
   }
 
@@ -160,7 +163,12 @@ public final class Verifier {
       if (mismatch.isTemporary() && !hasTimedOut()) {
         return false;
       }
-      findings.addWrongAnswer(runId, String.valueOf(mismatch.getMessage()));
+      String message = String.valueOf(mismatch.getMessage());
+      if (mismatch.isExpired()) {
+        findings.addIncompleteCheck(runId, message);
+      } else {
+        findings.addWrongAnswer(runId, message);
+      }
     } catch (RequestRefusedException | OutcomeUnknownException failure) {
       if (!hasTimedOut()) {
         return false;

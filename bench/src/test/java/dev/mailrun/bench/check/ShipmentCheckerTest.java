@@ -4,23 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.bench.model.PayloadSpec;
+import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.examples.Milestone;
 import dev.mailrun.examples.ShipmentResult;
 import dev.mailrun.sdk.RunState;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShipmentCheckerTest {
   private static final long DEADLINE_MILLIS = 5_000;
+  private static final long ORIGIN_MILLIS = 1_000;
+  private static final long RETENTION_MILLIS = 10_000;
 
   private final Workload workload =
       new Workload("p", 1, new PayloadSpec(64, 0, 0, false), DEADLINE_MILLIS);
   private final ShipmentLedger ledger = new ShipmentLedger(1);
   private final int runIndex = ledger.addRun();
   private final FakeRun run = new FakeRun();
-  private final ShipmentChecker checker = new ShipmentChecker(workload, ledger, 0, run);
+  private ShipmentChecker checker = new ShipmentChecker(workload, ledger, 0, RunExpiry.NEVER, run);
 
   private void storeEvents(int count) {
     for (int index = 0; index < count; index++) {
@@ -50,14 +55,33 @@ class ShipmentCheckerTest {
   }
 
   private void assertMismatch(boolean temporary, String message) {
+    assertMismatch(temporary, false, message);
+  }
+
+  private void assertMismatch(boolean temporary, boolean expired, String message) {
     assertThatThrownBy(() -> checker.checkRun(runIndex))
         .hasMessageContaining(message)
         .isInstanceOfSatisfying(
-            Mismatch.class, mismatch -> assertThat(mismatch.isTemporary()).isEqualTo(temporary));
+            Mismatch.class,
+            mismatch -> {
+              assertThat(mismatch.isTemporary()).isEqualTo(temporary);
+              assertThat(mismatch.isExpired()).isEqualTo(expired);
+            });
   }
 
   private void assertWrong(String message) {
     assertMismatch(false, message);
+  }
+
+  private void assertMissingRunVerdict(long nowMillis, boolean expired) {
+    run.exists = false;
+    var expiry =
+        new RunExpiry(
+            Duration.ofMillis(RETENTION_MILLIS),
+            new PhaseClock(0, ORIGIN_MILLIS * 1_000),
+            () -> Instant.ofEpochMilli(nowMillis));
+    checker = new ShipmentChecker(workload, ledger, DEADLINE_MILLIS, expiry, run);
+    assertMismatch(false, expired, "does not exist");
   }
 
   @Test
@@ -71,6 +95,37 @@ class ShipmentCheckerTest {
   void findsALostRun() {
     run.exists = false;
     assertWrong("does not exist");
+  }
+
+  @Test
+  void findsALostFinishedRunWithoutARetention() {
+    storeEvents(3);
+    run.exists = false;
+    assertWrong("does not exist");
+  }
+
+  @Test
+  void allowsAFinishedRunToExpireOnlyARetentionAfterItsLastSend() {
+    storeEvents(2);
+    ledger.addEvent(runIndex, PhaseClock.toTick(Duration.ofMillis(700).toNanos()));
+    long expiryMillis = ORIGIN_MILLIS + 700 + RETENTION_MILLIS;
+    assertMissingRunVerdict(expiryMillis - 1, false);
+    assertMissingRunVerdict(expiryMillis, true);
+  }
+
+  @Test
+  void allowsAStormRunToExpireOnlyARetentionAfterItsDeadline() {
+    ledger.setFlag(runIndex, ShipmentLedger.Flag.STORM, true);
+    assertMissingRunVerdict(DEADLINE_MILLIS + RETENTION_MILLIS - 1, false);
+    assertMissingRunVerdict(DEADLINE_MILLIS + RETENTION_MILLIS, true);
+  }
+
+  @Test
+  void findsALostRunWithoutAKnownClosingTimeAtAnyAge() {
+    storeEvents(2);
+    assertMissingRunVerdict(100 * RETENTION_MILLIS, false);
+    ledger.addEvent(runIndex, PhaseClock.UNTIMED);
+    assertMissingRunVerdict(100 * RETENTION_MILLIS, false);
   }
 
   @Test
