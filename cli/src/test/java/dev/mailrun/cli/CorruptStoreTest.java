@@ -1,7 +1,6 @@
 package dev.mailrun.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.mailrun.cli.dev.ChildProcess;
 import java.io.IOException;
@@ -59,10 +58,15 @@ class CorruptStoreTest {
       Path payloadFile = corruptLargestTableFile(dataDirectory.resolve("store"));
 
       node.restart();
-      cluster.waitUntilReady(0);
-      assertThatIOException()
-          .isThrownBy(() -> http.request("GET", "/v1/runs/run/events/1/payload", new byte[0]));
-      assertThat(node.onExit().get()).isEqualTo(70);
+      // Either a read or one of RocksDB's own compactions finds the block first.
+      var exitStatus = node.onExit();
+      TestCluster.waitUntil(
+          "the node halts",
+          () -> {
+            assertPayloadIsUnavailable(http);
+            return exitStatus.isDone();
+          });
+      assertThat(exitStatus.get()).isEqualTo(70);
       assertThat(dataDirectory.resolve("store/CORRUPT")).content().contains("checksum");
 
       node.restart();
@@ -71,6 +75,15 @@ class CorruptStoreTest {
       Path movedStore = listFiles(dataDirectory, "store.corrupt-").getFirst();
       assertThat(movedStore.resolve(payloadFile.getFileName())).isRegularFile();
       assertThat(dataDirectory.resolve("store/CORRUPT")).doesNotExist();
+    }
+  }
+
+  private static void assertPayloadIsUnavailable(TestHttp http) throws InterruptedException {
+    try {
+      assertThat(http.request("GET", "/v1/runs/run/events/1/payload", new byte[0]).status())
+          .isEqualTo(503);
+    } catch (IOException notListening) {
+      // The node is still starting, or has halted.
     }
   }
 
