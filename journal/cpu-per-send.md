@@ -61,6 +61,18 @@ At 40,000 sends/s:
 Compaction now runs at low priority. Flushes do not, because restart time depends on them.
 [engine-cpu.md](engine-cpu.md) has the changes to the state machine.
 
+Huge pages were then timed properly: three runs each, alternating, at 40,000 sends/s with 600,000
+runs (`--skew 0 --no-replace`), on 0e65ab3.
+
+| | CPU µs | Ack p99 ms | Storm of 100,000, s |
+|---|---|---|---|
+| Defaults | 104; 98; 100 | 80; 44; 63 | 2.06; 1.82; 2.10 |
+| Huge pages for the heap and malloc | 98; 98; 109 | 49; 57; 122 | 2.03; 2.06; 2.06 |
+
+They stay off. The later runs of 5fb798d in [performance.md](../docs/performance.md) had a worse p99
+(270; 58; 130). Universal compaction of the indexes arrived in between, but the two commits were not
+timed against each other, so this may be noise.
+
 ## Wrong guesses and discarded runs
 
 - I expected a rate limit to smooth the disk. It slowed flushes, which stalled writes.
