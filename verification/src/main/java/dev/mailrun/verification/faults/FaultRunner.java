@@ -54,8 +54,6 @@ public final class FaultRunner {
   /** Injects {@code roundCount} rounds of faults, unless the cluster fails to recover. */
   public void injectFaults(List<FaultKind> kinds, int roundCount, Duration interval)
       throws IOException, InterruptedException {
-    // Every JVM is cold, as after a restart of the whole cluster, so the same limits apply.
-    log.recordFault(MAJORITY, "start of the load", () -> {});
     try {
       for (int roundIndex = 0; roundIndex < roundCount; roundIndex++) {
         var round = new ArrayList<>(kinds);
