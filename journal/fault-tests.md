@@ -25,8 +25,16 @@ observation carries a digest of the results so far, and that must match the hist
   the test had copied. The node reported a corrupt store, moved it away and refilled, so the run
   gained an unplanned double fault. The copy is now synced.
 - **The start of the load had no entry in the fault log.** In M0, cold JVMs under full load took up
-  to 3.4 s for a send, against a limit of 2 s that is meant for a killed leader. The start now
-  counts as a restart of all nodes, with 5 s. This is the only limit that changed after a run.
+  to 3.4 s for a send, against a limit of 2 s that is meant for a killed leader. The start was
+  then counted as a restart of all nodes, with 5 s. A model that had not written the change rejected
+  it: it also raised the 1 s limit on decisions and removed them from the healthy p99, although no
+  node was failing, and M0 had missed that p99 with 243 ms. The exemption is removed. The runs below
+  that followed M0 were judged with it, so they say nothing about the first 5 s of load, and cold
+  nodes under full load are a known miss.
+- **`CorruptStoreTest` raced with a compaction.** It required the node to become ready and to halt
+  on a read, but a compaction often found the corrupt block first, and the node rightly halted. It now
+  accepts either. The same review confirmed the race, and found one loss: no test now proves that
+  a read by itself halts the node.
 
 ## Runs on one machine
 
