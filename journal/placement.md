@@ -102,6 +102,32 @@ latencies show contention, and do not test the target of ack p99 ≤ 100 ms.
 On the 9 nodes, without load and with `--repair-delay 5s`, a destroyed node's 12 replicas (about
 38,000 runs) were restored 25 s after the kill, of which 15 s were the timeout and the delay.
 
+## Growing under load, on separate machines
+
+3 to 12 to 6 nodes of 2 cores, at 10,000 sends/s, once per row. The rows also differ by unrelated
+changes, among them the collector, so the gains are not those of one change alone.
+
+| Commit | Change | Ack p99 | Max | Refused | To 12 nodes |
+|---|---|---|---|---|---|
+| `75b2f9f` | Split first, 6 at a time; a leaving leader hands over at once | 1,106 ms | 16.5 s | 2,399 | 84 s |
+| `b3d6ac6` | Only a follower that has applied the log takes over; clients leave a node that lost the slot | 545 ms | 2.2 s | 5,350 | 82 s |
+| `00caa64` | Move first, then split one partition per node at a time | 81 ms | 0.5 s | 0 | 67 s |
+
+Splitting first looked right, because it makes each move small, and a split copies no data. But a
+split restarts the state machine with an empty cache and makes followers execute the log, and all 36
+splits ran on the three nodes that were already busiest. Every refusal of the second row fell in the
+14 s after the first split. Moving first spreads those splits over twelve nodes. The planner figures
+above were taken with the earlier order.
+
+## The first bottleneck at each size
+
+| Size | Observation |
+|---|---|
+| 3 nodes | Splits on the loaded nodes, as above. |
+| 12 nodes | Leader changes to followers with a backlog, as below. After the loss of a zone at `09b6ef6`, some sends waited 10 s; that is unexplained. |
+| 120 nodes, 400,000 sends/s | Nodes used only half of their two cores, yet ack p99 was 297 ms. A generator lost 24% of its CPU to its host, so the cause is not isolated. In the bulk load, 6 of 12 generators gave up because some handlers had not run after 60 s. Near the end of a later load one node had all the remaining work, at 5,800 commands/s. That points to an uneven spread of 48 workers over the nodes, which was not confirmed. |
+| 850 nodes, 40,000 sends/s | No limit was reached. At 47 sends/s a node, batching does nothing: a node used 14 to 20% of a core, or over 3 ms a send against 0.25 ms on 12 nodes. The leading controller used about 5% of a core more than others. While 85 nodes were cut off, no repair stampede started; the whole run had one move. |
+
 ## What went wrong
 
 - **The controllers were a copyset.** They were nodes 1 to 3, so "all controllers down" also meant
@@ -116,7 +142,9 @@ On the 9 nodes, without load and with `--repair-delay 5s`, a destroyed node's 12
   partition's estimate now moves only when 90% of the last 60 samples lie on one side of it.
 - **Leadership went to followers that had not applied the log.** "Caught up" meant 2,048 entries,
   which is seconds of load, and a leader that was leaving did not check at all. The new leader then
-  stalled its partition for up to 9 s. Now only the follower asks, after three ticks in which it
+  stalled its partition: a rolling restart of 12 nodes at 20,000 sends/s had stalls of 9 s and 11,822
+  refusals, and after the fix one of 6 nodes at 10,000 sends/s had at most 1 s and none.
+  Now only the follower asks, after three ticks in which it
   applied what was committed a tick earlier, and for one partition every 2 s.
 - **A failed transfer was repeated every second.** A leader accepts no command during a transfer, so
   that can stop a partition for good. One partition did refuse sends for 120 s on saturated nodes;
