@@ -3,7 +3,7 @@
 ## Method
 
 I wrote `docs/getting-started.md` from the other manual pages, and then let a script turn its code
-blocks into one shell session, changing only the port numbers. Each session ran in an empty directory
+blocks into one shell session, changing only the port numbers. Each trial ran in an empty directory
 outside the checkout, with a private Maven repository that held no Mailrun artifact. Chromium
 performed the last step: sign in, open the dead letters, and open the run.
 
@@ -21,7 +21,7 @@ that a stranger finds it clear. The three nodes were processes of `mailrun dev` 
 | A guarded step is deployed: the old run skips it, the newer one records it | Passed | Passed |
 | The console shows the payment as a dead letter, "3 s after the deadline" | Passed | Passed |
 
-The second session also tried mistakes. A renamed step parked its run with both names in the cause,
+The second trial also tried mistakes. A renamed step parked its run with both names in the cause,
 and the run completed without a command once the old code was back. A worker with the send token
 logged "The access token lacks the worker right". A backup with the read token was refused.
 

@@ -112,8 +112,9 @@ follower's early acknowledgement from seed 300 to seed 7.
 | 2d89e0e, with a fault that rolls back only the store | 100,002 | 4: three from the old store and the shutdown, and the removed node |
 | 933df19 with the changes of 5419fe1 and b3d6ac6 | 100,002 | 1: the retained clock bounds, fixed in 32dc1e5 |
 | 32dc1e5 | 100,002 | 0 |
+| d1f6521, with the narrower exclusions of the review | 35,000 | 0 |
 
-Each covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
+Each run of 100,002 covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
 5 to 6 minutes on three machines of 8 cores.
 
 ## Not covered
