@@ -124,7 +124,7 @@ public final class CommandValidator {
         slot >= 0
             && slot < Slots.COUNT
             && (afterKey.isEmpty()
-                || afterKey.startsWith(ByteString.copyFrom(RunKeys.encodeSlot(slot)))),
+                || afterKey.startsWith(ByteString.copyFrom(Slots.encodeKeyPrefix(slot)))),
         "The page token is not from a listing");
   }
 

@@ -40,13 +40,13 @@ public final class Listings {
     }
     byte[] startKey =
         cursor.getAfterKey().isEmpty()
-            ? RunKeys.encodeSlot(cursor.getSlot())
+            ? Slots.encodeKeyPrefix(cursor.getSlot())
             : cursor.getAfterKey().toByteArray();
     QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
     byte[] nextKey;
     Table index = query.hasListRuns() ? Table.LISTING : Table.DEAD_LETTERS;
     try (KeyValueReader.Cursor keys =
-        store.openCursor(index, RunKeys.encodeSlot(slots.endSlot()))) {
+        store.openCursor(index, Slots.encodeKeyPrefix(slots.endSlot()))) {
       nextKey =
           query.hasListRuns()
               ? new RunListing(store, query.getListRuns(), result).fillPage(keys, startKey)

@@ -19,11 +19,6 @@ final class RunKeys {
         .array();
   }
 
-  /** Returns the smallest key of {@code slot} in any table. */
-  static byte[] encodeSlot(int slot) {
-    return ByteBuffer.allocate(SLOT_BYTES).putShort((short) slot).array();
-  }
-
   /** Returns the slot of a key of any table. */
   static int decodeSlot(byte[] key) {
     return (key[0] & 0xFF) << Byte.SIZE | (key[1] & 0xFF);

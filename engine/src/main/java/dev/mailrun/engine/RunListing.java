@@ -5,6 +5,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +53,14 @@ final class RunListing {
     int expectedStatus = filter.getStatusValue();
     if (expectedStatus != 0 && status != expectedStatus) {
       return ListingIndex.insertStatus(
-          RunKeys.encodeSlot(status < expectedStatus ? slot : slot + 1), expectedStatus);
+          Slots.encodeKeyPrefix(status < expectedStatus ? slot : slot + 1), expectedStatus);
     }
     if (!filter.getWorkflow().isEmpty() && !entry.workflow().equals(filter.getWorkflow())) {
       byte[] prefix =
           ListingIndex.insertStatus(DueIndex.encodePrefix(slot, filter.getWorkflow()), status);
       return Arrays.compareUnsigned(key, prefix) < 0
           ? prefix
-          : ListingIndex.insertStatus(RunKeys.encodeSlot(slot), status + 1);
+          : ListingIndex.insertStatus(Slots.encodeKeyPrefix(slot), status + 1);
     }
     long seekTime;
     if (filter.hasStartedAfter() && entry.dueTime() <= filter.getStartedAfter()) {

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -31,7 +32,9 @@ public final class RunRowReader {
       for (Table table : TABLES) {
         unreadRanges.add(
             new KeyRange(
-                table, RunKeys.encodeSlot(slots.firstSlot()), RunKeys.encodeSlot(slots.endSlot())));
+                table,
+                Slots.encodeKeyPrefix(slots.firstSlot()),
+                Slots.encodeKeyPrefix(slots.endSlot())));
       }
     }
   }

@@ -21,4 +21,11 @@ public final class Slots {
     // A CRC is linear in its input; the multiplication spreads IDs that differ in a few bits.
     return (int) ((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
   }
+
+  /**
+   * Returns the bytes that every stored key of {@code slot} starts with, and thus its least key.
+   */
+  public static byte[] encodeKeyPrefix(int slot) {
+    return new byte[] {(byte) (slot >>> Byte.SIZE), (byte) slot};
+  }
 }

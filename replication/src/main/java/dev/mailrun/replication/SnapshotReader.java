@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.replication.proto.StoredSlots;
@@ -26,7 +27,7 @@ final class SnapshotReader implements AutoCloseable {
     view = store.openSnapshot();
     byte[] value = view.get(Table.REPLICAS, Records.encodeReplicaKey(groupId));
     record = value == null ? ReplicaRecord.getDefaultInstance() : Records.parseReplica(value);
-    nextKey = encodeSlot(record.getState().getSlots().getFirstSlot());
+    nextKey = Slots.encodeKeyPrefix(record.getState().getSlots().getFirstSlot());
   }
 
   SnapshotChunk.Builder readChunk(int chunkBytes) {
@@ -34,22 +35,19 @@ final class SnapshotReader implements AutoCloseable {
     WriteBatch rows = new WriteBatch();
     while (tableIndex < TABLES.size() && rows.getSizeBytes() < chunkBytes) {
       Table table = TABLES.get(tableIndex);
-      try (KeyValueReader.Cursor cursor = view.openCursor(table, encodeSlot(slots.getEndSlot()))) {
+      try (KeyValueReader.Cursor cursor =
+          view.openCursor(table, Slots.encodeKeyPrefix(slots.getEndSlot()))) {
         boolean found = cursor.seek(nextKey);
         for (; found && rows.getSizeBytes() < chunkBytes; found = cursor.next()) {
           rows.put(table, cursor.getKey(), cursor.getValue());
         }
-        nextKey = found ? cursor.getKey() : encodeSlot(slots.getFirstSlot());
+        nextKey = found ? cursor.getKey() : Slots.encodeKeyPrefix(slots.getFirstSlot());
         tableIndex += found ? 0 : 1;
       }
     }
     return SnapshotChunk.newBuilder()
         .setRows(RowCodec.encode(rows))
         .setLast(tableIndex == TABLES.size());
-  }
-
-  private static byte[] encodeSlot(int slot) {
-    return new byte[] {(byte) (slot >>> Byte.SIZE), (byte) slot};
   }
 
   @Override

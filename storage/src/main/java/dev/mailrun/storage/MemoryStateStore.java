@@ -3,6 +3,7 @@ package dev.mailrun.storage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -91,8 +92,8 @@ public final class MemoryStateStore implements StateStore {
   public synchronized long estimateSizeBytes(SlotRange slots) {
     long sizeBytes = 0;
     for (Table table : StoreKeys.SLOTTED_TABLES) {
-      byte[] startKey = StoreKeys.decodeKey(StoreKeys.encodeSlotStart(table, slots.firstSlot()));
-      byte[] endKey = StoreKeys.decodeKey(StoreKeys.encodeSlotStart(table, slots.endSlot()));
+      byte[] startKey = Slots.encodeKeyPrefix(slots.firstSlot());
+      byte[] endKey = Slots.encodeKeyPrefix(slots.endSlot());
       try (Cursor cursor = openCursor(table, endKey)) {
         for (boolean found = cursor.seek(startKey); found; found = cursor.next()) {
           sizeBytes += cursor.getKey().length + cursor.getValue().length;

@@ -1,6 +1,7 @@
 package dev.mailrun.storage;
 
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,6 +26,6 @@ final class StoreKeys {
 
   /** Returns the least stored key of {@code slot}. */
   static byte[] encodeSlotStart(Table table, int slot) {
-    return new byte[] {(byte) table.getFormatId(), (byte) (slot >>> 8), (byte) slot};
+    return encodeKey(table, Slots.encodeKeyPrefix(slot));
   }
 }

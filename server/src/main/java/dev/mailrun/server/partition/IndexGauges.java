@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
-import java.nio.ByteBuffer;
+import dev.mailrun.protocol.Slots;
 import java.util.List;
 
 /** Gauges that count index entries of the led partitions, off the loop and up to a limit. */
@@ -54,17 +54,14 @@ public final class IndexGauges {
   private static int countKeys(KeyValueReader store, Table table, List<SlotRange> ranges) {
     int count = 0;
     for (SlotRange range : ranges) {
-      try (KeyValueReader.Cursor cursor = store.openCursor(table, encodeSlot(range.endSlot()))) {
-        boolean found = cursor.seek(encodeSlot(range.firstSlot()));
+      try (KeyValueReader.Cursor cursor =
+          store.openCursor(table, Slots.encodeKeyPrefix(range.endSlot()))) {
+        boolean found = cursor.seek(Slots.encodeKeyPrefix(range.firstSlot()));
         for (; found && count < MAX_COUNT; found = cursor.next()) {
           count++;
         }
       }
     }
     return count;
-  }
-
-  private static byte[] encodeSlot(int slot) {
-    return ByteBuffer.allocate(Short.BYTES).putShort((short) slot).array();
   }
 }

@@ -3,6 +3,7 @@ package dev.mailrun.simulator.cluster;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.ReplicaStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,8 +38,9 @@ public final class ReplicaComparison {
       if (table == Table.REPLICAS) {
         continue;
       }
-      try (KeyValueReader.Cursor cursor = store.openCursor(table, encodeSlot(slots.endSlot()))) {
-        for (boolean found = cursor.seek(encodeSlot(slots.firstSlot()));
+      try (KeyValueReader.Cursor cursor =
+          store.openCursor(table, Slots.encodeKeyPrefix(slots.endSlot()))) {
+        for (boolean found = cursor.seek(Slots.encodeKeyPrefix(slots.firstSlot()));
             found;
             found = cursor.next()) {
           contents.add(ByteBuffer.wrap(cursor.getKey()));
@@ -47,9 +49,5 @@ public final class ReplicaComparison {
       }
     }
     return contents;
-  }
-
-  private static byte[] encodeSlot(int slot) {
-    return ByteBuffer.allocate(Short.BYTES).putShort((short) slot).array();
   }
 }
