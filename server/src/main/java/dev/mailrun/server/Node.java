@@ -63,7 +63,7 @@ public final class Node {
     partitions = new Partitions(context, config.resources().runCacheBytes());
     context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
     member = createMember(partitions);
-    var dispatcher = new Dispatcher(turns, context.metrics());
+    var dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     clientService =
         new ClientService(

@@ -24,6 +24,9 @@ final class Assignment {
   int commandsInFlight;
   boolean executingAlone;
 
+  /** The worker has submitted a command for the task. */
+  boolean answered;
+
   /** The worker can no longer commit. The run is free once no command is in flight. */
   boolean revoked;
 

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.NodeMetrics;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
+import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,14 +41,21 @@ public final class Dispatcher {
   private int workerCount;
   private int delayedRunCount;
 
-  public Dispatcher(TurnScheduler turns, NodeMetrics metrics) {
+  public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
     this.turns = turns;
+    turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
     metrics.addGauge("mailrun.workers", "Attached workers", () -> workerCount);
     metrics.addGauge(
         "mailrun.tasks.assigned",
         "Tasks that workers hold",
         () -> partitions.stream().mapToInt(PartitionDispatcher::getAssignmentCount).sum());
+  }
+
+  private void startTurn(long nowNanos) {
+    for (WorkerPool pool : poolsByWorkflow.values()) {
+      pool.startTurn(nowNanos);
+    }
   }
 
   private void endTurn() {

@@ -142,7 +142,7 @@ final class PartitionDispatcher implements Leadership.Service {
             .build();
     WorkerSession worker = cached.worker();
     var assignment = new Assignment(this, pool, worker, run, task);
-    pool.addAssignedTasks(1);
+    pool.addAssignment(assignment);
     assignmentsByRunId.put(run.getRunId(), assignment);
     worker.assignmentsByCounter.put(task.getToken().getCounter(), assignment);
     worker.addCredits(-1);
@@ -157,6 +157,7 @@ final class PartitionDispatcher implements Leadership.Service {
       Command command,
       boolean handlerCached,
       Consumer<CommandResult> callback) {
+    assignment.answered = true;
     assignment.commandsInFlight++;
     assignment.pool.addCommittingTasks(1);
     leadership.submit(
@@ -204,7 +205,7 @@ final class PartitionDispatcher implements Leadership.Service {
     assignment.worker.assignmentsByCounter.remove(assignment.token.getCounter());
     RunHandle run = assignment.run;
     if (assignment.commandsInFlight == 0 && assignmentsByRunId.remove(run.getRunId(), assignment)) {
-      assignment.pool.addAssignedTasks(-1);
+      assignment.pool.removeAssignment();
       if (leadership.isActive()) {
         enqueue(Table.RUNNABLE, run, run.getDueTime(Table.RUNNABLE), true);
         enqueue(Table.PARKED, run, run.getDueTime(Table.PARKED), false);

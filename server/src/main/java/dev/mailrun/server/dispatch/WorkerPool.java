@@ -1,15 +1,22 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attached workers of one workflow. Tasks go to one worker until it has a batch, and only then
- * to the next, because a packet costs more than the tasks in it.
+ * The attached workers of one workflow. Tasks go to one worker for a time slice, because a packet
+ * costs more than the tasks in it, and tasks, results and TCP acknowledgements for one worker share
+ * packets. The slice ends early if the worker falls behind, so slow handlers spread over all
+ * workers.
  */
 final class WorkerPool {
-  private static final int TASKS_PER_BATCH = 128;
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_ANSWER_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MAX_UNANSWERED_TASKS = 128;
 
   /** Workers are the bottleneck if a smaller share of their tasks waits for the log. */
   private static final double MIN_COMMITTING_SHARE = 0.2;
@@ -19,11 +26,18 @@ final class WorkerPool {
   final String workflow;
   private final List<WorkerSession> sessions = new ArrayList<>();
   private int currentIndex;
-  private int batchSize;
+
+  /** The tasks of the current slice, from the oldest one that has not been answered. */
+  private final ArrayDeque<SentTask> sentTasks = new ArrayDeque<>();
+
+  private long turnStartNanos;
+  private long sliceStartNanos;
   private boolean starved;
   private int assignedCount;
   private int committingCount;
   private double committingShare;
+
+  private record SentTask(Assignment assignment, long sentNanos) {}
 
   WorkerPool(String workflow) {
     this.workflow = workflow;
@@ -34,7 +48,11 @@ final class WorkerPool {
   }
 
   void remove(WorkerSession session) {
-    sessions.remove(session);
+    int index = sessions.indexOf(session);
+    sessions.remove(index);
+    if (index < currentIndex) {
+      currentIndex--;
+    }
   }
 
   List<WorkerSession> getSessions() {
@@ -44,7 +62,7 @@ final class WorkerPool {
   /** Returns a worker that can take a task, of build {@code buildId} if that is not null. */
   @Nullable WorkerSession findWorker(boolean mustLeaveReserve, @Nullable String buildId) {
     for (int attempt = 0; attempt < sessions.size(); attempt++) {
-      WorkerSession session = sessions.get(currentIndex % sessions.size());
+      WorkerSession session = getCurrentWorker();
       if (session.canTakeTask(mustLeaveReserve)
           && (buildId == null || buildId.equals(session.hello.getBuildId()))) {
         return session;
@@ -58,24 +76,39 @@ final class WorkerPool {
     return sessions.stream().anyMatch(session -> session.hello.getBuildId().equals(buildId));
   }
 
-  void countTask() {
+  /** Counts a task that was sent to the result of {@link #findWorker}, or to its cached handler. */
+  void addAssignment(Assignment assignment) {
     starved = false;
-    if (++batchSize == TASKS_PER_BATCH) {
+    assignedCount++;
+    if (assignment.worker == getCurrentWorker()) {
+      sentTasks.add(new SentTask(assignment, turnStartNanos));
+      if (sentTasks.size() == MAX_UNANSWERED_TASKS) {
+        advance();
+      }
+    }
+  }
+
+  void removeAssignment() {
+    assignedCount--;
+  }
+
+  /** Moves to the next worker if the slice of the current one has ended. */
+  void startTurn(long nowNanos) {
+    turnStartNanos = nowNanos;
+    while (!sentTasks.isEmpty() && sentTasks.getFirst().assignment().answered) {
+      sentTasks.removeFirst();
+    }
+    boolean isBehind =
+        !sentTasks.isEmpty()
+            && nowNanos - sentTasks.getFirst().sentNanos() > MAX_ANSWER_DELAY_NANOS;
+    if (isBehind || nowNanos - sliceStartNanos > SLICE_NANOS) {
       advance();
     }
   }
 
-  /** Ends the current batch, so that the next turn uses the next worker. */
   void endTurn() {
     double share = assignedCount == 0 ? 0 : (double) committingCount / assignedCount;
     committingShare += SMOOTHING_FACTOR * (share - committingShare);
-    if (batchSize > 0) {
-      advance();
-    }
-  }
-
-  void addAssignedTasks(int change) {
-    assignedCount += change;
   }
 
   void addCommittingTasks(int change) {
@@ -102,8 +135,13 @@ final class WorkerPool {
     return result;
   }
 
+  private WorkerSession getCurrentWorker() {
+    return sessions.get(currentIndex % sessions.size());
+  }
+
   private void advance() {
     currentIndex = sessions.isEmpty() ? 0 : (currentIndex + 1) % sessions.size();
-    batchSize = 0;
+    sentTasks.clear();
+    sliceStartNanos = turnStartNanos;
   }
 }

@@ -149,7 +149,6 @@ final class WorkflowQueue {
       (source == null ? backlog : source.queue()).retry(run.getRunId(), 0);
       return false;
     }
-    pool.countTask();
     return dispatcher.assign(run, pool, worker);
   }
 

@@ -13,6 +13,8 @@ import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DispatcherTest {
@@ -137,6 +139,43 @@ class DispatcherTest {
 
     runTurns(600);
     assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+  }
+
+  @Test
+  void workerThatKeepsUpGetsConsecutiveTasksUntilItsSliceEnds() {
+    List<Integer> workerIndexes = dispatchOneTaskEvery5Millis(200, true);
+
+    long switchCount =
+        IntStream.range(1, workerIndexes.size())
+            .filter(index -> !workerIndexes.get(index).equals(workerIndexes.get(index - 1)))
+            .count();
+    assertThat(switchCount).isBetween(3L, 5L);
+    assertThat(workerIndexes).hasSize(200).contains(0, 1, 2, 3);
+  }
+
+  @Test
+  void tasksOfSlowHandlersSpreadOverAllWorkers() {
+    assertThat(dispatchOneTaskEvery5Millis(12, false)).hasSize(12).contains(0, 1, 2, 3);
+  }
+
+  /** Returns, for each task, the index of the one of four workers that received it. */
+  private List<Integer> dispatchOneTaskEvery5Millis(int taskCount, boolean commitTasks) {
+    List<TestWorker> workers =
+        Stream.generate(() -> new TestWorker(harness, "build", 1_000)).limit(4).toList();
+    List<Integer> workerIndexes = new ArrayList<>();
+    for (int count = 0; count < taskCount; count++) {
+      harness.submit(createStart("run-" + count));
+      harness.advanceMillis(5);
+      for (int index = 0; index < workers.size(); index++) {
+        for (Task task : workers.get(index).takeTasksAfter(0)) {
+          workerIndexes.add(index);
+          if (commitTasks) {
+            workers.get(index).commit(createCompletion(task));
+          }
+        }
+      }
+    }
+    return workerIndexes;
   }
 
   private void runTurns(int turnCount) {

@@ -62,7 +62,7 @@ public final class LeaderHarness implements Replica {
                 () -> PartitionEngine.DEFAULT_POLICY,
                 metrics),
             1 << 16);
-    dispatcher = new Dispatcher(turns, metrics);
+    dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     partitions.start(
         () -> new ClusterClock.Interval(getTime(), getTime() + 1),
