@@ -23,13 +23,21 @@ final class Parking {
     boolean parked = parkedAttemptCount >= 0;
     long delayMillis =
         parked
-            ? FIRST_PARKED_DELAY_MILLIS << parkedAttemptCount
+            ? addJitter(FIRST_PARKED_DELAY_MILLIS << parkedAttemptCount, run)
             : FIRST_RETRY_DELAY_MILLIS << (failureCount - 1);
     run.record
         .setTaskFailure(run.payloads.replaceFailure(run.record.getTaskFailure(), cause))
         .setTaskFailureCount(failureCount)
         .setParked(parked)
         .setDispatchAt(now + delayMillis);
+  }
+
+  /**
+   * Adds up to half of {@code delayMillis}, so that runs that parked together are not retried
+   * together. The instance ID is a hash that all replicas agree on.
+   */
+  private static long addJitter(long delayMillis, Run run) {
+    return delayMillis + Math.floorMod(run.record.getInstanceId(), delayMillis / 2);
   }
 
   static void clearFailures(Run run) {

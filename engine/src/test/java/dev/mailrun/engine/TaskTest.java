@@ -24,6 +24,8 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,11 +103,24 @@ class TaskTest extends EngineTestBase {
       run.commit(createCommit());
     }
 
-    assertThat(delays)
-        .containsExactly(
-            100L, 200L, 400L, 800L, 10_000L, 20_000L, 40_000L, 80_000L, 160_000L, 320_000L,
-            640_000L, 640_000L);
+    assertThat(delays.subList(0, 4)).containsExactly(100L, 200L, 400L, 800L);
+    assertThat(delays.subList(4, 12))
+        .zipSatisfy(
+            List.of(10_000L, 20_000L, 40_000L, 80_000L, 160_000L, 320_000L, 640_000L, 640_000L),
+            (delay, minDelay) -> assertThat(delay).isBetween(minDelay, minDelay * 3 / 2));
     assertThat(run.describe().getFailure().getMessage()).isEqualTo("handler crashed");
+  }
+
+  @Test
+  void runsThatParkTogetherAreRetriedAtDifferentTimes() {
+    Set<Long> retrySeconds = new TreeSet<>();
+    for (int index = 0; index < 100; index++) {
+      TestRun parkedRun = partition.startRun("parked-" + index);
+      parkedRun.failTask(true);
+      retrySeconds.add((parkedRun.getDueTime(Table.PARKED) - partition.now) / 1_000);
+    }
+
+    assertThat(retrySeconds).containsExactly(10L, 11L, 12L, 13L, 14L);
   }
 
   @Test
