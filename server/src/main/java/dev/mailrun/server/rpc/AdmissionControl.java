@@ -2,6 +2,7 @@ package dev.mailrun.server.rpc;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Request;
 import dev.mailrun.server.partition.NodeResults;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ public final class AdmissionControl {
    * @param delayedRunCount the runs that earlier commands woke and that wait for this node. They
    *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
    */
-  @Nullable CommandResult admitCommand(Command command, int delayedRunCount) {
+  @Nullable CommandResult admitCommand(Request request, int delayedRunCount) {
+    Command command = request.getCommand();
     if (diskNearlyFull && (command.hasSend() || command.hasStart() || command.hasRestore())) {
       return NodeResults.DISK_FULL;
     }
@@ -39,13 +41,13 @@ public final class AdmissionControl {
       return NodeResults.OVERLOADED;
     }
     commandCount++;
-    commandBytes += command.getSerializedSize();
+    commandBytes += request.getSerializedSize();
     return null;
   }
 
-  void releaseCommand(Command command) {
+  void releaseCommand(Request request) {
     commandCount--;
-    commandBytes -= command.getSerializedSize();
+    commandBytes -= request.getSerializedSize();
   }
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */

@@ -1,8 +1,7 @@
 package dev.mailrun.server.rpc;
 
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -65,9 +64,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
     lastFrameNanos = service.getNanoTime();
     FieldLimit.check(bytes, ClientFrame.getDescriptor());
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-    input.enableAliasing(true);
-    ClientFrame frame = ClientFrame.parser().parseFrom(input);
+    // Payloads are copied: a slice would keep the whole frame on the heap while its command waits.
+    ClientFrame frame = ClientFrame.parseFrom(bytes);
     if (!closed && rights.isEmpty()) {
       authenticate(frame.getHello());
     }
@@ -127,8 +125,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
       reject(RequestHandler.createDenial(Right.WORKER));
       return;
     }
-    if (hello.getWorkerId().length() <= Limits.MAX_NAME_BYTES
-        && hello.getWorkflowsList().stream().allMatch(n -> n.length() <= Limits.MAX_NAME_BYTES)) {
+    if (isWithinNameLimit(hello.getWorkerIdBytes())
+        && hello.getWorkflowsList().asByteStringList().stream()
+            .allMatch(ClientSession::isWithinNameLimit)) {
       worker = dispatcher.attach(this, hello);
     }
     if (worker == null) {
@@ -138,6 +137,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
               "A node accepts a workerId and %d workflow names of at most %d bytes each"
                   .formatted(Dispatcher.MAX_WORKFLOWS, Limits.MAX_NAME_BYTES)));
     }
+  }
+
+  private static boolean isWithinNameLimit(ByteString utf8Name) {
+    return utf8Name.size() <= Limits.MAX_NAME_BYTES;
   }
 
   private void reject(CommandResult cause) {

@@ -72,20 +72,20 @@ public final class RequestHandler {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
     long arrivalNanos = session.getLastFrameNanos();
-    refusal = admission.admitCommand(command, dispatcher.getDelayedRunCount());
+    refusal = admission.admitCommand(request, dispatcher.getDelayedRunCount());
     if (refusal != null) {
       recordSend(command, refusal, arrivalNanos);
       return refusal;
     }
     boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
-      admission.releaseCommand(command);
+      admission.releaseCommand(request);
       return NodeResults.DELIVERIES_BLOCKED;
     }
     leadership.submit(
         command,
         result -> {
-          admission.releaseCommand(command);
+          admission.releaseCommand(request);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }

@@ -41,7 +41,7 @@ public final class LeaderHarness implements Replica {
   private final MemoryStateStore store = new MemoryStateStore();
   public final TurnScheduler turns = new TurnScheduler(loop);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
-  private final Partitions partitions;
+  public final Partitions partitions;
   private final StateMachine machine;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
   private long lastIndex;

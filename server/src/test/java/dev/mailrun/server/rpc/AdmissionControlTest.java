@@ -3,14 +3,15 @@ package dev.mailrun.server.rpc;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Request;
 import dev.mailrun.server.partition.TestCommands;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
   private final AdmissionControl admission = new AdmissionControl();
-  private final Command send = TestCommands.createSend("run");
+  private final Request send =
+      Request.newBuilder().setCommand(TestCommands.createSend("run")).build();
 
   @Test
   void delayedRunsAndCommandsShareOneLimit() {
