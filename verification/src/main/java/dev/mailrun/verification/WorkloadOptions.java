@@ -12,14 +12,16 @@ final class WorkloadOptions {
   @Option(
       names = "--scale",
       paramLabel = "FACTOR",
-      description = "Multiplies the default rates, which add up to 815 runs/s. Default: 1.")
+      description = "Multiplies the default rates, which add up to 827 runs/s. Default: 1.")
   private double scale = 1;
 
   @Option(
       names = "--rate",
       split = ",",
       paramLabel = "SCENARIO=RUNS_PER_SECOND",
-      description = "Sets a rate: race, duplicates, mailbox, storm, hot, reads, family or edge.")
+      description =
+          "Sets a rate: race, duplicates, mailbox, storm, hot, reads, family, edge, recovery or"
+              + " limits.")
   private Map<Scenario, Double> rateOverrides = Map.of();
 
   @Option(

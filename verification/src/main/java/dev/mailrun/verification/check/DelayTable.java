@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 
-/** The distribution of each delay outside faults, and its maximum in each fault, in ms. */
+/**
+ * The distribution of each delay outside faults, and its maximum in each fault, in ms. A maximum
+ * counts from the return of a lost majority, as its limit does.
+ */
 final class DelayTable {
   private record Sample(long delayMillis, long startMillis, String runId) {}
 
@@ -18,6 +21,7 @@ final class DelayTable {
   private final Map<Delay, Histogram> healthyHistograms = new EnumMap<>(Delay.class);
   private final Map<Delay, Sample> longestSamples = new EnumMap<>(Delay.class);
   private final Map<Cell, Long> faultMaxima = new HashMap<>();
+  private final Map<Integer, Long> violationCountsByFault = new HashMap<>();
 
   DelayTable(FaultSchedule schedule) {
     this.schedule = schedule;
@@ -31,8 +35,15 @@ final class DelayTable {
     if (faultIndex == FaultSchedule.NO_FAULT) {
       getHealthyHistogram(delay).recordValue(delayMillis);
     } else {
-      faultMaxima.merge(new Cell(delay, faultIndex), delayMillis, Math::max);
+      long recoveryMillis = schedule.findRecoveryMillis(startMillis, endMillis);
+      faultMaxima.merge(
+          new Cell(delay, faultIndex), Math.max(0, endMillis - recoveryMillis), Math::max);
     }
+  }
+
+  /** Attributes a delay that exceeded its limit to the fault that it overlaps, if any. */
+  void addViolation(long startMillis, long endMillis) {
+    violationCountsByFault.merge(schedule.findFault(startMillis, endMillis), 1L, Long::sum);
   }
 
   Histogram getHealthyHistogram(Delay delay) {
@@ -44,6 +55,8 @@ final class DelayTable {
     other.longestSamples.forEach(
         (d, added) -> longestSamples.merge(d, added, DelayTable::pickLonger));
     other.faultMaxima.forEach((cell, added) -> faultMaxima.merge(cell, added, Math::max));
+    other.violationCountsByFault.forEach(
+        (index, added) -> violationCountsByFault.merge(index, added, Long::sum));
   }
 
   void printDelays(PrintWriter output) {
@@ -73,6 +86,7 @@ final class DelayTable {
     for (Delay delay : Delay.values()) {
       output.printf("%11s", delay.getLabel());
     }
+    output.printf("%11s", "violations");
     for (int index = 0; index < schedule.faults().size(); index++) {
       Fault fault = schedule.faults().get(index);
       output.printf(
@@ -82,7 +96,8 @@ final class DelayTable {
         Long maximum = faultMaxima.get(new Cell(delay, index));
         output.printf("%11s", maximum == null ? "-" : maximum);
       }
-      output.print("  " + fault.description());
+      output.printf(
+          "%11d  %s", violationCountsByFault.getOrDefault(index, 0L), fault.description());
     }
     output.println();
   }

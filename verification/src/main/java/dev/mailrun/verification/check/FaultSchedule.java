@@ -28,6 +28,17 @@ record FaultSchedule(List<Fault> faults) {
     return NO_FAULT;
   }
 
+  /** Returns the end of the last loss of a majority within the interval, or else its start. */
+  long findRecoveryMillis(long startMillis, long endMillis) {
+    long recoveryMillis = startMillis;
+    for (Fault fault : faults) {
+      if (fault.scope() == Fault.Scope.MAJORITY && fault.startMillis() <= endMillis) {
+        recoveryMillis = Math.max(recoveryMillis, fault.endMillis());
+      }
+    }
+    return recoveryMillis;
+  }
+
   /** Returns when a {@code delay} that starts at {@code startMillis} must have ended. */
   long getLimitMillis(Delay delay, long startMillis) {
     long allowedMillis =

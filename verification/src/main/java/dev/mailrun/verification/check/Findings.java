@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Counts the checks and violations of each promise, and how often interesting cases occurred. The
@@ -17,6 +19,7 @@ public final class Findings {
 
   private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
   private final Map<String, Long> caseCounts = new TreeMap<>();
+  private final NavigableMap<Long, Long> raceCountsBySecond = new TreeMap<>();
 
   private static final class Tally {
     long checkCount;
@@ -57,6 +60,12 @@ public final class Findings {
     caseCounts.merge(description, 1L, Long::sum);
   }
 
+  /** Counts a wait whose event came within 5 ms of {@code deadlineMillis}. */
+  void countRace(long deadlineMillis, String result) {
+    countCase("races within 5 ms of the deadline: " + result);
+    raceCountsBySecond.merge(deadlineMillis / 1_000, 1L, Long::sum);
+  }
+
   void addAll(Findings other) {
     other.tallies.forEach(
         (promise, added) -> {
@@ -66,10 +75,22 @@ public final class Findings {
           added.examples.forEach(tally::addExample);
         });
     other.caseCounts.forEach((name, count) -> caseCounts.merge(name, count, Long::sum));
+    other.raceCountsBySecond.forEach(
+        (second, count) -> raceCountsBySecond.merge(second, count, Long::sum));
   }
 
   void printCases(PrintWriter output) {
     caseCounts.forEach((name, count) -> output.printf("%,12d  %s%n", count, name));
+    if (!raceCountsBySecond.isEmpty()) {
+      long[] counts =
+          LongStream.rangeClosed(raceCountsBySecond.firstKey(), raceCountsBySecond.lastKey())
+              .map(second -> raceCountsBySecond.getOrDefault(second, 0L))
+              .sorted()
+              .toArray();
+      output.printf(
+          "%,12d  races a second on average over %d s; the median second has %,d%n",
+          LongStream.of(counts).sum() / counts.length, counts.length, counts[counts.length / 2]);
+    }
   }
 
   void printPromises(PrintWriter output) {

@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import dev.mailrun.verification.trace.Continuation;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Observation;
@@ -62,6 +63,25 @@ final class HandlerCheck extends RunCheck {
     if (run.getFinalView().getStatus() == Status.STATUS_COMPLETED) {
       checkResult(run.getFinalView().getResult(), "the run has");
     }
+    run.getRecords(KindCase.CONTINUATION).forEach(r -> checkContinuation(r.getContinuation()));
+  }
+
+  /** The histories of earlier generations are deleted, so the mailbox is the only reference. */
+  private void checkContinuation(Continuation continuation) {
+    Event seen = continuation.getEvent();
+    long precedingCount =
+        run.getEvents().stream()
+            .filter(e -> e.getName().equals(seen.getName()) && e.getSequence() < seen.getSequence())
+            .count();
+    Event stored = run.findEvent(seen.getReferenceId());
+    expect(
+        Promise.CONTINUE_AS_NEW,
+        stored != null
+            && stored.getSequence() == seen.getSequence()
+            && precedingCount
+                == run.getScript().getContinuationCount() - continuation.getRemainingCount(),
+        "generation did not read the oldest unread event",
+        continuation);
   }
 
   private void checkOutcome(Observation observation) {

@@ -90,10 +90,11 @@ public final class HistoryChecker {
                     new WaitCheck(run, findings, toleranceMicros),
                     new HandlerCheck(run, findings, idempotencyKeys),
                     new LifecycleCheck(run, findings),
-                    new ConsistencyCheck(run, findings),
-                    new TimingCheck(run, findings, delays, limits))
+                    new ConsistencyCheck(run, findings))
                 .forEach(RunCheck::checkRun);
           }
+          // The delays of sends need no read-back, so a recording in progress already shows them.
+          new TimingCheck(run, findings, delays, limits).checkRun();
         });
   }
 

@@ -24,6 +24,7 @@ final class LifecycleCheck extends RunCheck {
   void checkRun() {
     findings.countCase("runs: " + status);
     checkStarts();
+    run.getRecords(KindCase.READ).forEach(this::checkParking);
     if (expect(Promise.PROGRESS, Conventions.isClosed(status), "not closed", run.getFinalView())) {
       checkFinalStatus();
       checkEventStates();
@@ -40,6 +41,14 @@ final class LifecycleCheck extends RunCheck {
       expect(Promise.ANSWERS, start.getAnswer() != Answer.ANSWER_UNEXPECTED, "start refused");
     }
     expect(Promise.LIFECYCLE, startedCount <= 1, "run was started twice");
+  }
+
+  private void checkParking(TraceRecord read) {
+    if (read.getRead().getStatus() == Status.STATUS_PARKED) {
+      boolean crashes = run.getScript().getCrashesUntilMicros() > 0;
+      expect(Promise.PARKING, crashes, "run is parked although its handler never crashes", read);
+      expect(Promise.PARKING, read.getRead().getHasFailure(), "parked run shows no cause", read);
+    }
   }
 
   private void checkFinalStatus() {
@@ -67,15 +76,27 @@ final class LifecycleCheck extends RunCheck {
             .collect(Collectors.toSet());
     for (Event event : run.getEvents()) {
       findings.countCase("events: " + event.getState());
-      Event.State state = event.getState();
       expect(Promise.UNREAD_EVENTS, isStateJustified(event), "wrong state", event);
-      expect(
-          Promise.UNREAD_EVENTS,
-          deadLetters.contains(event.getSequence()) == (state == Event.State.STATE_DEAD_LETTER),
-          "the listing of dead letters disagrees with the state",
-          event);
+      checkListing(event, deadLetters.contains(event.getSequence()));
     }
     checkForwarding();
+  }
+
+  /** An acknowledgement is repeated until it succeeds, so only the last attempt is definite. */
+  private void checkListing(Event event, boolean listed) {
+    List<TraceRecord> requests =
+        run.getRecords(KindCase.ACKNOWLEDGE_DEAD_LETTER).stream()
+            .filter(request -> request.getAcknowledgeDeadLetter() == event.getSequence())
+            .toList();
+    boolean acknowledged = requests.stream().anyMatch(RunTrace::isAcknowledged);
+    expect(
+        Promise.UNREAD_EVENTS,
+        listed == (event.getState() == Event.State.STATE_DEAD_LETTER && !acknowledged),
+        "the listing of dead letters disagrees with the state or an acknowledgement",
+        event);
+    if (!requests.isEmpty()) {
+      expect(Promise.UNREAD_EVENTS, acknowledged, "dead letter could not be acknowledged", event);
+    }
   }
 
   /** An event that a handler saw counts as unread only if a termination preceded its commit. */

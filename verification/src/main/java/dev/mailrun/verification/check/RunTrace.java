@@ -8,6 +8,7 @@ import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.ReadBack;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
+import dev.mailrun.verification.trace.Step;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceRecord.KindCase;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ final class RunTrace {
     boolean followsCancellation =
         index > 0 && getHistory().get(index - 1).getKind() == Outcome.Kind.KIND_CANCELLED;
     if (followsCancellation) {
-      return Operation.newBuilder().setStep(Operation.Unit.getDefaultInstance()).build();
+      return Operation.newBuilder().setStep(Step.getDefaultInstance()).build();
     }
     return index < script.getOperationsCount()
         ? script.getOperations(index)
@@ -146,6 +147,9 @@ final class RunTrace {
       Observation observation = record.getObservation();
       firstObservationTimes.merge(observation.getIndex(), record.getTimeMicros(), Math::min);
       observation.getOutcome().getEventsList().forEach(e -> observedEvents.put(e.getSequence(), e));
+    } else if (record.hasContinuation()) {
+      Event event = record.getContinuation().getEvent();
+      observedEvents.put(event.getSequence(), event);
     }
   }
 }

@@ -43,6 +43,10 @@ final class SendCheck extends RunCheck {
       findings.countCase((send.hasHttpNode() ? "sends, HTTP: " : "sends, SDK: ") + answer);
     }
     Event stored = run.findEvent(send.getSend().getEvent().getReferenceId());
+    if (answer == Answer.ANSWER_PAYLOAD_TOO_LARGE || send.getSend().getOversized()) {
+      boolean refused = stored == null && !RunTrace.isAcknowledged(send);
+      expect(Promise.LIMITS, send.getSend().getOversized() && refused, "wrong payload limit", send);
+    }
     if (RunTrace.isAcknowledged(send)) {
       expect(Promise.P1, stored != null, "acknowledged event is lost", send);
       if (stored != null) {

@@ -88,6 +88,9 @@ final class TimingCheck extends RunCheck {
           case DECISION, CLOCK_LAG -> healthy ? Promise.TIMER_LATENESS : Promise.P7;
           case HANDLER, STORM_HANDLER -> Promise.P7;
         };
+    if (endMillis > limitMillis) {
+      delays.addViolation(startMillis, endMillis);
+    }
     findings.expect(
         promise,
         endMillis <= limitMillis,

@@ -163,14 +163,14 @@ final class WaitCheck extends RunCheck {
         "event_closed before any timeout closed the name",
         send);
     if (Math.abs(send.getInvokedMicros() / 1_000 - deadlineMillis) <= RACE_WINDOW_MILLIS) {
-      findings.countCase("races, sent within 5 ms of the deadline: timeout won, event refused");
+      findings.countRace(deadlineMillis, "timeout won, event refused (by the time of the send)");
     }
   }
 
   private void countRace(long acceptedMillis, Outcome outcome, String result) {
     if (outcome.getOpenedMillis() < acceptedMillis
         && Math.abs(acceptedMillis - outcome.getDeadlineMillis()) <= RACE_WINDOW_MILLIS) {
-      findings.countCase("races, stamped within 5 ms of the deadline: " + result);
+      findings.countRace(outcome.getDeadlineMillis(), result);
     }
   }
 

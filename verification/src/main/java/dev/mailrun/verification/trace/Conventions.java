@@ -10,14 +10,25 @@ public final class Conventions {
   /** The only event name that the workload's runs discard when it is unread. */
   public static final String DISCARDED_NAME = "scan";
 
+  /** Starts the name of each event that is sent without a reference ID, and only once. */
+  public static final String ANONYMOUS_PREFIX = "anonymous-";
+
+  /** The name of the events that a handler reads before it continues as new. */
+  public static final String CONTINUATION_NAME = "continue";
+
   private Conventions() {}
 
   /**
-   * Returns the reference ID under which an event is recorded. The cluster chooses the reference ID
-   * of an event between runs, so its unique name stands in, and a second delivery is a repeated ID.
+   * Returns the reference ID under which an event is recorded. If the SDK or the cluster chooses
+   * it, the event's unique name stands in, so that a second delivery is a repeated ID.
    */
   public static String getRecordedReferenceId(String name, String referenceId) {
-    return name.startsWith(RELAY_PREFIX) || isChildOutcome(name) ? name : referenceId;
+    boolean generated = name.startsWith(RELAY_PREFIX) || isAnonymous(name) || isChildOutcome(name);
+    return generated ? name : referenceId;
+  }
+
+  public static boolean isAnonymous(String name) {
+    return name.startsWith(ANONYMOUS_PREFIX);
   }
 
   public static boolean isChildOutcome(String name) {

@@ -8,6 +8,7 @@ import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32;
 
 /** Payloads, and the recorded form of events. */
@@ -21,6 +22,13 @@ final class Events {
   /** Returns a payload that names its run, and differs for each reference ID and variant. */
   static byte[] createPayload(String runId, String referenceId, int variant) {
     return (runId + "\n" + referenceId + "\n" + variant).getBytes(UTF_8);
+  }
+
+  /** Returns {@code size} incompressible bytes. */
+  static byte[] createLargePayload(int size) {
+    byte[] payload = new byte[size];
+    ThreadLocalRandom.current().nextBytes(payload);
+    return payload;
   }
 
   static String getRunId(byte[] payload) {

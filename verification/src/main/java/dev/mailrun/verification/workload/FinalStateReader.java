@@ -124,10 +124,20 @@ final class FinalStateReader {
     }
   }
 
-  /** Closing a large mailbox takes several entries. They are merged into one outcome. */
+  /**
+   * Gives each operation one outcome. Closing a large mailbox takes several entries, which are
+   * merged. A failed attempt of a step and the backoff that follows it are omitted.
+   */
   private void readHistory(String runId, ReadBack.Builder readBack) {
     boolean mailboxClosed = false;
-    for (HistoryItem item : client.readHistory(runId).toList()) {
+    for (Iterator<HistoryItem> items = client.readHistory(runId).iterator(); items.hasNext(); ) {
+      HistoryItem item = items.next();
+      if (item.operation() instanceof HistoryItem.StepAttempt step
+          && step.failure().isPresent()
+          && items.hasNext()) {
+        items.next();
+        continue;
+      }
       Outcome outcome = convertItem(item).setRecordedMillis(toMillis(item.recordedAt())).build();
       boolean closesMailbox = item.operation() instanceof HistoryItem.MailboxClose;
       if (mailboxClosed && closesMailbox) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Send;
@@ -58,11 +59,15 @@ record HttpEndpoint(HttpClient client, int nodeIndex, String baseUrl, String tok
   public Answer sendEvent(TraceRecord.Builder record, byte[] payload) throws InterruptedException {
     Send.Builder send = record.getSendBuilder();
     Event event = send.getEvent();
-    return execute(
+    HttpRequest.Builder request =
         createRequest(record.getRunId(), "/events/" + encodeSegment(event.getName()))
-            .header("Idempotency-Key", event.getReferenceId())
             .header("Content-Type", "application/octet-stream")
-            .POST(BodyPublishers.ofByteArray(payload)),
+            .POST(BodyPublishers.ofByteArray(payload));
+    if (!Conventions.isAnonymous(event.getName())) {
+      request.header("Idempotency-Key", event.getReferenceId());
+    }
+    return execute(
+        request,
         (statusCode, body) -> {
           send.getEventBuilder().setSequence(body.required("sequence").asLong());
           if (statusCode == 202) {
@@ -85,6 +90,7 @@ record HttpEndpoint(HttpClient client, int nodeIndex, String baseUrl, String tok
                   .setStatus(parseStatus(body.required("status")))
                   .setEventCount(body.required("eventCount").asLong())
                   .setHistoryLength(body.required("historyLength").asInt())
+                  .setHasFailure(body.hasNonNull("failure"))
                   .setHasOpenWait(body.hasNonNull("openWait"))
                   .setOpenDeadlineMillis(body.path("openWait").path("deadline").asLong());
           if (body.hasNonNull("result")) {
@@ -138,6 +144,7 @@ record HttpEndpoint(HttpClient client, int nodeIndex, String baseUrl, String tok
       case "404 run_not_found" -> Answer.ANSWER_RUN_NOT_FOUND;
       case "409 run_closed" -> Answer.ANSWER_RUN_CLOSED;
       case "409 event_closed" -> Answer.ANSWER_EVENT_CLOSED;
+      case "413 payload_too_large" -> Answer.ANSWER_PAYLOAD_TOO_LARGE;
       case "429 overloaded", "503 unavailable", "503 disk_full" -> Answer.ANSWER_RETRY_LATER;
       case "503 outcome_unknown" -> Answer.ANSWER_UNKNOWN;
       default -> Answer.ANSWER_UNEXPECTED;

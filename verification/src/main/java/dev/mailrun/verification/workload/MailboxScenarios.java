@@ -11,6 +11,7 @@ import static dev.mailrun.verification.workload.Scripts.toOperation;
 import static dev.mailrun.verification.workload.Scripts.waitFor;
 import static dev.mailrun.verification.workload.Scripts.waitForever;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Operation;
@@ -70,7 +71,10 @@ final class MailboxScenarios {
   /** Three concurrent senders fill a mailbox that a random series of waits reads. */
   static void runOrderedMailbox(RunDriver run) throws InterruptedException {
     var random = ThreadLocalRandom.current();
-    Script.Builder script = createScript().setForwardsUnread(random.nextInt(4) == 0);
+    Script.Builder script =
+        createScript()
+            .setForwardsUnread(random.nextInt(4) == 0)
+            .setCatchesSuspension(random.nextInt(4) == 0);
     for (int index = 0; index < 8; index++) {
       script.addOperations(createRandomOperation());
     }
@@ -143,6 +147,23 @@ final class MailboxScenarios {
             waitForever(getRelayName(2)),
             relayEvent(childId, 3),
             AWAIT_CHILD));
+  }
+
+  /**
+   * Sends the largest payload, name and reference ID, and a payload of one byte more. The run reads
+   * one large event, and the other becomes a dead letter.
+   */
+  static void runLimits(RunDriver run) throws InterruptedException {
+    String name = "ü".repeat(Limits.MAX_NAME_BYTES / 2);
+    String referenceId = "r".repeat(Limits.MAX_NAME_BYTES);
+    byte[] payload = Events.createLargePayload(Limits.MAX_PAYLOAD_BYTES);
+    run.startRun(createScript(waitForever(name), STEP, waitForever("end")));
+    run.sendEvent(
+        run.pickEndpoint(0.5), name, "oversized", Events.createLargePayload(payload.length + 1));
+    run.sendEvent(run.pickEndpoint(0.5), name, referenceId, payload);
+    run.sendEvent(run.pickEndpoint(0.5), name, "unread", payload);
+    run.sendEvent(run.pickEndpoint(0.5), name, referenceId, payload);
+    run.sendEvent(run.sdk(), "end", "end");
   }
 
   /** One sender in ten uses another payload, which makes the losing payload a conflict. */

@@ -1,6 +1,8 @@
 package dev.mailrun.verification.workload;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.Send;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * Issues the requests of one run and records every attempt. As a webhook sender would, it repeats a
@@ -20,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceWriter trace) {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
   private static final long MAX_BACKOFF_MILLIS = 400;
+  private static final int MAX_POLL_COUNT = 600;
 
   /** One call, which completes the record of its attempt. */
   private interface Attempt {
@@ -48,7 +52,12 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
   /** Sends with the payload of {@code variant}; two variants of one reference ID conflict. */
   Answer sendEvent(Endpoint firstEndpoint, String name, String referenceId, int variant)
       throws InterruptedException {
-    byte[] payload = Events.createPayload(runId, referenceId, variant);
+    return sendEvent(
+        firstEndpoint, name, referenceId, Events.createPayload(runId, referenceId, variant));
+  }
+
+  Answer sendEvent(Endpoint firstEndpoint, String name, String referenceId, byte[] payload)
+      throws InterruptedException {
     return repeatUntilDefinite(
         firstEndpoint,
         createSendRecord(name, referenceId, payload),
@@ -58,6 +67,17 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
   Answer sendEvent(Endpoint firstEndpoint, String name, String referenceId)
       throws InterruptedException {
     return sendEvent(firstEndpoint, name, referenceId, 0);
+  }
+
+  /**
+   * Sends without a reference ID. Such a send is never repeated, because that would add an event.
+   */
+  void sendAnonymousEvent(Endpoint endpoint, int number) throws InterruptedException {
+    String name = Conventions.ANONYMOUS_PREFIX + number;
+    byte[] payload = Events.createPayload(runId, name, 0);
+    TraceRecord.Builder record = createSendRecord(name, name, payload);
+    executeAttempt(endpoint, record, (_, _) -> endpoint.sendEvent(record, payload));
+    trace.append(record);
   }
 
   void sendWithStart(String name, String referenceId, Script script) throws InterruptedException {
@@ -74,6 +94,24 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
         firstEndpoint,
         createRecord().setStop(Stop.newBuilder().setTerminate(terminate)),
         (endpoint, _) -> endpoint.stopRun(runId, terminate));
+  }
+
+  void acknowledgeDeadLetter(long sequence) throws InterruptedException {
+    repeatUntilDefinite(
+        sdk,
+        createRecord().setAcknowledgeDeadLetter(sequence),
+        (_, _) -> sdk.acknowledgeDeadLetter(runId, sequence));
+  }
+
+  /** Reads the run twice a second until it meets {@code condition}. Returns false on a timeout. */
+  boolean waitUntil(Predicate<RunView> condition) throws InterruptedException {
+    for (int count = 0; count < MAX_POLL_COUNT; count++) {
+      Thread.sleep(500);
+      if (condition.test(readRun(sdk))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Reads once. Returns an empty view if the run was not found or the read failed. */
@@ -119,7 +157,10 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
 
   private TraceRecord.Builder createSendRecord(String name, String referenceId, byte[] payload) {
     return createRecord()
-        .setSend(Send.newBuilder().setEvent(Events.createEvent(name, referenceId, payload)));
+        .setSend(
+            Send.newBuilder()
+                .setEvent(Events.createEvent(name, referenceId, payload))
+                .setOversized(payload.length > Limits.MAX_PAYLOAD_BYTES));
   }
 
   private TraceRecord.Builder createRecord() {

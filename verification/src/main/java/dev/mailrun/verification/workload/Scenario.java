@@ -11,7 +11,9 @@ public enum Scenario {
   HOT(0.2),
   READS(25),
   FAMILY(20),
-  EDGE(20);
+  EDGE(20),
+  RECOVERY(12),
+  LIMITS(0.1);
 
   private final double defaultRate;
 

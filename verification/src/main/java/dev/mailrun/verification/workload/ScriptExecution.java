@@ -7,11 +7,13 @@ import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.StepContext;
+import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.TimedOut;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Continuation;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Observation;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScriptExecution {
   private static final Observation.Unit UNIT = Observation.Unit.getDefaultInstance();
+  private static final long WRONG_RESULT = -1;
+  private static final StepOptions STEP_OPTIONS =
+      StepOptions.DEFAULT.withBackoff(Duration.ofMillis(300), Duration.ofSeconds(1));
 
   private final WorkflowContext context;
   private final TraceWriter trace;
@@ -51,15 +56,54 @@ final class ScriptExecution {
 
   /** Returns the digest of the step results. A cancelled run performs one compensation step. */
   long executeScript(Script script) {
+    if (script.getContinuationCount() > 0) {
+      return continueAsNew(script);
+    }
+    try {
+      return executeOperations(script);
+    } catch (Error suspension) {
+      if (!script.getCatchesSuspension()) {
+        throw suspension;
+      }
+      return executeStepWhileSuspending();
+    }
+  }
+
+  private long continueAsNew(Script script) {
+    int remainingCount = script.getContinuationCount();
+    Event event =
+        Events.convertEvent(context.waitFor(Events.createKey(Conventions.CONTINUATION_NAME)));
+    trace.append(
+        TraceRecord.newBuilder()
+            .setRunId(context.runId())
+            .setContinuation(
+                Continuation.newBuilder().setRemainingCount(remainingCount).setEvent(event)));
+    return context.<Long>continueAsNew(
+        script.toBuilder().setContinuationCount(remainingCount - 1).build().toByteArray());
+  }
+
+  /** The checker fails the run if the step or the result reaches its history. */
+  private long executeStepWhileSuspending() {
+    try {
+      return context.step("while-suspending", Long.class, _ -> WRONG_RESULT);
+    } catch (Error suspension) {
+      return WRONG_RESULT;
+    }
+  }
+
+  private long executeOperations(Script script) {
     recordObservation(Observation.newBuilder().setEntered(UNIT));
     try {
       for (index = 0; index < script.getOperationsCount(); index++) {
         executeOperation(script.getOperations(index));
+        if (TrueTime.getMicros() < script.getCrashesUntilMicros()) {
+          throw new IllegalStateException("The script requests a crash");
+        }
       }
     } catch (RunCancelledException e) {
       recordOutcome(Outcome.newBuilder().setKind(Outcome.Kind.KIND_CANCELLED));
       index++;
-      executeStep();
+      executeStep(false);
       throw e;
     }
     recordObservation(Observation.newBuilder().setFinished(UNIT));
@@ -72,7 +116,7 @@ final class ScriptExecution {
   private void executeOperation(Operation operation) {
     switch (operation.getKindCase()) {
       case WAIT -> recordOutcome(executeWait(operation.getWait()));
-      case STEP -> executeStep();
+      case STEP -> executeStep(operation.getStep().getFailsOnce());
       case CLOSE_MAILBOX -> recordOutcome(describeEvents(context.closeMailbox()));
       case START_CHILD -> startChild(operation.getStartChild());
       case AWAIT_CHILD -> awaitChild();
@@ -104,12 +148,14 @@ final class ScriptExecution {
     };
   }
 
-  private void executeStep() {
-    long result = context.step("step-" + index, Long.class, this::attemptStep);
+  private void executeStep(boolean failsOnce) {
+    long result =
+        context.step(
+            "step-" + index, Long.class, STEP_OPTIONS, step -> attemptStep(step, failsOnce));
     stepDigest = Conventions.extendDigest(stepDigest, result);
   }
 
-  private long attemptStep(StepContext step) {
+  private long attemptStep(StepContext step, boolean failsOnce) {
     long result = ThreadLocalRandom.current().nextLong();
     recordObservation(
         Observation.newBuilder()
@@ -117,6 +163,9 @@ final class ScriptExecution {
                 StepAttempt.newBuilder()
                     .setIdempotencyKey(step.idempotencyKey())
                     .setResult(result)));
+    if (failsOnce && step.attempt() == 1) {
+      throw new IllegalStateException("The script requests a failed attempt");
+    }
     return result;
   }
 

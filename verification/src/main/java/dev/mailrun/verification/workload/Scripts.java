@@ -4,6 +4,7 @@ import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Operation;
 import dev.mailrun.verification.trace.Relay;
 import dev.mailrun.verification.trace.Script;
+import dev.mailrun.verification.trace.Step;
 import dev.mailrun.verification.trace.Wait;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,9 @@ import java.util.List;
 final class Scripts {
   private static final Operation.Unit UNIT = Operation.Unit.getDefaultInstance();
 
-  static final Operation STEP = Operation.newBuilder().setStep(UNIT).build();
+  static final Operation STEP = Operation.newBuilder().setStep(Step.newBuilder()).build();
+  static final Operation RETRIED_STEP =
+      Operation.newBuilder().setStep(Step.newBuilder().setFailsOnce(true)).build();
   static final Operation CLOSE_MAILBOX = Operation.newBuilder().setCloseMailbox(UNIT).build();
   static final Operation AWAIT_CHILD = Operation.newBuilder().setAwaitChild(UNIT).build();
 

@@ -11,6 +11,7 @@ import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.StartResult;
 import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
@@ -26,14 +27,14 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
   @Override
   public Answer sendEvent(TraceRecord.Builder record, byte[] payload) {
     Event event = record.getSend().getEvent();
+    String runId = record.getRunId();
+    var key = Events.createKey(event.getName());
     return classifyFailures(
         () ->
             convertResult(
-                client.send(
-                    record.getRunId(),
-                    Events.createKey(event.getName()),
-                    payload,
-                    ReferenceId.of(event.getReferenceId())),
+                Conventions.isAnonymous(event.getName())
+                    ? client.send(runId, key, payload)
+                    : client.send(runId, key, payload, ReferenceId.of(event.getReferenceId())),
                 record.getSendBuilder()));
   }
 
@@ -84,12 +85,21 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
         });
   }
 
+  Answer acknowledgeDeadLetter(String runId, long sequence) {
+    return classifyFailures(
+        () -> {
+          client.acknowledgeDeadLetter(runId, sequence);
+          return Answer.ANSWER_ACCEPTED;
+        });
+  }
+
   static RunView convertRun(RunInfo run) {
     RunView.Builder view =
         RunView.newBuilder()
             .setStatus(convertState(run.state()))
             .setEventCount(run.eventCount())
             .setHistoryLength(run.historyLength())
+            .setHasFailure(run.failure().isPresent())
             .setHasOpenWait(run.openWait().isPresent())
             .setOpenDeadlineMillis(toMillis(run.openWait().flatMap(HistoryItem.Wait::deadline)))
             .setClosedMillis(toMillis(run.closedAt()));
@@ -132,6 +142,7 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
       case RUN_NOT_FOUND -> Answer.ANSWER_RUN_NOT_FOUND;
       case RUN_CLOSED -> Answer.ANSWER_RUN_CLOSED;
       case EVENT_CLOSED -> Answer.ANSWER_EVENT_CLOSED;
+      case PAYLOAD_TOO_LARGE -> Answer.ANSWER_PAYLOAD_TOO_LARGE;
       default -> code.isRetryable() ? Answer.ANSWER_RETRY_LATER : Answer.ANSWER_UNEXPECTED;
     };
   }

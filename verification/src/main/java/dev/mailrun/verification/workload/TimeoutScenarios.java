@@ -112,11 +112,6 @@ final class TimeoutScenarios {
   }
 
   private static void waitForHistoryLength(RunDriver run, int length) throws InterruptedException {
-    for (int count = 0; count < MAX_POLL_COUNT; count++) {
-      Thread.sleep(500);
-      if (run.readRun(run.sdk()).getHistoryLength() >= length) {
-        return;
-      }
-    }
+    run.waitUntil(view -> view.getHistoryLength() >= length);
   }
 }

@@ -120,6 +120,8 @@ public final class Workload implements AutoCloseable {
       case READS -> MailboxScenarios.runReads(run);
       case FAMILY -> MailboxScenarios.runFamily(run);
       case EDGE -> TimeoutScenarios.runEdgeCase(run, runIndex);
+      case RECOVERY -> RecoveryScenarios.runCase(run, runIndex);
+      case LIMITS -> MailboxScenarios.runLimits(run);
     }
   }
 

@@ -30,6 +30,20 @@ class FaultScheduleTest {
     assertThat(schedule.getLimitMillis(delay, startMillis)).isEqualTo(expectedLimitMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "MAJORITY,  9000, 41000, 40000",
+    "MAJORITY,  9000,  9999,  9000",
+    "MAJORITY, 42000, 43000, 42000",
+    "CRASH,    20000, 41000, 20000",
+  })
+  void findsReturnOfMajority(
+      Fault.Scope scope, long startMillis, long endMillis, long expectedMillis) {
+    var schedule = new FaultSchedule(List.of(new Fault(10_000, 40_000, scope, "fault")));
+
+    assertThat(schedule.findRecoveryMillis(startMillis, endMillis)).isEqualTo(expectedMillis);
+  }
+
   @Test
   void onlyAFaultBeforeTheLimitExtendsIt() {
     var schedule =

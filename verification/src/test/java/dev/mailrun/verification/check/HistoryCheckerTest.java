@@ -30,7 +30,12 @@ import org.junit.jupiter.api.io.TempDir;
 class HistoryCheckerTest {
   @Test
   void correctTracePassesAndExercisesEveryPromise(@TempDir Path directory) throws IOException {
-    Findings findings = new SampleTrace().checkThroughFiles(directory);
+    var trace = new SampleTrace();
+    trace.addParkedRead();
+    trace.addContinuation();
+    trace.addOversizedSend();
+
+    Findings findings = trace.checkThroughFiles(directory);
 
     assertThat(findings.hasViolations()).isFalse();
     assertThat(Promise.values()).allMatch(promise -> findings.getCheckCount(promise) > 0);
@@ -210,6 +215,37 @@ class HistoryCheckerTest {
             t -> t.addRequest(1_200, 1_210, ANSWER_ACCEPTED).getStopBuilder().setTerminate(true)),
         expectViolation("PROGRESS", "not closed", t -> setFinalStatus(t, Status.STATUS_PARKED)),
         expectViolation("PROGRESS", "was not read back", t -> t.removeRecord(t.readBack)));
+  }
+
+  @TestFactory
+  List<DynamicTest> damagedRecoveriesAndLimitsFail() {
+    return List.of(
+        expectViolation(
+            "PARKING",
+            "run is parked although",
+            t -> t.read.getReadBuilder().setStatus(Status.STATUS_PARKED)),
+        expectViolation(
+            "PARKING", "parked run shows no cause", t -> t.addParkedRead().setHasFailure(false)),
+        expectViolation(
+            "CONTINUE_AS_NEW",
+            "generation did not read",
+            t -> t.addContinuation().setRemainingCount(0)),
+        expectViolation(
+            "CONTINUE_AS_NEW",
+            "generation did not read",
+            t -> t.addContinuation().getEventBuilder().setSequence(0)),
+        expectViolation(
+            "LIMITS", "wrong payload limit", t -> t.sendB.getSendBuilder().setOversized(true)),
+        expectViolation(
+            "LIMITS", "wrong payload limit", t -> t.addOversizedSend().setOversized(false)),
+        expectViolation(
+            "UNREAD_EVENTS",
+            "the listing of dead letters",
+            t -> t.addRequest(2_000, 2_010, ANSWER_ACCEPTED).setAcknowledgeDeadLetter(2)),
+        expectViolation(
+            "UNREAD_EVENTS",
+            "dead letter could not",
+            t -> t.addRequest(2_000, 2_010, ANSWER_UNEXPECTED).setAcknowledgeDeadLetter(2)));
   }
 
   @TestFactory

@@ -6,12 +6,15 @@ import static dev.mailrun.verification.trace.Answer.ANSWER_EVENT_CLOSED;
 import static dev.mailrun.verification.trace.Answer.ANSWER_RUN_CLOSED;
 
 import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.Continuation;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Fault;
 import dev.mailrun.verification.trace.Observation;
 import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.ReadBack;
+import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
+import dev.mailrun.verification.trace.Send;
 import dev.mailrun.verification.trace.Status;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceWriter;
@@ -136,6 +139,27 @@ final class SampleTrace {
   TraceRecord.Builder addStoredEvent(String name, long acceptedMillis) {
     getFinalState().addEvents(createEvent(name, 3).setAcceptedMillis(acceptedMillis));
     return addSend(acceptedMillis - 1, acceptedMillis + 1, ANSWER_ACCEPTED, name, 3);
+  }
+
+  /** Makes the handler crash, and returns a read that shows the run parked. */
+  RunView.Builder addParkedRead() {
+    start.getStartBuilder().setCrashesUntilMicros(1_200_000);
+    return addCopy(read).getReadBuilder().setStatus(Status.STATUS_PARKED).setHasFailure(true);
+  }
+
+  /** Adds the record of a first generation that saw event "a". */
+  Continuation.Builder addContinuation() {
+    start.getStartBuilder().setContinuationCount(1);
+    return addRequest(0, 1_045, Answer.ANSWER_UNKNOWN)
+        .getContinuationBuilder()
+        .setRemainingCount(1)
+        .setEvent(createEvent("a", 1));
+  }
+
+  Send.Builder addOversizedSend() {
+    return addSend(1_200, 1_210, Answer.ANSWER_PAYLOAD_TOO_LARGE, "large", 0)
+        .getSendBuilder()
+        .setOversized(true);
   }
 
   void removeRecord(TraceRecord.Builder removed) {
