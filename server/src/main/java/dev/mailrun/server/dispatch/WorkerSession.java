@@ -35,6 +35,15 @@ public final class WorkerSession {
     this.hello = hello;
   }
 
+  /** Returns the fewest workers that this node has for any workflow of this worker. */
+  public int getSmallestPoolSize() {
+    int size = Integer.MAX_VALUE;
+    for (WorkerPool pool : pools) {
+      size = Math.min(size, pool.getSessions().size());
+    }
+    return size;
+  }
+
   void addCredits(int count) {
     credits = Math.clamp((long) credits + count, 0, MAX_CREDITS);
     peakCredits = Math.max(peakCredits, credits);

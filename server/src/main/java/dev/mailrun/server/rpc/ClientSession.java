@@ -205,6 +205,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
     output = null;
     outputBytes = 0;
     if (frame != null && !closed && connection != null) {
+      if (worker != null) {
+        frame.setWorkerCount(worker.getSmallestPoolSize());
+      }
       connection.send(frame.build());
       if (!connection.isWritable()) {
         // A client that does not read its answers cannot make the node buffer more of them.

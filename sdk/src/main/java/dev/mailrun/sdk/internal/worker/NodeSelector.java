@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -17,10 +18,16 @@ import java.util.random.RandomGenerator;
  * Chooses the nodes that a worker attaches to: all of a small cluster, or a random subset of a
  * large one plus the nodes that asked for this worker. Requested nodes are bounded; idle ones are
  * dropped, and the oldest gives way to a new request, so a few workers rotate over many nodes.
+ *
+ * <p>Every connection costs its node a heartbeat each second. So where hundreds of workers share a
+ * small cluster, each omits some of the nodes that have enough others.
  */
 final class NodeSelector {
   static final int MAX_NODES_FOR_FULL_ATTACHMENT = 16;
   static final int SUBSET_SIZE = 4;
+  static final int MIN_RESPONSIVE_NODES = 2;
+  static final int MAX_WORKERS_PER_NODE = 64;
+  static final int MIN_WORKERS_PER_NODE = 16;
   static final int MAX_REQUESTED_NODES = 1024;
   static final long REQUESTED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
   static final long REQUESTED_MIN_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -39,6 +46,10 @@ final class NodeSelector {
   private final RandomGenerator random;
   private final List<String> seeds;
   private final Set<String> subset = new LinkedHashSet<>();
+
+  /** The members of {@link #subset} that have enough other workers. */
+  private final List<String> omitted = new ArrayList<>();
+
   private final SequencedMap<String, RequestedNode> requestedNodes = new LinkedHashMap<>();
   private List<String> candidates = List.of();
 
@@ -58,11 +69,41 @@ final class NodeSelector {
             .distinct()
             .toList();
     subset.retainAll(new LinkedHashSet<>(candidates));
+    if (isSmall) {
+      omitted.retainAll(subset);
+    } else {
+      omitted.clear();
+    }
     fillSubset();
+  }
+
+  /**
+   * Omits or restores at most one node of a small cluster.
+   *
+   * @param workerCounts the number of workers that each responsive node reports, by address
+   */
+  void adjustSubset(Map<String, Integer> workerCounts) {
+    List<String> responsive =
+        subset.stream().filter(a -> workerCounts.containsKey(a) && !omitted.contains(a)).toList();
+    List<String> crowded =
+        responsive.stream().filter(a -> workerCounts.get(a) > MAX_WORKERS_PER_NODE).toList();
+    boolean needsNode =
+        responsive.size() < MIN_RESPONSIVE_NODES
+            || responsive.stream().allMatch(a -> workerCounts.get(a) < MIN_WORKERS_PER_NODE);
+    if (needsNode && !omitted.isEmpty()) {
+      omitted.remove(random.nextInt(omitted.size()));
+    } else if (!crowded.isEmpty()
+        && responsive.size() > MIN_RESPONSIVE_NODES
+        && candidates.size() <= MAX_NODES_FOR_FULL_ATTACHMENT) {
+      omitted.add(crowded.get(random.nextInt(crowded.size())));
+    }
   }
 
   /** Returns whether the selection changed. */
   boolean onAttachRequest(String address, long nowNanos) {
+    if (omitted.remove(address)) {
+      return true;
+    }
     if (subset.contains(address) || requestedNodes.containsKey(address)) {
       return false;
     }
@@ -103,6 +144,7 @@ final class NodeSelector {
   Set<String> select(Set<String> responsiveAddresses, long nowNanos) {
     requestedNodes.values().removeIf(node -> nowNanos - node.lastUsedNanos > REQUESTED_IDLE_NANOS);
     Set<String> selected = new LinkedHashSet<>(subset);
+    omitted.forEach(selected::remove);
     if (Collections.disjoint(subset, responsiveAddresses)) {
       selected.addAll(seeds.subList(0, Math.min(seeds.size(), MAX_ATTACHED_SEEDS)));
     }

@@ -50,6 +50,7 @@ final class NodeSession implements NodeConnection.Listener {
   private int taskWindow;
   private int unusedCredits;
   private int openRequestCount;
+  private int workerCount;
   private double demand;
   private long lastTaskNanos;
   private boolean hasNewRequests;
@@ -76,6 +77,11 @@ final class NodeSession implements NodeConnection.Listener {
 
   boolean isResponsive() {
     return connection.isReady();
+  }
+
+  /** Returns how many workers the node last reported, including this one. */
+  int getWorkerCount() {
+    return workerCount;
   }
 
   /** Returns when the last task arrived, or the session started. */
@@ -158,6 +164,7 @@ final class NodeSession implements NodeConnection.Listener {
 
   @Override
   public void onFrame(NodeConnection source, NodeFrame frame) {
+    workerCount = frame.getWorkerCount();
     if (frame.getTasksCount() > 0) {
       if (frame.getResponsesCount() == 0) {
         acceptTasks(frame.getTasksList());

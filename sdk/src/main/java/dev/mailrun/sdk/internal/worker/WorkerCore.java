@@ -112,10 +112,15 @@ public final class WorkerCore {
     }
     tickCount++;
     loop.schedule(TICK_NANOS, this::tick);
+    Map<String, Integer> workerCounts = new HashMap<>();
     for (NodeSession session : sessions.values()) {
       selector.onTaskActivity(session.getAddress(), session.getLastTaskNanos());
       session.decayDemand();
+      if (session.isResponsive()) {
+        workerCounts.put(session.getAddress(), session.getWorkerCount());
+      }
     }
+    selector.adjustSubset(workerCounts);
     if (!sessions.isEmpty() && (mapVersion < 0 || tickCount % TICKS_PER_MAP_REQUEST == 0)) {
       List.copyOf(sessions.values()).get(random.nextInt(sessions.size())).requestMap(mapVersion);
     }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,6 +41,49 @@ final class NodeSelectorTest {
     assertThat(selector.select(subset, 0))
         .hasSize(NodeSelector.SUBSET_SIZE)
         .doesNotContain(failedAddress);
+  }
+
+  /** Lets the subset settle while every node except {@code deadAddresses} has as many workers. */
+  private Set<String> settleSubset(int workerCount, Set<String> deadAddresses) {
+    Set<String> selected = Set.of();
+    for (int tick = 0; tick < 20; tick++) {
+      Map<String, Integer> workerCounts = new HashMap<>();
+      selector.select(Set.of("node:0"), 0).forEach(a -> workerCounts.put(a, workerCount));
+      workerCounts.keySet().removeAll(deadAddresses);
+      selector.adjustSubset(workerCounts);
+      selected = selector.select(workerCounts.keySet(), 0);
+    }
+    return selected;
+  }
+
+  @Test
+  void omitsNodesOnlyWhileTheyHaveManyWorkers() {
+    setNodeCount(12);
+    assertThat(settleSubset(NodeSelector.MAX_WORKERS_PER_NODE, Set.of())).hasSize(12);
+    Set<String> reduced = settleSubset(600, Set.of());
+    assertThat(reduced).hasSize(NodeSelector.MIN_RESPONSIVE_NODES);
+    assertThat(settleSubset(NodeSelector.MIN_WORKERS_PER_NODE, Set.of())).isEqualTo(reduced);
+    assertThat(settleSubset(NodeSelector.MIN_WORKERS_PER_NODE - 1, Set.of())).hasSize(12);
+  }
+
+  @Test
+  void keepsReconnectingToADeadNodeAndAddsASubstitute() {
+    setNodeCount(12);
+    Set<String> reduced = settleSubset(600, Set.of());
+    String deadAddress = reduced.iterator().next();
+    selector.onFailure(deadAddress);
+    assertThat(settleSubset(600, Set.of(deadAddress)))
+        .hasSize(NodeSelector.MIN_RESPONSIVE_NODES + 1)
+        .contains(deadAddress);
+  }
+
+  @Test
+  void restoresAnOmittedNodeThatAsksForTheWorker() {
+    setNodeCount(3);
+    Set<String> omitted = new HashSet<>(Set.of("node:0", "node:1", "node:2"));
+    omitted.removeAll(settleSubset(600, Set.of()));
+    assertThat(selector.onAttachRequest(omitted.iterator().next(), 0)).isTrue();
+    assertThat(selector.select(omitted, 0)).hasSize(3);
   }
 
   @Test
