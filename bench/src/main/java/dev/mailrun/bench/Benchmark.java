@@ -15,6 +15,7 @@ import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.SavedState;
 import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.TrackingLedger;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.bench.report.CpuMeter;
@@ -26,9 +27,8 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +63,7 @@ final class Benchmark {
   private final Timeline hotTimeline;
   private final int liveRunCount;
   private final int stormRunCount;
-  private int firstStormIndex;
-  private long stormDeadlineMillis;
-  private CompletableFuture<Long> stormDecisionMillis = CompletableFuture.completedFuture(0L);
+  private final List<StormMeter> stormMeters = new ArrayList<>();
 
   Benchmark(Context context, LoadOptions options, Sender sender) {
     this.context = context;
@@ -93,7 +91,7 @@ final class Benchmark {
     var verifier =
         new Verifier(
             context.client,
-            new Verifier.Expectations(workload, ledger, stormDeadlineMillis, expiry),
+            new Verifier.Expectations(workload, ledger, expiry),
             context.findings,
             new OutcomeRecorder(ledger, clock, plan.warmupSeconds(), timeline, context.summary),
             context.timeout);
@@ -102,8 +100,7 @@ final class Benchmark {
     } else {
       try (var earlyChecker = new EarlyChecker(verifier, ledger, options.checkDelay)) {
         shipments.setFinishListener(earlyChecker::scheduleCheck);
-        earlyChecker.scheduleStormChecks(
-            firstStormIndex, firstStormIndex + stormRunCount, stormDeadlineMillis);
+        ledger.getStorms().forEach(earlyChecker::scheduleStormChecks);
         generateLoad(clock, serverCpu, workerCpu);
       }
     }
@@ -117,14 +114,16 @@ final class Benchmark {
 
   private PhaseClock prepareRuns() {
     trackingRuns.startRuns(context.timeout);
-    double millisPerRun = startLiveRuns();
+    double millisPerRequest = startLiveRuns();
     long startMillis = options.startAtMillis;
-    if (stormRunCount > 0) {
-      if (startMillis == 0) {
-        long setupMillis = (long) (STORM_SETUP_MARGIN * millisPerRun * stormRunCount);
-        startMillis = System.currentTimeMillis() + setupMillis + STORM_SETUP_EXTRA_MILLIS;
-      }
-      startStormRuns(startMillis);
+    List<Integer> stormSeconds = options.listStormSeconds();
+    if (startMillis == 0 && !stormSeconds.isEmpty()) {
+      double setupMillis =
+          STORM_SETUP_MARGIN * millisPerRequest * stormRunCount * stormSeconds.size();
+      startMillis = System.currentTimeMillis() + (long) setupMillis + STORM_SETUP_EXTRA_MILLIS;
+    }
+    for (int second : stormSeconds) {
+      startStorm(startMillis, plan.warmupSeconds() + second);
     }
     if (startMillis == 0) {
       return PhaseClock.startingAt(System.currentTimeMillis() + 100);
@@ -138,42 +137,34 @@ final class Benchmark {
     return PhaseClock.startingAt(startMillis);
   }
 
-  /** Returns the time per run, in milliseconds, until the runs were waiting. */
+  /** Returns the time per start or send, in milliseconds, until the runs were waiting. */
   private double startLiveRuns() {
     long beginNanos = System.nanoTime();
-    shipments.startLiveRuns(context.timeout, createProgress("Starting runs", liveRunCount));
-    var sample = new RunSample(context.client, workload, 0, liveRunCount);
-    sample.awaitHandlers(context.timeout);
+    shipments.startLiveRuns(
+        options.steadyState, context.timeout, createProgress("Starting runs", liveRunCount));
+    new RunSample(context.client, workload, 0, liveRunCount).awaitHandlers(context.timeout);
     double millisPerRun = (System.nanoTime() - beginNanos) / 1e6 / liveRunCount;
     context.summary.addCount("setup.liveRuns", liveRunCount);
     context.summary.addCount("setup.startsPerSecond", (long) (1_000 / millisPerRun));
-    for (int stage = 1; options.steadyState && stage < ShipmentLedger.EVENTS_PER_RUN; stage++) {
-      shipments.advanceRuns(stage, context.timeout, createProgress("Advancing runs", liveRunCount));
-      sample.awaitHandlers(context.timeout);
-    }
-    return millisPerRun;
+    return options.steadyState ? millisPerRun / 2 : millisPerRun;
   }
 
-  private void startStormRuns(long startMillis) {
-    stormDeadlineMillis = startMillis + getStormSecond() * 1_000L;
-    firstStormIndex = ledger.getRunCount();
-    var sample = new RunSample(context.client, workload, firstStormIndex, stormRunCount);
-    shipments.startStormRuns(
-        stormRunCount,
-        stormDeadlineMillis,
-        context.timeout,
-        createProgress("Starting storm runs", stormRunCount));
+  private void startStorm(long startMillis, int deadlineSecond) {
+    Storm storm =
+        shipments.startStorm(
+            Summary.formatStormName(stormMeters.size()),
+            stormRunCount,
+            startMillis + deadlineSecond * 1_000L,
+            context.timeout,
+            createProgress("Starting storm runs", stormRunCount));
+    var sample = new RunSample(context.client, workload, storm.firstIndex(), stormRunCount);
     sample.awaitHandlers(context.timeout);
-    long delayMillis = stormDeadlineMillis - System.currentTimeMillis();
-    stormDecisionMillis =
-        CompletableFuture.supplyAsync(
-            () -> sample.awaitDecisions(context.timeout).join(),
-            CompletableFuture.delayedExecutor(
-                delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
-  }
-
-  private int getStormSecond() {
-    return plan.warmupSeconds() + (int) options.stormOffset.toSeconds();
+    var meter = new StormMeter(storm, deadlineSecond, sample, context.timeout);
+    Duration retention = options.runRetention;
+    if (retention != null && retention.toSeconds() < plan.getTotalSeconds() - deadlineSecond) {
+      meter.schedulePurgeMeasurement(retention);
+    }
+    stormMeters.add(meter);
   }
 
   private void generateLoad(PhaseClock clock, CpuMeter serverCpu, CpuMeter workerCpu) {
@@ -181,13 +172,14 @@ final class Benchmark {
     List<CpuMeter> meters = List.of(serverCpu, workerCpu, generatorCpu);
     var generator =
         new LoadGenerator(plan, clock, dispatcher, shipments, trackingRuns, workload.seed());
+    int cpuEndSecond = options.listPartEndSeconds().getFirst();
     generator.generateLoad(
         timeline,
         hotTimeline,
         second -> {
           if (second == plan.warmupSeconds()) {
             meters.forEach(CpuMeter::start);
-          } else if (second == plan.getTotalSeconds()) {
+          } else if (second == cpuEndSecond) {
             meters.forEach(CpuMeter::stop);
           }
           printLoadProgress(second, generator.getOpenCount());
@@ -215,7 +207,7 @@ final class Benchmark {
   private void saveState(Path stateFile) throws IOException {
     List<TrackingLedger.Totals> totals =
         trackingRuns.getLedgers().stream().map(TrackingLedger::getTotals).toList();
-    new SavedState(SavedState.VERSION, workload, stormDeadlineMillis, ledger.exportStates(), totals)
+    new SavedState(SavedState.VERSION, workload, ledger.getStorms(), ledger.exportStates(), totals)
         .write(stateFile);
   }
 
@@ -224,12 +216,9 @@ final class Benchmark {
     timeline.addTotals(summary, "", plan.warmupSeconds(), plan.getTotalSeconds());
     timeline.addSeries(summary, plan.warmupSeconds());
     hotTimeline.addTotals(summary, "hot.", plan.warmupSeconds(), plan.getTotalSeconds());
-    if (stormRunCount > 0) {
-      int stormSeconds = (int) (summary.getMaxLatencyMicros("storm.handled") / 1_000_000) + 1;
-      timeline.addTotals(summary, "storm.", getStormSecond(), getStormSecond() + stormSeconds);
-      summary.addCount("storm.waits", stormRunCount);
-      summary.addMaximum(
-          "storm.sampleDecidedMillis", stormDecisionMillis.join() - stormDeadlineMillis);
+    stormMeters.forEach(meter -> meter.summarize(timeline, summary));
+    if (!options.splitOffsets.isEmpty()) {
+      timeline.addParts(summary, plan.warmupSeconds(), options.listPartEndSeconds());
     }
   }
 

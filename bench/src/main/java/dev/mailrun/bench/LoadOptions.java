@@ -4,6 +4,9 @@ import dev.mailrun.bench.load.LoadPlan;
 import dev.mailrun.bench.model.PayloadSpec;
 import dev.mailrun.bench.model.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -104,9 +107,19 @@ final class LoadOptions {
 
   @Option(
       names = "--storm-at",
+      split = ",",
       paramLabel = "TIME",
-      description = "That deadline, from the start of the measured phase (default: 5s).")
-  Duration stormOffset = Duration.ofSeconds(5);
+      defaultValue = "5s",
+      description =
+          "That deadline, from the start of the measured phase; one storm for each (default: 5s).")
+  List<Duration> stormOffsets = new ArrayList<>();
+
+  @Option(
+      names = "--split-at",
+      split = ",",
+      paramLabel = "TIME",
+      description = "Also report the parts of the measured phase between these times.")
+  List<Duration> splitOffsets = new ArrayList<>();
 
   @Option(
       names = "--surge-rate",
@@ -191,8 +204,17 @@ final class LoadOptions {
     requireRange("--warmup in seconds", warmup.toSeconds(), 0, MAX_PHASE.toSeconds() - 1);
     requireRange(
         "--duration in seconds", duration.toSeconds(), 1, MAX_PHASE.minus(warmup).toSeconds());
-    if (stormRunCount > 0) {
-      requireRange("--storm-at in seconds", stormOffset.toSeconds(), 0, duration.toSeconds() - 1);
+    for (int second : listStormSeconds()) {
+      requireRange("--storm-at in seconds", second, 0, duration.toSeconds() - 1);
+    }
+    long previousSecond = 0;
+    for (Duration offset : splitOffsets) {
+      requireRange(
+          "--split-at in seconds",
+          offset.toSeconds(),
+          previousSecond + 1,
+          duration.toSeconds() - 1);
+      previousSecond = offset.toSeconds();
     }
     requireRange("The number of runs per shard", estimateRunCount(), 1, MAX_RUN_COUNT);
     if (!prefix.matches("[\\w.-]{1,100}")) {
@@ -209,6 +231,20 @@ final class LoadOptions {
     }
   }
 
+  /** Returns the deadline of each storm, from the start of the measured phase. */
+  List<Integer> listStormSeconds() {
+    return stormRunCount == 0
+        ? List.of()
+        : stormOffsets.stream().map(t -> Math.clamp(t.toSeconds(), -1, Integer.MAX_VALUE)).toList();
+  }
+
+  /** Returns the end of each part of the measured phase, from the start of the warm-up. */
+  List<Integer> listPartEndSeconds() {
+    return Stream.concat(splitOffsets.stream(), Stream.of(duration))
+        .map(offset -> (int) (warmup.toSeconds() + offset.toSeconds()))
+        .toList();
+  }
+
   /** Returns this process's part of {@code total}. */
   int computeShare(int total) {
     return total / shardCount + (shardIndex < total % shardCount ? 1 : 0);
@@ -222,7 +258,8 @@ final class LoadOptions {
         waitTimeout.compareTo(warmup.plus(duration).multipliedBy(2)) > 0
             ? sendCount / 2
             : sendCount;
-    long initialCount = (long) computeShare(liveRunCount) + computeShare(stormRunCount);
+    long initialCount =
+        computeShare(liveRunCount) + (long) computeShare(stormRunCount) * stormOffsets.size();
     return initialCount + (noReplacement ? 0 : (long) (1.1 * replacementCount) + 1_000);
   }
 

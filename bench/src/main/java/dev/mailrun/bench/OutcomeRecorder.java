@@ -4,6 +4,7 @@ import dev.mailrun.bench.check.ShipmentChecker;
 import dev.mailrun.bench.check.Verifier;
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.TrackingLedger;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.bench.report.Timeline;
@@ -40,14 +41,18 @@ final class OutcomeRecorder implements Verifier.Listener {
     for (int index = 0; index < milestones.size(); index++) {
       int sendTick = ledger.getSendTick(runIndex, index);
       if (!milestones.get(index).timedOut() && sendTick != PhaseClock.UNTIMED) {
-        timeline.recordHandling(
-            PhaseClock.toElapsedMicros(sendTick),
-            milestones.get(index).handledAtMicros() - clock.originEpochMicros());
+        long scheduledMicros = PhaseClock.toElapsedMicros(sendTick);
+        long handledMicros = milestones.get(index).handledAtMicros() - clock.originEpochMicros();
+        timeline.recordHandling(scheduledMicros, handledMicros);
+        if (handledMicros < scheduledMicros) {
+          summary.addMaximum("clocks.workerBehindMicros", scheduledMicros - handledMicros);
+        }
       }
     }
     ShipmentChecker.Timeout timeout = outcome.timeout();
     if (timeout != null) {
-      String group = ledger.hasFlag(runIndex, ShipmentLedger.Flag.STORM) ? "storm" : "timeout";
+      Storm storm = ledger.findStorm(runIndex);
+      String group = storm == null ? "timeout" : storm.name();
       long deadlineMicros = timeout.deadlineMillis() * 1_000;
       summary.addCount("check.timeouts", 1);
       summary.addLatency(group + ".recorded", timeout.recordedAtMillis() * 1_000 - deadlineMicros);

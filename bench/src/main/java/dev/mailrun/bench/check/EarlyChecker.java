@@ -1,6 +1,7 @@
 package dev.mailrun.bench.check;
 
 import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.Storm;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,17 +37,17 @@ public final class EarlyChecker implements AutoCloseable {
     threads.schedule(() -> verifier.checkShipment(runIndex), delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Takes over the runs from {@code firstIndex} to {@code endIndex}, exclusive, of a storm. */
+  /** Takes over the runs of a storm. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public void scheduleStormChecks(int firstIndex, int endIndex, long deadlineMillis) {
-    long delayMillis = deadlineMillis - System.currentTimeMillis() + STORM_CHECK_DELAY_MILLIS;
-    for (int index = firstIndex; index < endIndex; index++) {
-      int runIndex = index;
-      int batchIndex = (runIndex - firstIndex) / STORM_CHECKS_PER_BATCH;
+  public void scheduleStormChecks(Storm storm) {
+    long delayMillis =
+        storm.deadlineMillis() - System.currentTimeMillis() + STORM_CHECK_DELAY_MILLIS;
+    for (int offset = 0; offset < storm.runCount(); offset++) {
+      int runIndex = storm.firstIndex() + offset;
       ledger.setFlag(runIndex, ShipmentLedger.Flag.CHECKED, true);
       threads.schedule(
           () -> verifier.checkShipment(runIndex),
-          delayMillis + batchIndex * STORM_BATCH_PERIOD_MILLIS,
+          delayMillis + offset / STORM_CHECKS_PER_BATCH * STORM_BATCH_PERIOD_MILLIS,
           TimeUnit.MILLISECONDS);
     }
   }

@@ -2,6 +2,7 @@ package dev.mailrun.bench.check;
 
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.Storm;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 public record RunExpiry(@Nullable Duration runRetention, PhaseClock clock, InstantSource time) {
   static final RunExpiry NEVER = new RunExpiry(null, new PhaseClock(0, 0), InstantSource.system());
 
-  boolean mayHaveExpired(ShipmentLedger ledger, int runIndex, long stormDeadlineMillis) {
-    if (ledger.hasFlag(runIndex, ShipmentLedger.Flag.STORM)) {
-      return hasRetentionElapsed(stormDeadlineMillis);
+  boolean mayHaveExpired(ShipmentLedger ledger, int runIndex) {
+    Storm storm = ledger.findStorm(runIndex);
+    if (storm != null) {
+      return hasRetentionElapsed(storm.deadlineMillis());
     }
     if (ledger.getEventCount(runIndex) < ShipmentLedger.EVENTS_PER_RUN) {
       return false;

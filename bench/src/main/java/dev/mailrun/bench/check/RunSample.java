@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 public final class RunSample {
   private static final int SIZE = 200;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration PURGE_POLL_INTERVAL = Duration.ofMillis(500);
 
   private final MailrunClient client;
   private final List<String> runIds;
@@ -32,7 +33,9 @@ public final class RunSample {
 
   /** Waits until workers have caught up with the sample. */
   public void awaitHandlers(Duration timeout) {
-    if (!awaitAll(run -> run.openWait().isPresent() || run.state().isClosed(), timeout).join()) {
+    if (!awaitAll(
+            run -> run.openWait().isPresent() || run.state().isClosed(), POLL_INTERVAL, timeout)
+        .join()) {
       throw new BenchException(
           "No handler ran within " + timeout.toSeconds() + " s; is a worker hosting the examples?");
     }
@@ -40,23 +43,32 @@ public final class RunSample {
 
   /** Returns the wall-clock time by which every run was read without an open wait. */
   public CompletableFuture<Long> awaitDecisions(Duration timeout) {
-    return awaitAll(run -> run.openWait().isEmpty(), timeout)
+    return awaitAll(run -> run.openWait().isEmpty(), POLL_INTERVAL, timeout)
         .thenApply(_ -> System.currentTimeMillis());
   }
 
-  private CompletableFuture<Boolean> awaitAll(Predicate<RunInfo> condition, Duration timeout) {
+  /** Returns the wall-clock time by which every run was missing, or the timeout had elapsed. */
+  public CompletableFuture<Long> awaitPurges(Duration timeout) {
+    return awaitAll(_ -> false, PURGE_POLL_INTERVAL, timeout)
+        .thenApply(_ -> System.currentTimeMillis());
+  }
+
+  private CompletableFuture<Boolean> awaitAll(
+      Predicate<RunInfo> condition, Duration interval, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     return runIds.stream()
         .map(
             runId ->
                 CompletableFuture.supplyAsync(
-                    () -> pollRun(runId, condition, deadlineNanos), Thread::startVirtualThread))
+                    () -> pollRun(runId, condition, interval, deadlineNanos),
+                    Thread::startVirtualThread))
         .reduce(
             CompletableFuture.completedFuture(true),
             (first, second) -> first.thenCombine(second, Boolean::logicalAnd));
   }
 
-  private boolean pollRun(String runId, Predicate<RunInfo> condition, long deadlineNanos) {
+  private boolean pollRun(
+      String runId, Predicate<RunInfo> condition, Duration interval, long deadlineNanos) {
     while (System.nanoTime() - deadlineNanos < 0) {
       try {
         // The final check reports a run that is missing.
@@ -68,7 +80,7 @@ public final class RunSample {
           return false;
         }
       }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(interval.toNanos());
     }
     return false;
   }

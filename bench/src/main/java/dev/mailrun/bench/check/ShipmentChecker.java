@@ -4,6 +4,7 @@ import static dev.mailrun.bench.check.Mismatch.requireEqual;
 
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.ShipmentLedger.Flag;
+import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.examples.Milestone;
 import dev.mailrun.examples.ShipmentResult;
@@ -36,19 +37,13 @@ public final class ShipmentChecker {
 
   private final Workload workload;
   private final ShipmentLedger ledger;
-  private final long stormDeadlineMillis;
   private final RunExpiry expiry;
   private final RunSource source;
 
   public ShipmentChecker(
-      Workload workload,
-      ShipmentLedger ledger,
-      long stormDeadlineMillis,
-      RunExpiry expiry,
-      RunSource source) {
+      Workload workload, ShipmentLedger ledger, RunExpiry expiry, RunSource source) {
     this.workload = workload;
     this.ledger = ledger;
-    this.stormDeadlineMillis = stormDeadlineMillis;
     this.expiry = expiry;
     this.source = source;
   }
@@ -67,7 +62,7 @@ public final class ShipmentChecker {
   }
 
   private Mismatch createMissingRunMismatch(int runIndex) {
-    return expiry.mayHaveExpired(ledger, runIndex, stormDeadlineMillis)
+    return expiry.mayHaveExpired(ledger, runIndex)
         ? Mismatch.createExpired("the run does not exist, and --run-retention may have elapsed")
         : Mismatch.createWrongAnswer("the run does not exist");
   }
@@ -75,7 +70,7 @@ public final class ShipmentChecker {
   private Outcome checkOpenRun(int runIndex, RunInfo run) throws Mismatch {
     int eventCount = ledger.getEventCount(runIndex);
     if (eventCount == ShipmentLedger.EVENTS_PER_RUN
-        || ledger.hasFlag(runIndex, Flag.STORM)
+        || ledger.findStorm(runIndex) != null
         || ledger.hasFlag(runIndex, Flag.REFUSED_AS_CLOSED)) {
       throw Mismatch.createPending("the run has not completed");
     }
@@ -159,8 +154,9 @@ public final class ShipmentChecker {
       if (item.operation() instanceof HistoryItem.Wait wait
           && wait.state() == HistoryItem.WaitState.TIMED_OUT) {
         long deadlineMillis = wait.deadline().orElse(Instant.EPOCH).toEpochMilli();
-        if (ledger.hasFlag(runIndex, Flag.STORM)) {
-          requireEqual("the deadline", deadlineMillis, stormDeadlineMillis);
+        Storm storm = ledger.findStorm(runIndex);
+        if (storm != null) {
+          requireEqual("the deadline", deadlineMillis, storm.deadlineMillis());
         } else if (deadlineMillis < previousTime.toEpochMilli() + workload.waitTimeoutMillis()) {
           throw Mismatch.createWrongAnswer("the deadline " + deadlineMillis + " is too early");
         }

@@ -54,13 +54,11 @@ public final class Verifier {
   private volatile boolean unreachable;
 
   /** What the runs are compared with. */
-  public record Expectations(
-      Workload workload, ShipmentLedger ledger, long stormDeadlineMillis, RunExpiry expiry) {
+  public record Expectations(Workload workload, ShipmentLedger ledger, RunExpiry expiry) {
     public static Expectations of(SavedState state) {
       return new Expectations(
           state.workload(),
-          ShipmentLedger.importStates(state.shipmentStates()),
-          state.stormDeadlineMillis(),
+          ShipmentLedger.importStates(state.shipmentStates(), state.storms()),
           RunExpiry.NEVER);
     }
   }
@@ -78,9 +76,7 @@ public final class Verifier {
     this.listener = listener;
     this.timeout = timeout;
     RunSource source = RunSource.of(client);
-    shipmentChecker =
-        new ShipmentChecker(
-            workload, ledger, expectations.stormDeadlineMillis, expectations.expiry, source);
+    shipmentChecker = new ShipmentChecker(workload, ledger, expectations.expiry, source);
     trackingChecker = new TrackingChecker(source);
   }
 

@@ -4,10 +4,12 @@ import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.ShipmentLedger.Flag;
+import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.examples.ShipmentOrder;
 import dev.mailrun.examples.ShipmentWorkflow;
 import dev.mailrun.sdk.ErrorCode;
+import dev.mailrun.sdk.SendResult;
 import java.time.Duration;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -50,31 +52,41 @@ public final class ShipmentPopulation {
     this.finishListener = finishListener;
   }
 
-  /** Starts the live runs as fast as the cluster answers. */
-  public void startLiveRuns(Duration timeout, IntConsumer progress) {
-    runClosedLoop(
-        liveRunIndexes.length, timeout, progress, index -> liveRunIndexes[index] = startRun(order));
-  }
-
-  /** Starts runs that get no events, and whose first wait ends at {@code deadlineMillis}. */
-  public void startStormRuns(
-      int runCount, long deadlineMillis, Duration timeout, IntConsumer progress) {
-    var stormOrder = new ShipmentOrder(null, deadlineMillis, null, null);
-    runClosedLoop(
-        runCount, timeout, progress, _ -> ledger.setFlag(startRun(stormOrder), Flag.STORM, true));
-  }
-
-  /** Sends one more event to every live run whose index modulo 3 is at least {@code stage}. */
-  public void advanceRuns(int stage, Duration timeout, IntConsumer progress) {
+  /**
+   * Starts the live runs as fast as the cluster answers. With {@code steadyState}, a third of them
+   * also get one event and a third two.
+   */
+  public void startLiveRuns(boolean steadyState, Duration timeout, IntConsumer progress) {
     runClosedLoop(
         liveRunIndexes.length,
         timeout,
         progress,
         index -> {
-          if (index % ShipmentLedger.EVENTS_PER_RUN >= stage && isAvailable(index)) {
-            dispatcher.send(createEvent(index, PhaseClock.UNTIMED), (_, _) -> {});
-          }
+          int eventCount = steadyState ? index % ShipmentLedger.EVENTS_PER_RUN : 0;
+          liveRunIndexes[index] = startRun(order, () -> advanceRun(index, eventCount));
         });
+  }
+
+  private void advanceRun(int liveIndex, int eventCount) {
+    if (eventCount > 0 && isAvailable(liveIndex)) {
+      dispatcher.send(
+          createEvent(liveIndex, PhaseClock.UNTIMED),
+          (answer, _) -> {
+            if (!(answer instanceof SendResult.Refused)) {
+              advanceRun(liveIndex, eventCount - 1);
+            }
+          });
+    }
+  }
+
+  /** Starts runs that get no events, and whose first wait ends at {@code deadlineMillis}. */
+  public Storm startStorm(
+      String name, int runCount, long deadlineMillis, Duration timeout, IntConsumer progress) {
+    var storm = new Storm(name, ledger.getRunCount(), runCount, deadlineMillis);
+    ledger.addStorm(storm);
+    var stormOrder = new ShipmentOrder(null, deadlineMillis, null, null);
+    runClosedLoop(runCount, timeout, progress, _ -> startRun(stormOrder, () -> {}));
+    return storm;
   }
 
   private void runClosedLoop(
@@ -118,13 +130,16 @@ public final class ShipmentPopulation {
     return new Event(content, sendTick, new LiveRun(liveIndex, runIndex), findings);
   }
 
-  private int startRun(ShipmentOrder input) {
+  private int startRun(ShipmentOrder input, Runnable onStarted) {
     int runIndex = ledger.addRun();
     dispatcher.start(
         workload.formatShipmentId(runIndex),
         ShipmentWorkflow.NAME,
         input,
-        () -> ledger.setFlag(runIndex, Flag.STARTED, true));
+        () -> {
+          ledger.setFlag(runIndex, Flag.STARTED, true);
+          onStarted.run();
+        });
     return runIndex;
   }
 
@@ -166,7 +181,7 @@ public final class ShipmentPopulation {
 
     private void replaceRun() {
       finishListener.accept(runIndex);
-      liveRunIndexes[liveIndex] = ledger.isFull() ? NO_RUN : startRun(order);
+      liveRunIndexes[liveIndex] = ledger.isFull() ? NO_RUN : startRun(order, () -> {});
     }
   }
 }

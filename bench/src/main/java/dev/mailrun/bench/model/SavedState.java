@@ -6,19 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/**
- * All that is needed to check the runs again later. The file is JSON.
- *
- * @param stormDeadlineMillis 0 if there was no storm
- */
+/** All that is needed to check the runs again later. The file is JSON. */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared, and holds a byte per run.
 public record SavedState(
     int version,
     Workload workload,
-    long stormDeadlineMillis,
+    List<Storm> storms,
     byte[] shipmentStates,
     List<TrackingLedger.Totals> trackingRuns) {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   public static SavedState read(Path file) throws IOException {
     SavedState state = new ObjectMapper().readValue(Files.readAllBytes(file), SavedState.class);

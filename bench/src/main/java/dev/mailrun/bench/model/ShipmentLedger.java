@@ -1,6 +1,9 @@
 package dev.mailrun.bench.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster has confirmed for each shipment run, in 13 bytes per run. The events of a run
@@ -18,8 +21,6 @@ public final class ShipmentLedger {
     IN_FLIGHT,
     /** A send was refused because the run or the event name was closed. */
     REFUSED_AS_CLOSED,
-    /** The payment wait has the storm's deadline, and the run gets no events. */
-    STORM,
     /** The run was checked during the load. */
     CHECKED;
 
@@ -31,6 +32,7 @@ public final class ShipmentLedger {
 
   private final byte[] states;
   private final int[] sendTicks;
+  private final List<Storm> storms = new ArrayList<>();
   private int runCount;
 
   public ShipmentLedger(int capacity) {
@@ -39,11 +41,12 @@ public final class ShipmentLedger {
   }
 
   /** Restores the result of {@link #exportStates}. Its events are untimed. */
-  public static ShipmentLedger importStates(byte[] states) {
+  public static ShipmentLedger importStates(byte[] states, List<Storm> storms) {
     var ledger = new ShipmentLedger(states.length);
     System.arraycopy(states, 0, ledger.states, 0, states.length);
     Arrays.fill(ledger.sendTicks, PhaseClock.UNTIMED);
     ledger.runCount = states.length;
+    ledger.storms.addAll(storms);
     return ledger;
   }
 
@@ -62,6 +65,23 @@ public final class ShipmentLedger {
 
   public int getRunCount() {
     return runCount;
+  }
+
+  public void addStorm(Storm storm) {
+    storms.add(storm);
+  }
+
+  public List<Storm> getStorms() {
+    return storms;
+  }
+
+  public @Nullable Storm findStorm(int runIndex) {
+    for (Storm storm : storms) {
+      if (storm.contains(runIndex)) {
+        return storm;
+      }
+    }
+    return null;
   }
 
   public boolean hasFlag(int runIndex, Flag flag) {

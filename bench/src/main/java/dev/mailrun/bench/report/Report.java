@@ -27,12 +27,19 @@ public final class Report {
     if (!data.seconds().isEmpty()) {
       addCounts("setup", "liveRuns", "startsPerSecond");
       addStream("", "sends");
+      for (int index = 0; hasPart(index); index++) {
+        addStream(Summary.formatPartName(index) + ".", Summary.formatPartName(index));
+      }
       addBacklog();
       addCpu();
       addStream("hot.", "hotRun");
       addLatency("busyRuns.sendToHandlerMs", "busy.sendToHandler");
-      addStorm();
+      for (int index = 0; countStormWaits(index) > 0; index++) {
+        addStorm(Summary.formatStormName(index), countStormWaits(index));
+      }
+      addLatency("timeouts.deadlineToRecordMs", "timeout.recorded");
       addLatency("timeouts.deadlineToHandlerMs", "timeout.handled");
+      addClockOffset();
     }
     addCounts("check", "runs", "events", "timeouts", "unchecked", "wrongAnswers");
   }
@@ -81,7 +88,7 @@ public final class Report {
     ObjectNode counts =
         figures
             .putObject(row)
-            .put("ackedPerSecond", ackedCount / data.seconds().size())
+            .put("ackedPerSecond", ackedCount / summary.getMaximum(prefix + "seconds"))
             .put("acked", ackedCount)
             .put("duplicates", summary.getCount(prefix + "duplicates"))
             .put("refused", refusedCount)
@@ -126,9 +133,11 @@ public final class Report {
   }
 
   private void addCpu() {
+    String prefix = hasPart(0) ? Summary.formatPartName(0) + "." : "";
+    long seconds = summary.getMaximum(prefix + "seconds");
     long ackedCount =
-        summary.getHistogram("ack").getTotalCount()
-            + summary.getHistogram("hot.ack").getTotalCount();
+        summary.getHistogram(prefix + "ack").getTotalCount()
+            + summary.getHistogram("hot.ack").getTotalCount() * seconds / data.seconds().size();
     for (String role : List.of("servers", "workers", "generator")) {
       // Every process sees all servers and workers, but only its own generator.
       long micros = summary.getMaximum("cpu." + role) + summary.getCount("cpu." + role);
@@ -136,22 +145,42 @@ public final class Report {
         figures
             .putObject("cpu." + role)
             .put("microsPerSend", round((double) micros / ackedCount))
-            .put("cores", round(micros / 1e6 / data.seconds().size()));
+            .put("cores", round(micros / 1e6 / (double) seconds));
       }
     }
   }
 
-  private void addStorm() {
-    if (summary.getCount("storm.waits") > 0) {
-      figures
-          .putObject("storm")
-          .put("waits", summary.getCount("storm.waits"))
-          .put("sampleDecidedMs", summary.getMaximum("storm.sampleDecidedMillis"))
-          .put("allRecordedMs", summary.getMaxLatencyMicros("storm.recorded") / 1_000)
-          .put("allHandledMs", summary.getMaxLatencyMicros("storm.handled") / 1_000);
-      addLatency("storm.deadlineToHandlerMs", "storm.handled");
-      addLatency("storm.liveAckMs", "storm.ack");
-      addLatency("storm.liveSendToHandlerMs", "storm.sendToHandler");
+  private boolean hasPart(int index) {
+    return summary.getMaximum(Summary.formatPartName(index) + ".seconds") > 0;
+  }
+
+  private long countStormWaits(int index) {
+    return summary.getCount(Summary.formatStormName(index) + ".waits");
+  }
+
+  private void addStorm(String name, long waitCount) {
+    ObjectNode row =
+        figures
+            .putObject(name)
+            .put("waits", waitCount)
+            .put("sampleDecidedMs", summary.getMaximum(name + ".sampleDecidedMillis"))
+            .put("allRecordedMs", summary.getMaxLatencyMicros(name + ".recorded") / 1_000)
+            .put("allHandledMs", summary.getMaxLatencyMicros(name + ".handled") / 1_000)
+            .put("liveRefused", summary.getHistogram(name + ".refusal").getTotalCount());
+    long purgedMillis = summary.getMaximum(name + ".samplePurgedMillis");
+    if (purgedMillis > 0) {
+      row.put("samplePurgedMs", purgedMillis);
+    }
+    addLatency(name + ".deadlineToHandlerMs", name + ".handled");
+    addLatency(name + ".liveAckMs", name + ".ack");
+    addLatency(name + ".liveSendToHandlerMs", name + ".sendToHandler");
+    addLatency(name + ".purge.liveAckMs", name + ".purge.ack");
+  }
+
+  private void addClockOffset() {
+    long behindMicros = summary.getMaximum("clocks.workerBehindMicros");
+    if (behindMicros > 0) {
+      figures.putObject("clocks").put("workerBehindMs", round(behindMicros / 1e3));
     }
   }
 

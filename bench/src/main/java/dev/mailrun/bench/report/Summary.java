@@ -40,13 +40,21 @@ public final class Summary {
 
   static final String REFUSAL_PREFIX = "refused.";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private final Map<String, Long> counts = new TreeMap<>();
   private final Map<String, Long> maxima = new TreeMap<>();
   private final Map<String, Histogram> histograms = new TreeMap<>();
   private final List<Second> seconds = new ArrayList<>();
   private final List<String> findings = new ArrayList<>();
+
+  public static String formatStormName(int index) {
+    return index == 0 ? "storm" : "storm" + (index + 1);
+  }
+
+  static String formatPartName(int index) {
+    return "part" + (index + 1);
+  }
 
   public synchronized void addCount(String name, long count) {
     counts.merge(name, count, Long::sum);

@@ -3,6 +3,7 @@ package dev.mailrun.bench.report;
 import dev.mailrun.sdk.ErrorCode;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -86,6 +87,7 @@ public final class Timeline {
 
   /** Adds the totals of a range of seconds to {@code summary}, under names with {@code prefix}. */
   public synchronized void addTotals(Summary summary, String prefix, int first, int end) {
+    summary.addMaximum(prefix + "seconds", Math.min(end, seconds.length) - first);
     for (int index = first; index < Math.min(end, seconds.length); index++) {
       Interval second = seconds[index];
       summary.addLatencies(prefix + "ack", second.ackLatency);
@@ -95,6 +97,14 @@ public final class Timeline {
       summary.addCount(prefix + "skipped", second.skipCount);
       second.refusalCounts.forEach(
           (code, count) -> summary.addCount(prefix + Summary.REFUSAL_PREFIX + code, count));
+    }
+  }
+
+  /** Adds the totals of consecutive ranges of seconds, which begin at {@code first}. */
+  public void addParts(Summary summary, int first, List<Integer> ends) {
+    for (int index = 0; index < ends.size(); index++) {
+      int partFirst = index == 0 ? first : ends.get(index - 1);
+      addTotals(summary, Summary.formatPartName(index) + ".", partFirst, ends.get(index));
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mailrun.bench.model.PayloadSpec;
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.ShipmentLedger;
+import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.examples.Milestone;
 import dev.mailrun.examples.ShipmentResult;
@@ -25,7 +26,7 @@ class ShipmentCheckerTest {
   private final ShipmentLedger ledger = new ShipmentLedger(1);
   private final int runIndex = ledger.addRun();
   private final FakeRun run = new FakeRun();
-  private ShipmentChecker checker = new ShipmentChecker(workload, ledger, 0, RunExpiry.NEVER, run);
+  private ShipmentChecker checker = new ShipmentChecker(workload, ledger, RunExpiry.NEVER, run);
 
   private void storeEvents(int count) {
     for (int index = 0; index < count; index++) {
@@ -80,7 +81,7 @@ class ShipmentCheckerTest {
             Duration.ofMillis(RETENTION_MILLIS),
             new PhaseClock(0, ORIGIN_MILLIS * 1_000),
             () -> Instant.ofEpochMilli(nowMillis));
-    checker = new ShipmentChecker(workload, ledger, DEADLINE_MILLIS, expiry, run);
+    checker = new ShipmentChecker(workload, ledger, expiry, run);
     assertMismatch(false, expired, "does not exist");
   }
 
@@ -115,7 +116,7 @@ class ShipmentCheckerTest {
 
   @Test
   void allowsAStormRunToExpireOnlyARetentionAfterItsDeadline() {
-    ledger.setFlag(runIndex, ShipmentLedger.Flag.STORM, true);
+    ledger.addStorm(new Storm("storm", runIndex, 1, DEADLINE_MILLIS));
     assertMissingRunVerdict(DEADLINE_MILLIS + RETENTION_MILLIS - 1, false);
     assertMissingRunVerdict(DEADLINE_MILLIS + RETENTION_MILLIS, true);
   }

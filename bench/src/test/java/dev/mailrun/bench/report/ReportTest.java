@@ -53,6 +53,23 @@ class ReportTest {
   }
 
   @Test
+  void reportsEachPartSeparatelyAndCpuForTheFirst() throws IOException {
+    var timeline = new Timeline(4);
+    timeline.recordAck(1, false, 1_000);
+    for (int index = 0; index < 6; index++) {
+      timeline.recordAck(2 + index % 2, false, 90_000);
+    }
+    Summary summary = summarize(timeline, 1);
+    timeline.addParts(summary, 1, List.of(2, 4));
+    summary.addMaximum("cpu.servers", 500_000);
+    JsonNode report = new ObjectMapper().readTree(formatJson(summary));
+    assertThat(report.at("/part1.ackMs/max").asDouble()).isCloseTo(1, withinPercentage(1));
+    assertThat(report.at("/part2/ackedPerSecond").asLong()).isEqualTo(3);
+    assertThat(report.at("/cpu.servers/microsPerSend").asLong()).isEqualTo(500_000);
+    assertThat(report.at("/cpu.servers/cores").asDouble()).isEqualTo(0.5);
+  }
+
+  @Test
   void carriesBacklogButNoLatencyOutOfTheWarmup() {
     var timeline = new Timeline(4);
     timeline.recordHandling(500_000, 2_500_000);

@@ -86,10 +86,13 @@ final class NodeSelector {
     List<String> responsive =
         subset.stream().filter(a -> workerCounts.containsKey(a) && !omitted.contains(a)).toList();
     List<String> crowded =
-        responsive.stream().filter(a -> workerCounts.get(a) > MAX_WORKERS_PER_NODE).toList();
+        responsive.stream()
+            .filter(a -> workerCounts.getOrDefault(a, 0) > MAX_WORKERS_PER_NODE)
+            .toList();
     boolean needsNode =
         responsive.size() < MIN_RESPONSIVE_NODES
-            || responsive.stream().allMatch(a -> workerCounts.get(a) < MIN_WORKERS_PER_NODE);
+            || responsive.stream()
+                .allMatch(a -> workerCounts.getOrDefault(a, 0) < MIN_WORKERS_PER_NODE);
     if (needsNode && !omitted.isEmpty()) {
       omitted.remove(random.nextInt(omitted.size()));
     } else if (!crowded.isEmpty()
