@@ -138,6 +138,11 @@ public final class ClusterMember {
     return !stopping && joined != null && joined.isReady();
   }
 
+  /** Returns whether the replicas are still applying their log after a restart. */
+  public boolean isReplaying() {
+    return joined != null && joined.isReplaying();
+  }
+
   /** Returns the local replicas, including that of the controller group. */
   public List<ReplicaStatus> listReplicas() {
     return joined == null ? List.of() : joined.listReplicas();

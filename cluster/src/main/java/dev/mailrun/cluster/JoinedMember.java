@@ -118,11 +118,16 @@ final class JoinedMember {
     controlPlane.requestJoin(applicant);
   }
 
+  boolean isReplaying() {
+    return replicas.isReplaying();
+  }
+
   boolean isReady() {
     Topology topology = history.getTopology();
     caughtUp = caughtUp || topology.getMap().getPartitionsList().stream().allMatch(this::isServed);
     NodeInfo listed = topology.findNode(nodeId);
     return caughtUp
+        && !isReplaying()
         && listed != null
         && listed.getClientAddress().equals(context.self().getClientAddress())
         && clock.isAvailable();

@@ -39,6 +39,9 @@ final class Elector {
   }
 
   void setElectable(boolean electable) {
+    if (electable && !this.electable) {
+      restartTimer();
+    }
     this.electable = electable;
     if (!electable) {
       preVotes = null;

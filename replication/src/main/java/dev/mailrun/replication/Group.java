@@ -129,12 +129,28 @@ final class Group implements RaftHost, RaftLog {
             this,
             this,
             context.environment.random());
-    raft.setElectable(applier != null && !context.shuttingDown);
+    updateElectability();
     Runnable action = onRaftStarted;
     onRaftStarted = null;
     if (action != null) {
       action.run();
-    } else if (raft.getMembership().voters().equals(List.of(context.nodeId))) {
+    }
+  }
+
+  /**
+   * Lets the core campaign if the member can serve. The last leader does not wait for its election
+   * timeout, so a cluster that restarts as a whole gets its balanced leaders back.
+   */
+  void updateElectability() {
+    if (raft == null) {
+      return;
+    }
+    boolean electable = applier != null && !context.shuttingDown && !context.replaying;
+    raft.setElectable(electable);
+    if (electable
+        && raft.getLeaderId() == 0
+        && (durable.getHardState().votedFor() == context.nodeId
+            || raft.getMembership().voters().equals(List.of(context.nodeId)))) {
       raft.campaign();
     }
   }

@@ -28,6 +28,9 @@ final class HostContext {
   /** Whether the change listeners must run in the next turn. */
   boolean statusChanged;
 
+  /** Whether the {@link StartupReplay} is in progress. */
+  boolean replaying;
+
   /** Whether the host starts no new work. */
   boolean shuttingDown;
 

@@ -34,6 +34,7 @@ public final class ReplicaHost implements ReplicaManager {
   private final SnapshotReceiver snapshotReceiver;
   private final MessageRouter router;
   private final ApplyScheduler applyScheduler;
+  private final StartupReplay replay;
   private final List<HostRecovery.RecoveredGroup> recoveredGroups;
   private final List<Runnable> changeListeners = new ArrayList<>();
   private @Nullable GracefulShutdown shutdown;
@@ -50,6 +51,7 @@ public final class ReplicaHost implements ReplicaManager {
     snapshotReceiver = new SnapshotReceiver(context, lifecycle);
     router = new MessageRouter(context, lifecycle, snapshotSender, snapshotReceiver);
     applyScheduler = new ApplyScheduler(context, lifecycle);
+    replay = new StartupReplay(context);
   }
 
   /**
@@ -74,6 +76,7 @@ public final class ReplicaHost implements ReplicaManager {
     context.environment.turns().addStage(TurnScheduler.Phase.APPLY, this::runApplyStage);
     context.environment.turns().addStage(TurnScheduler.Phase.REPLICATE, this::runReplicateStage);
     recoveredGroups.forEach(lifecycle::restore);
+    replay.start();
     tick();
   }
 
@@ -94,6 +97,7 @@ public final class ReplicaHost implements ReplicaManager {
       return;
     }
     applyScheduler.runTurn();
+    replay.advance();
     if (context.statusChanged) {
       context.statusChanged = false;
       changeListeners.forEach(Runnable::run);
@@ -209,6 +213,11 @@ public final class ReplicaHost implements ReplicaManager {
     return group == null || applier == null
         ? null
         : ReplicaStatuses.describeReplica(group, applier);
+  }
+
+  @Override
+  public boolean isReplaying() {
+    return context.replaying;
   }
 
   @Override

@@ -32,6 +32,12 @@ public interface ReplicaManager {
   /** Returns null if the node has no state for the group. */
   @Nullable ReplicaStatus getStatus(int groupId);
 
+  /**
+   * Returns whether the node is still applying entries that were committed before it started. It
+   * cannot lead until then.
+   */
+  boolean isReplaying();
+
   /** Runs {@code listener} after a replica's existence, leader, members or slots changed. */
   void addChangeListener(Runnable listener);
 

@@ -1,5 +1,6 @@
 package dev.mailrun.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.cluster.ClusterMember;
@@ -29,6 +30,7 @@ import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
@@ -38,6 +40,7 @@ import java.util.List;
 public final class Node {
   private static final long DISK_CHECK_PERIOD_NANOS = SECONDS.toNanos(1);
   private static final long DELIVERY_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_FORWARDED_REQUESTS = 32_768;
   private static final long MAX_FORWARDED_BYTES = 128 << 20;
 
@@ -78,8 +81,13 @@ public final class Node {
             environment.loop(), environment.random(), member.getMessenger(), dispatcher);
   }
 
-  /** Recovers the node's replicas, and opens the client and peer ports. */
-  public void start() throws IOException {
+  /**
+   * Recovers the node's replicas and opens the peer port. The client port opens once the log is
+   * replayed: until then, clients' handshakes and retries would only compete for a cold JVM.
+   *
+   * @param onServing runs on the loop when the client port is open
+   */
+  public void start(Runnable onServing) throws IOException {
     partitions.start(
         member.getClock(),
         (command, callback) -> client.submit(command, DELIVERY_TIMEOUT_NANOS, callback));
@@ -93,10 +101,23 @@ public final class Node {
     member.setCommandCounter(partitions::getCommandCount);
     member.addMapListener(this::adoptMap);
     member.start();
-    environment
-        .networks()
-        .client()
-        .listen(config.clientListenAddress(), clientService::createSession);
+    openClientPortAfterReplay(onServing);
+  }
+
+  private void openClientPortAfterReplay(Runnable onServing) {
+    if (member.isReplaying()) {
+      environment.loop().schedule(REPLAY_POLL_NANOS, () -> openClientPortAfterReplay(onServing));
+      return;
+    }
+    try {
+      environment
+          .networks()
+          .client()
+          .listen(config.clientListenAddress(), clientService::createSession);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    onServing.run();
   }
 
   /** Returns a client that reaches every run of the cluster, for use on the node's loop. */

@@ -13,6 +13,7 @@ import dev.mailrun.transport.netty.NettyNetwork;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +54,7 @@ public final class NodeProcess implements AutoCloseable {
     loop.execute(
         () -> {
           try {
-            started.complete(startNode(config, settings, storage));
+            startNode(config, settings, storage, started::complete);
           } catch (IOException | RuntimeException e) {
             started.completeExceptionally(e);
           }
@@ -84,7 +86,7 @@ public final class NodeProcess implements AutoCloseable {
         createExecutor("mailrun-scan"));
   }
 
-  private Node startNode(NodeConfig config, Settings settings, NodeEnvironment.Storage storage)
+  private void startNode(NodeConfig config, Settings settings, NodeEnvironment.Storage storage, Consumer<Node> onStarted)
       throws IOException {
     NodeSecurity security = settings.security();
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -100,7 +102,15 @@ public final class NodeProcess implements AutoCloseable {
             config,
             new NodeEnvironment(
                 loop, System::currentTimeMillis, random, networks, storage, registry, this::halt));
-    newNode.start();
+    newNode.start(
+        () -> {
+          startHttpApi(newNode, settings, registry);
+          onStarted.accept(newNode);
+        });
+  }
+
+  private void startHttpApi(Node newNode, Settings settings, PrometheusMeterRegistry registry) {
+    try {
     HttpApi.start(
         new HttpApi.Environment(
             loop,
@@ -110,8 +120,10 @@ public final class NodeProcess implements AutoCloseable {
             newNode::openBackupSession),
         settings.httpListenAddress(),
         settings.http(),
-        security);
-    return newNode;
+        settings.security());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   /** The components that submit tasks bound how many they have outstanding. */

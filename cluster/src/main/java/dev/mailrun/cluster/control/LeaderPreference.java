@@ -55,7 +55,8 @@ final class LeaderPreference {
     }
     progressByGroupId = next;
     ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
-    if (ticksUntilRequest == 0 && !candidates.isEmpty() && context.clock().isAvailable()) {
+    boolean canLead = context.clock().isAvailable() && !context.replicas().isReplaying();
+    if (ticksUntilRequest == 0 && !candidates.isEmpty() && canLead) {
       ticksUntilRequest = REQUEST_INTERVAL_TICKS;
       ReplicaStatus replica = candidates.get(Math.floorMod(requestCount++, candidates.size()));
       channel.send(

@@ -161,7 +161,7 @@ public final class SimulatedNode {
             });
     Node started = new Node(config, environment);
     try {
-      started.start();
+      started.start(() -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

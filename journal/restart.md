@@ -1,0 +1,3 @@
+# Restart time
+
+Measurements are in progress.

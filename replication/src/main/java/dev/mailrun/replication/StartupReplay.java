@@ -1,0 +1,49 @@
+package dev.mailrun.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the application of the entries that were committed before a restart but had not reached
+ * the flushed store. It needs no peer. Until it ends the node's replicas vote but do not campaign,
+ * so that a peer which can serve at once wins instead (journal/restart.md).
+ */
+final class StartupReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(StartupReplay.class);
+
+  private record Target(Group group, long commitIndex) {
+    boolean isReached() {
+      Applier applier = group.getApplier();
+      return applier == null || applier.getAppliedIndex() >= commitIndex;
+    }
+  }
+
+  private final HostContext context;
+  private final List<Target> targets = new ArrayList<>();
+  private long startNanos;
+
+  StartupReplay(HostContext context) {
+    this.context = context;
+  }
+
+  /** Begins with the groups that the host has just restored. */
+  void start() {
+    startNanos = context.getNanoTime();
+    for (Group group : context.groups.values()) {
+      targets.add(new Target(group, group.durable.getCommitIndex()));
+    }
+    context.replaying = !targets.stream().allMatch(Target::isReached);
+  }
+
+  /** Ends the replay if every group has reached its target. It is called once per turn. */
+  void advance() {
+    if (context.replaying && targets.stream().allMatch(Target::isReached)) {
+      LOG.info("Replayed the log in {} ms", (context.getNanoTime() - startNanos) / 1_000_000);
+      context.replaying = false;
+      context.groups.values().forEach(Group::updateElectability);
+      context.markStatusChanged();
+    }
+  }
+}
