@@ -1,6 +1,8 @@
 export JAVA_HOME := $(shell scripts/find-jdk)
 MAVEN := mvn -B -ntp -T 1C
 ARCHIVE = mailrun-$(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
+# Training the server's cache takes most of a build; AOT_CACHES=client skips it.
+AOT_CACHES ?= client server
 
 .PHONY: build demo dist test format clean
 
@@ -11,7 +13,7 @@ build:
 	mkdir -p bin lib
 	cp cli/target/*.jar cli/target/lib/*.jar scripts/find-jdk scripts/create-aot-cache lib/
 	install cli/src/main/bash/mailrun bin/mailrun
-	-lib/create-aot-cache
+	-lib/create-aot-cache $(AOT_CACHES)
 
 demo: build
 	bin/mailrun demo
@@ -21,7 +23,7 @@ dist: build
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl testkit -am deploy
 	mkdir dist/$(ARCHIVE)
 	cp -R bin lib docs README.md LICENSE dist/maven dist/$(ARCHIVE)
-	rm -f dist/$(ARCHIVE)/lib/client.aot
+	rm -f dist/$(ARCHIVE)/lib/*.aot
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -r dist/$(ARCHIVE)
 

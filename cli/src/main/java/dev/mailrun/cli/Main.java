@@ -15,6 +15,7 @@ import dev.mailrun.cli.client.SendCommand;
 import dev.mailrun.cli.client.StartCommand;
 import dev.mailrun.cli.dev.DemoCommand;
 import dev.mailrun.cli.dev.DevCommand;
+import dev.mailrun.cli.dev.ServerAotTrainingCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
@@ -62,7 +63,8 @@ public final class Main {
           new Subcommand("backup", BackupCommand.class),
           new Subcommand("restore", RestoreCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
-          new Subcommand("aot-training", AotTrainingCommand.class),
+          new Subcommand("client-aot-training", ClientAotTrainingCommand.class),
+          new Subcommand("server-aot-training", ServerAotTrainingCommand.class),
           new Subcommand("bench", BenchCommand.class),
           new Subcommand("simulate", SimulateCommand.class),
           new Subcommand("verify", VerifyCommand.class));

@@ -86,7 +86,11 @@ public final class NodeProcess implements AutoCloseable {
         createExecutor("mailrun-scan"));
   }
 
-  private void startNode(NodeConfig config, Settings settings, NodeEnvironment.Storage storage, Consumer<Node> onStarted)
+  private void startNode(
+      NodeConfig config,
+      Settings settings,
+      NodeEnvironment.Storage storage,
+      Consumer<Node> onStarted)
       throws IOException {
     NodeSecurity security = settings.security();
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -111,16 +115,16 @@ public final class NodeProcess implements AutoCloseable {
 
   private void startHttpApi(Node newNode, Settings settings, PrometheusMeterRegistry registry) {
     try {
-    HttpApi.start(
-        new HttpApi.Environment(
-            loop,
-            newNode.getClient(),
-            newNode.getClusterMember(),
-            registry,
-            newNode::openBackupSession),
-        settings.httpListenAddress(),
-        settings.http(),
-        settings.security());
+      HttpApi.start(
+          new HttpApi.Environment(
+              loop,
+              newNode.getClient(),
+              newNode.getClusterMember(),
+              registry,
+              newNode::openBackupSession),
+          settings.httpListenAddress(),
+          settings.http(),
+          settings.security());
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
  * server in this process, so that the cache holds the classes that they load.
  */
 @Command(hidden = true, description = "Load the classes of client commands, for an AOT cache.")
-final class AotTrainingCommand implements Callable<Integer> {
+final class ClientAotTrainingCommand implements Callable<Integer> {
   private static final byte[] RESPONSE_BODY =
       """
       {"outcome": "accepted", "sequence": 1, "runId": "run", "status": "running",
@@ -29,7 +29,7 @@ final class AotTrainingCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
     HttpServer server = HttpServer.create(address, 0);
-    server.createContext("/", AotTrainingCommand::sendResponse);
+    server.createContext("/", ClientAotTrainingCommand::sendResponse);
     server.start();
     try {
       String url = "--url=http://127.0.0.1:" + server.getAddress().getPort();

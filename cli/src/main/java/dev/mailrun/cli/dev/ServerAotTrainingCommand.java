@@ -1,0 +1,115 @@
+package dev.mailrun.cli.dev;
+
+import dev.mailrun.cli.CommandException;
+import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.Main;
+import dev.mailrun.cli.process.ProcessLifetime;
+import dev.mailrun.server.security.CredentialsDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/**
+ * The training run for the server's ahead-of-time cache. It puts a temporary cluster with TLS under
+ * a few seconds of load, and keeps the classes and method profiles of one node. A node that starts
+ * from them compiles its hot paths without profiling them first (journal/restart.md).
+ */
+@Command(hidden = true, description = "Train and write the server's AOT cache.")
+public final class ServerAotTrainingCommand implements Callable<Integer> {
+  private static final int NODE_COUNT = 3;
+  private static final Duration CACHE_CREATION_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final List<String> SDK_LOAD =
+      List.of("--runs=3000", "--rate=2500", "--storm-runs=3000", "--storm-at=2s");
+  private static final List<String> HTTP_LOAD =
+      List.of(
+          "--runs=1000",
+          "--rate=750",
+          "--interface=http",
+          "--http-connections=24",
+          "--json-payloads");
+
+  @Parameters(paramLabel = "FILE", description = "The cache to write.")
+  private Path cacheFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
+    Path directory = Files.createTempDirectory("mailrun-training-").toAbsolutePath();
+    try {
+      var credentials = new CredentialsDirectory(directory.resolve("credentials"));
+      credentials.generate(List.of("127.0.0.1"), Duration.ofDays(1));
+      Files.move(trainNode(directory, credentials), cacheFile, StandardCopyOption.REPLACE_EXISTING);
+    } finally {
+      LocalResources.deleteContents(directory);
+      Files.delete(directory);
+    }
+    return ExitCode.OK;
+  }
+
+  /** Every node records, but only the one that exits normally writes the cache. */
+  private static Path trainNode(Path directory, CredentialsDirectory credentials)
+      throws IOException, InterruptedException {
+    ClusterLayout layout = createLayout(directory, credentials);
+    try (var cluster = new DevCluster(layout)) {
+      ProcessLifetime.addShutdownHook(cluster::close);
+      try {
+        cluster.start();
+        var httpLoad = CompletableFuture.runAsync(() -> runBench(layout, credentials, HTTP_LOAD));
+        runBench(layout, credentials, SDK_LOAD);
+        httpLoad.join();
+        ChildProcess trained = cluster.getNodes().getFirst();
+        trained.requestStop();
+        trained.awaitStop(CACHE_CREATION_TIMEOUT);
+        return directory.resolve("pid" + trained.getPid() + ".aot");
+      } finally {
+        for (ChildProcess child : cluster.getChildren()) {
+          child.kill();
+        }
+      }
+    }
+  }
+
+  private static ClusterLayout createLayout(Path directory, CredentialsDirectory credentials) {
+    // Cached adapters are machine code for this CPU, and the cache may be copied to another.
+    List<String> nodeOptions =
+        List.of(
+            "-J-Xmx512m",
+            "-J-XX:AOTCacheOutput=" + directory.resolve("%p.aot"),
+            "-J-XX:+UnlockDiagnosticVMOptions",
+            "-J-XX:-AOTAdapterCaching");
+    return new ClusterLayout(
+        DevCommand.getLauncher(),
+        directory.resolve("cluster"),
+        LocalResources.findFreePorts(NODE_COUNT * ClusterLayout.PORTS_PER_NODE),
+        new ClusterLayout.Group(NODE_COUNT, nodeOptions, List.of()),
+        new ClusterLayout.Group(1, List.of("-J-XX:TieredStopAtLevel=1"), List.of()),
+        credentials);
+  }
+
+  private static void runBench(
+      ClusterLayout layout, CredentialsDirectory credentials, List<String> loadOptions) {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "bench",
+                "--addresses=" + String.join(",", layout.getClientAddresses()),
+                "--ca-file=" + credentials.getCaFile(),
+                "--token-file=" + credentials.getTokenFile("admin"),
+                "--warmup=0s",
+                "--duration=4s"));
+    arguments.addAll(loadOptions);
+    int exitCode = Main.createCommandLine("bench").execute(arguments.toArray(String[]::new));
+    if (exitCode != ExitCode.OK) {
+      throw new CommandException("The training load " + loadOptions + " exited with " + exitCode);
+    }
+  }
+}
