@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,6 +34,10 @@ public final class NodeProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FATAL_EXIT_STATUS = 70;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+
+  /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
+  private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
+      Map.of("mailrun-store", 5, "mailrun-files", 8, "rocksdb:high", 8);
 
   /** The settings that only a real process has. */
   public record Settings(
@@ -66,6 +71,7 @@ public final class NodeProcess implements AutoCloseable {
       storeDirectory.recordFailure(e);
       throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e.getCause());
     }
+    ThreadPriorities.setNiceValues(BACKGROUND_NICE_VALUES);
   }
 
   /** Returns once the node has recovered and listens on all its ports. */
@@ -132,12 +138,16 @@ public final class NodeProcess implements AutoCloseable {
 
   /** The components that submit tasks bound how many they have outstanding. */
   private Executor createExecutor(String threadName) {
-    return Executors.newSingleThreadExecutor(
-        Thread.ofPlatform()
-            .name(threadName)
-            .daemon()
-            .uncaughtExceptionHandler((_, failure) -> halt(failure))
-            .factory());
+    Executor executor =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform()
+                .name(threadName)
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> halt(failure))
+                .factory());
+    // The thread must be running before its priority can be set.
+    CompletableFuture.runAsync(() -> {}, executor).join();
+    return executor;
   }
 
   private void halt(Throwable failure) {
