@@ -7,8 +7,15 @@ import dev.mailrun.protocol.PartitionPolicy;
  *
  * @param now the log time, a lower bound on true time
  * @param latest an upper bound on true time at the proposal, from which timeouts start
+ * @param possibleLagMillis how far true time is beyond {@code latest} if cluster time lags
+ * @param totalCatchUpMillis the value of the partition's {@link CatchUpCounter}
  */
-record LogContext(long now, long latest, PartitionPolicy policy) {
+record LogContext(
+    long now,
+    long latest,
+    long possibleLagMillis,
+    long totalCatchUpMillis,
+    PartitionPolicy policy) {
   /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */
   static long addSaturated(long time, long durationMillis) {
     long sum = time + durationMillis;

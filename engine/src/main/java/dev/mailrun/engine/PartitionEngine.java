@@ -50,6 +50,7 @@ public final class PartitionEngine {
   private final RunCache cache;
   private final RunListener listener;
   private final Restore restore;
+  private final CatchUpCounter catchUp;
   private LogContext context;
   private long startedRunCount;
 
@@ -75,7 +76,9 @@ public final class PartitionEngine {
     this.cache = cache;
     this.listener = listener;
     this.restore = new Restore(slots, cache, stored.getRestore());
-    this.context = new LogContext(stored.getLogTime(), stored.getLogTime(), policy);
+    this.catchUp = new CatchUpCounter(stored.getCatchUp());
+    long logTime = stored.getLogTime();
+    this.context = new LogContext(logTime, logTime, 0, catchUp.getTotalMillis(), policy);
     this.startedRunCount = stored.getStartedRunCount();
   }
 
@@ -93,7 +96,15 @@ public final class PartitionEngine {
   public void beginBatch(CommandBatch batch) {
     long now = Math.max(context.now(), batch.getEarliest());
     PartitionPolicy policy = batch.hasPolicy() ? checkVersion(batch.getPolicy()) : context.policy();
-    context = new LogContext(now, Math.max(now, batch.getLatest()), policy);
+    long latest = Math.max(now, batch.getLatest());
+    long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
+    catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
+    context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), policy);
+  }
+
+  /** Returns whether log time may lag, so that an interval without entries delays timeouts. */
+  public boolean isLagPossible() {
+    return catchUp.isLagPossible();
   }
 
   public long getLogTime() {
@@ -193,6 +204,7 @@ public final class PartitionEngine {
         .setPolicy(context.policy())
         .setStartedRunCount(startedRunCount)
         .setRestore(restore.getProgress())
+        .setCatchUp(catchUp.getState())
         .build()
         .toByteString();
   }
@@ -246,13 +258,14 @@ public final class PartitionEngine {
   }
 
   private CommandResult applyToRun(RunHandle handle, Run run, Command command) {
+    boolean deadlineMoved = Deadlines.applyCatchUp(run, context.totalCatchUpMillis());
     long latenessMillis = context.now() - Waits.getDeadline(run);
     if (latenessMillis >= 0) {
       Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
       listener.onTimeout(latenessMillis);
     }
     CommandResult result = executeCommand(run, command);
-    if (modifiesRun(command, result) || latenessMillis >= 0) {
+    if (modifiesRun(command, result) || deadlineMoved || latenessMillis >= 0) {
       commitChange(handle, run);
     }
     return result;

@@ -128,7 +128,10 @@ final class Restore {
     RunItems.Kind kind = RunItems.findKind(row.getItemKind());
     byte[] value = row.getValue().toByteArray();
     if (kind == null) {
-      handle.update(cache.decodeRun(handle, value));
+      Run run = cache.decodeRun(handle, value);
+      // The backup lacks the catch-up counter of its partition, so assume the largest catch-up.
+      Deadlines.applyCatchUp(run, Long.MAX_VALUE);
+      handle.update(run);
     } else {
       cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);
     }

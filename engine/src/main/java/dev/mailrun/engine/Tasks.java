@@ -121,7 +121,8 @@ final class Tasks {
         Waits.closeMailbox(run, context.now());
         return true;
       }
-      case START_CHILD, SEND_EVENT -> run.history.openDelivery(entry, context.latest());
+      case START_CHILD, SEND_EVENT ->
+          run.history.openDelivery(entry, context.latest() + context.possibleLagMillis());
       default -> run.history.append(entry.toBuilder(), List.of(), context.now());
     }
     return false;

@@ -33,14 +33,7 @@ final class Waits {
   static boolean openWait(Run run, WaitEntry request, LogContext context) {
     WaitEntry.Builder wait =
         request.toBuilder().clearEvents().clearResolution().setOpenedAt(context.now());
-    if (request.hasTimeoutMs()) {
-      long deadline =
-          request.getTimeoutMs() == 0
-              ? context.now()
-              : LogContext.addSaturated(context.latest(), request.getTimeoutMs());
-      wait.setDeadline(
-          request.hasDeadline() ? Math.min(deadline, request.getDeadline()) : deadline);
-    }
+    Deadlines.computeDeadline(wait, context);
     List<Long> sequences = readMatchingEvents(run, request);
     WaitResolution resolution =
         sequences.isEmpty()
@@ -156,7 +149,7 @@ final class Waits {
     } else if (resolution == WAIT_RESOLUTION_CANCELLED) {
       run.record.setCancellation(CANCELLATION_DELIVERED);
     }
-    run.history.append(
-        HistoryEntry.newBuilder().setWait(wait.setResolution(resolution)), sequences, now);
+    wait.setResolution(resolution).clearPossibleLagMs().clearTotalCatchUpMs();
+    run.history.append(HistoryEntry.newBuilder().setWait(wait), sequences, now);
   }
 }

@@ -41,6 +41,7 @@ final class TestPartition implements RunListener {
   PartitionEngine engine;
   long now = START_TIME;
   long uncertaintyMillis;
+  long possibleLagMillis;
   long deadLetterCount;
 
   /** Replaces the engine before each command, so that all state must come from the store. */
@@ -89,9 +90,17 @@ final class TestPartition implements RunListener {
     if (restartsBeforeCommands) {
       restart(SlotRange.ALL);
     }
-    engine.beginBatch(
-        CommandBatch.newBuilder().setEarliest(now).setLatest(now + uncertaintyMillis).build());
+    beginBatch();
     return callPinned(command.getRunId(), handle -> engine.apply(handle, command));
+  }
+
+  void beginBatch() {
+    engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(now)
+            .setLatest(now + uncertaintyMillis)
+            .setPossibleLagMs(possibleLagMillis)
+            .build());
   }
 
   <T> T callPinned(String runId, Function<RunHandle, T> action) {

@@ -47,7 +47,7 @@ final class Simulation {
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     random = new SplittableRandom(seed);
     scheduler = new Scheduler(traceOutput);
-    history = new History(scheduler);
+    history = new History(scheduler, this::getMaxClockLag);
     ClusterShape shape = ClusterShape.draw(random);
     scheduler.trace(shape);
     cluster =
@@ -67,6 +67,10 @@ final class Simulation {
     scenario.run(simulation);
     simulation.finish();
     return new Result(simulation.scheduler.getTraceHash(), simulation.collectCounters());
+  }
+
+  private Duration getMaxClockLag() {
+    return faults.getMaxClockLag();
   }
 
   Workloads createWorkloads() {
@@ -111,6 +115,7 @@ final class Simulation {
     counters.put("waits.received", history.countOutcomes(Outcome.Events.class));
     counters.put("waits.timed_out", history.countOutcomes(Outcome.Timeout.class));
     counters.put("waits.cancelled", history.countOutcomes(Outcome.Cancelled.class));
+    counters.put("seeds.with_clock_lag", getMaxClockLag().isZero() ? 0L : 1L);
     counters.put("map_changes", cluster.getMapVersion() - 1);
     counters.put("scheduler.events", scheduler.getEventCount());
     counters.put("scheduler.millis", scheduler.getElapsedMillis());

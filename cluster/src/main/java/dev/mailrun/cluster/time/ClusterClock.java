@@ -12,6 +12,12 @@ public interface ClusterClock {
     return getInterval() != null;
   }
 
-  /** Milliseconds since the epoch, rounded outward: earliest ≤ true time ≤ latest. */
-  record Interval(long earliest, long latest) {}
+  /**
+   * Milliseconds since the epoch, rounded outward: earliest ≤ true time ≤ latest +
+   * possibleLagMillis.
+   *
+   * @param possibleLagMillis normally 0; how far a majority of wall clocks is beyond {@code latest}
+   *     after a suspension of those machines or a wrong step, which no node can tell apart
+   */
+  record Interval(long earliest, long latest, long possibleLagMillis) {}
 }

@@ -46,6 +46,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private long session;
   private @Nullable OffsetRange agreement;
   private long agreementTime;
+  private long possibleLagNanos;
 
   /** For how long a majority of wall clocks has been observed ahead of the agreement. */
   private long wallMajorityAheadNanos;
@@ -92,7 +93,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     long drift = OffsetRange.getMaxDrift(now - agreementTime);
     return new Interval(
         Math.floorDiv(now + agreement.lower() - drift, NANOS_PER_MILLI),
-        Math.ceilDiv(now + agreement.upper() + drift, NANOS_PER_MILLI));
+        Math.ceilDiv(now + agreement.upper() + drift, NANOS_PER_MILLI),
+        Math.ceilDiv(possibleLagNanos, NANOS_PER_MILLI));
   }
 
   @Override
@@ -206,7 +208,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     agreement = findAgreement(now);
     agreementTime = now;
     if (agreement != null) {
-      steadyClock.onAgreement(agreement);
+      WallClocks walls = new WallClocks(steadyClock, samples.getAll(), now);
+      possibleLagNanos = walls.getPossibleLag(agreement);
+      steadyClock.onAgreement(agreement, walls.hasMajorityAt(steadyClock.getOffset()));
       followWallMajority(agreement, elapsedNanos);
     }
     warnOfDisagreement(now);

@@ -7,12 +7,14 @@ import dev.mailrun.cluster.wire.ClockStatus;
  * What a reply that arrived at the monotonic time {@code receiveTime} says of a peer's clocks.
  *
  * @param possibleOffsets where true time can be, as far as the peer knows
+ * @param wallStepped whether the peer's wall clock differs from its steady clock
  */
 record PeerSample(
     long receiveTime,
     OffsetRange steadyOffset,
     OffsetRange wallOffset,
     OffsetRange possibleOffsets,
+    boolean wallStepped,
     ClockStatus status) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
@@ -25,6 +27,7 @@ record PeerSample(
         steadyOffset,
         OffsetRange.fromReading(reply.getWallTimeNanos(), requestTime, now).widen(margin),
         steadyOffset.widen(reply.getUncertaintyNanos()).extendUpper(reply.getPossibleLagNanos()),
+        SteadyClock.isStep(reply.getWallTimeNanos() - reply.getSteadyTimeNanos()),
         reply.getStatus());
   }
 
@@ -45,6 +48,11 @@ record PeerSample(
       return this;
     }
     return new PeerSample(
-        receiveTime, steadyOffset.intersect(previousVote), wallOffset, possibleOffsets, status);
+        receiveTime,
+        steadyOffset.intersect(previousVote),
+        wallOffset,
+        possibleOffsets,
+        wallStepped,
+        status);
   }
 }

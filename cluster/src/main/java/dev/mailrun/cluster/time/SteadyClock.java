@@ -77,6 +77,11 @@ final class SteadyClock {
     return new OffsetRange(offset, offset).widen(READING_ERROR_NANOS);
   }
 
+  /** Returns whether a wall clock that differs by this much from its steady clock has stepped. */
+  static boolean isStep(long differenceNanos) {
+    return Math.abs(differenceNanos) > STEP_THRESHOLD_NANOS;
+  }
+
   OffsetRange getWallOffset() {
     return wallOffset;
   }
@@ -114,7 +119,7 @@ final class SteadyClock {
     if (status == CLOCK_STATUS_UNSYNCHRONIZED) {
       offset += difference;
       wallMatchTime = now;
-    } else if (Math.abs(difference) <= STEP_THRESHOLD_NANOS) {
+    } else if (!isStep(difference)) {
       slewBy(Math.clamp(difference, -maxSlew, maxSlew));
       wallMatchTime = now;
     } else if (now - wallMatchTime > settings.stepQuarantine().toNanos()
@@ -132,8 +137,16 @@ final class SteadyClock {
     }
   }
 
-  void onAgreement(OffsetRange agreement) {
-    offset = agreement.clamp(offset);
+  /**
+   * Moves into the agreement, unless the clock is ahead of it and most wall clocks confirm it. The
+   * other nodes were then suspended, and need this clock to catch up.
+   */
+  void onAgreement(OffsetRange agreement, boolean confirmedByWallClocks) {
+    if (!confirmedByWallClocks
+        || offset < agreement.lower()
+        || status == CLOCK_STATUS_UNSYNCHRONIZED) {
+      offset = agreement.clamp(offset);
+    }
     agreementUncertainty = Math.max(offset - agreement.lower(), agreement.upper() - offset);
     agreementTime = getMonotonicTime();
     possibleLag = 0;

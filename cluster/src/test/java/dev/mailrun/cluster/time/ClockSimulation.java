@@ -51,6 +51,18 @@ final class ClockSimulation {
     loop.advance(duration.toNanos());
   }
 
+  /** Suspends the machines at the same instant. */
+  void suspend(List<Node> machines, Duration duration) {
+    machines.forEach(node -> node.paused = true);
+    advance(duration);
+    machines.forEach(node -> node.stepMonotonicClock(duration.negated()));
+    machines.forEach(Node::resume);
+  }
+
+  void assertLagCoveredFor(Duration duration) {
+    repeatFor(duration, () -> getRunningNodes().forEach(Node::assertLagCovered));
+  }
+
   /** Asserts throughout {@code duration} that each interval is null or contains true time. */
   void assertSafeFor(Duration duration) {
     repeatFor(duration, () -> getRunningNodes().forEach(Node::assertSafe));
@@ -83,6 +95,9 @@ final class ClockSimulation {
   final class Node implements EventLoop, PeerMessenger {
     MajorityClock clock;
     boolean isolated;
+
+    /** Added to the latency of each message that this node sends. */
+    long sendDelayNanos;
 
     /** The rate error of the monotonic clock. The wall clock has none, as under NTP. */
     long driftPartsPerMillion;
@@ -131,6 +146,10 @@ final class ClockSimulation {
     void pause(Duration duration) {
       paused = true;
       advance(duration);
+      resume();
+    }
+
+    private void resume() {
       paused = false;
       deferredTasks.forEach(task -> loop.schedule(0, task));
       deferredTasks.clear();
@@ -138,8 +157,7 @@ final class ClockSimulation {
 
     /** Stops the machine and its monotonic clock. The wall clock is right afterwards. */
     void suspend(Duration duration) {
-      pause(duration);
-      stepMonotonicClock(duration.negated());
+      ClockSimulation.this.suspend(List.of(this), duration);
     }
 
     /** Returns the middle of the interval minus true time. */
@@ -147,6 +165,17 @@ final class ClockSimulation {
       Interval interval = clock.getInterval();
       assertThat(interval).as("interval of node %d", id).isNotNull();
       return (interval.earliest() + interval.latest()) / 2 - getTrueNanos() / NANOS_PER_MILLI;
+    }
+
+    /** Asserts that true time is within the interval plus its possible lag. */
+    void assertLagCovered() {
+      Interval interval = clock.getInterval();
+      if (interval != null) {
+        long upperBound = interval.latest() + interval.possibleLagMillis();
+        assertThat(getTrueNanos())
+            .as("true time for %s of node %d", interval, id)
+            .isBetween(interval.earliest() * NANOS_PER_MILLI, upperBound * NANOS_PER_MILLI);
+      }
     }
 
     void assertSafe() {
@@ -205,7 +234,8 @@ final class ClockSimulation {
       Node target = getNode(nodeId);
       if (!isolated && !target.isolated && random.nextDouble() >= lossProbability) {
         target.runLater(
-            random.nextLong(maxLatencyNanos), () -> target.receive(id, message.toByteString()));
+            sendDelayNanos + random.nextLong(maxLatencyNanos),
+            () -> target.receive(id, message.toByteString()));
       }
     }
 

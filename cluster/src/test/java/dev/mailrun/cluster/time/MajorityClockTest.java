@@ -203,6 +203,33 @@ class MajorityClockTest {
   }
 
   @Test
+  void delayedReplyDoesNotConfirmWrongClockAtColdStart() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofSeconds(3));
+    cluster.getNode(1).sendDelayNanos = ofMillis(2_500).toNanos();
+    cluster.getNode(0).start();
+    cluster.getNode(1).start();
+    cluster.advance(ofSeconds(4));
+    assertThat(cluster.getNode(0).clock.getInterval()).isNull();
+
+    cluster.getNode(1).sendDelayNanos = 0;
+    cluster.assertSafeFor(ofSeconds(5));
+  }
+
+  @Test
+  void nodeWhoseWallClockKeepsSteppingStaysAvailable() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    Node node = cluster.getNode(0);
+    cluster.repeatFor(
+        ofSeconds(20),
+        () -> {
+          node.stepWallClock(ofMillis(8));
+          assertThat(node.clock.getInterval()).isNull();
+          assertThat(node.clock.isAvailable()).isTrue();
+        });
+  }
+
+  @Test
   void threeClocksThatAllDisagreeGiveNoTime() {
     var cluster = new ClockSimulation(3, 1);
     cluster.getNode(0).stepWallClock(ofHours(1));

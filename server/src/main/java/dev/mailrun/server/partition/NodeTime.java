@@ -47,6 +47,13 @@ public final class NodeTime {
     return interval == null ? earliest : Math.max(earliest, interval.latest());
   }
 
+  /** Returns how far true time may be beyond {@link #getLatest}. */
+  long getPossibleLagMillis() {
+    return interval == null
+        ? 0
+        : Math.max(interval.latest() + interval.possibleLagMillis() - getLatest(), 0);
+  }
+
   /** Ensures that a turn starts no later than about {@code clusterTime}. */
   public void requestTurnAt(long clusterTime) {
     if (clusterTime != Long.MAX_VALUE) {

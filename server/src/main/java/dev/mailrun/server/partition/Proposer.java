@@ -25,6 +25,7 @@ final class Proposer {
   private static final int MAX_BATCH_COMMANDS = 512;
   private static final long MAX_BLOCKED_NANOS = SECONDS.toNanos(1);
   private static final long BLOCKED_RETRY_MILLIS = 5;
+  private static final long LAG_ENTRY_INTERVAL_MILLIS = 100;
 
   /** A proposed entry, with one callback per command. */
   record Proposal(
@@ -59,6 +60,7 @@ final class Proposer {
       queuedSinceNanos = context.loop().getNanoTime();
     }
     if (queue.isEmpty()) {
+      proposeTimeIfLagPossible();
       return;
     }
     if (context.loop().getNanoTime() - queuedSinceNanos > MAX_BLOCKED_NANOS) {
@@ -67,11 +69,28 @@ final class Proposer {
     context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
   }
 
+  /**
+   * When a possible lag ends, the engine cannot tell the time since the previous entry from a
+   * catch-up, and adds it to timeouts. Entries without commands keep that time short.
+   */
+  private void proposeTimeIfLagPossible() {
+    if (!engine.isLagPossible()) {
+      return;
+    }
+    NodeTime time = context.time();
+    long dueTime = engine.getLogTime() + LAG_ENTRY_INTERVAL_MILLIS;
+    if (proposalsByIndex.isEmpty() && time.isConfirmed() && time.getEarliest() >= dueTime) {
+      proposeBatch();
+    }
+    time.requestTurnAfter(LAG_ENTRY_INTERVAL_MILLIS);
+  }
+
   private boolean proposeBatch() {
     CommandBatch.Builder builder =
         CommandBatch.newBuilder()
             .setEarliest(context.time().getEarliest())
-            .setLatest(context.time().getLatest());
+            .setLatest(context.time().getLatest())
+            .setPossibleLagMs(context.time().getPossibleLagMillis());
     PartitionPolicy policy = context.policy().get();
     if (!policy.equals(engine.getPolicy())) {
       builder.setPolicy(policy);

@@ -44,6 +44,7 @@ public final class LeaderHarness implements Replica {
   public final Partitions partitions;
   private final StateMachine machine;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
+  private long possibleLagMillis;
   private long lastIndex;
   private long term = 1;
   private boolean checkpointInFlight;
@@ -65,7 +66,7 @@ public final class LeaderHarness implements Replica {
     dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     partitions.start(
-        () -> new ClusterClock.Interval(getTime(), getTime() + 1),
+        () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis),
         (_, _) -> {
           throw new AssertionError("These tests use no outbox");
         });
@@ -81,6 +82,10 @@ public final class LeaderHarness implements Replica {
 
   public void advanceMillis(long millis) {
     loop.advance(MILLISECONDS.toNanos(millis));
+  }
+
+  void setPossibleLagMillis(long millis) {
+    possibleLagMillis = millis;
   }
 
   public void setCommitDelayMillis(long millis) {

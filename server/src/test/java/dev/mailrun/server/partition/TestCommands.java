@@ -32,7 +32,11 @@ public final class TestCommands {
   }
 
   public static Request createWait(Task task, long deadline) {
-    var wait = WaitEntry.newBuilder().addNames(EVENT_NAME).setDeadline(deadline);
+    return createWait(task, WaitEntry.newBuilder().setDeadline(deadline));
+  }
+
+  static Request createWait(Task task, WaitEntry.Builder wait) {
+    wait.addNames(EVENT_NAME);
     return createCommit(
         task, CommitTask.newBuilder().addEntries(HistoryEntry.newBuilder().setWait(wait)));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WaitEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,20 @@ class TimerServiceTest {
     harness.reelect();
 
     assertThat(worker.takeTasksAfter(50)).hasSize(1);
+  }
+
+  @Test
+  void correctionOfWrongWallClocksBarelyDelaysTimeoutOfIdlePartition() {
+    harness.setPossibleLagMillis(3_600_000);
+    harness.submit(TestCommands.createStart("run-0"));
+    Task task = worker.takeTasksAfter(100).getFirst();
+    worker.commit(TestCommands.createWait(task, WaitEntry.newBuilder().setTimeoutMs(60_000)));
+    harness.advanceMillis(30_000);
+
+    harness.setPossibleLagMillis(0);
+
+    assertThat(worker.takeTasksAfter(30_000)).isEmpty();
+    assertThat(worker.takeTasksAfter(400)).hasSize(1);
   }
 
   @Test

@@ -9,6 +9,8 @@ public enum FaultKind {
   GRACEFUL_RESTART,
   PAUSE_NODE,
   SUSPEND_MACHINE,
+  /** Suspends all machines, or all but one. */
+  SUSPEND_CLUSTER,
   ISOLATE_NODE,
   ONE_WAY_PARTITION,
   PARTIAL_PARTITION,

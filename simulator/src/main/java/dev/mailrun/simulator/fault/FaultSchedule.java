@@ -66,6 +66,11 @@ public final class FaultSchedule {
     return injectedCounts;
   }
 
+  /** Returns how far the faults so far can have made cluster time lag behind true time. */
+  public Duration getMaxClockLag() {
+    return faults.getMaxClockLag();
+  }
+
   /** Copies each disk when it has its first replica, so that every peer learns of a later state. */
   public void takeOldBackups() {
     List<SimulatedNode> remaining = new ArrayList<>(faults.listNodes());

@@ -48,7 +48,7 @@ final class Faults {
     this.network = cluster.getNetwork();
     this.random = random;
     this.dataLossBudget = new DataLossBudget(cluster);
-    this.clockBudget = new ClockBudget(cluster);
+    this.clockBudget = new ClockBudget(scheduler, cluster);
   }
 
   /** Returns the nodes that were not destroyed. */
@@ -58,6 +58,10 @@ final class Faults {
 
   boolean hasDataLoss() {
     return !dataLossBudget.isUnused();
+  }
+
+  Duration getMaxClockLag() {
+    return clockBudget.getMaxLag();
   }
 
   boolean hasDestroyedNode() {
@@ -92,8 +96,9 @@ final class Faults {
       case POWER_LOSS_DURING_IO -> restartAfter(node, node::losePowerDuringIo);
       case CLUSTER_POWER_LOSS -> cutClusterPower();
       case GRACEFUL_RESTART -> restartAfter(node, node::shutDown);
-      case PAUSE_NODE -> pause(node.getProcess(), false);
+      case PAUSE_NODE -> pause(node.getProcess());
       case SUSPEND_MACHINE -> suspend(node);
+      case SUSPEND_CLUSTER -> suspendCluster(node);
       case ISOLATE_NODE -> network.partition(target, listNodeMachines());
       case ONE_WAY_PARTITION ->
           random.nextBoolean()
@@ -121,7 +126,7 @@ final class Faults {
       case CLOCK_JUMP -> breakClock(node, drawClockJump(), 0);
       case CLOCK_DRIFT -> breakClock(node, Duration.ZERO, random.nextDouble(-0.1, 0.1));
       case KILL_WORKER -> killWorker(draw(cluster.getWorkers()));
-      case PAUSE_WORKER -> pause(draw(cluster.getWorkers()).getProcess(), false);
+      case PAUSE_WORKER -> pause(draw(cluster.getWorkers()).getProcess());
       case WORKER_CLOCK_JUMP -> {
         draw(cluster.getWorkers()).getMachine().getClock().setWallError(drawClockJump(), 0);
         yield Faults::keepFault;
@@ -174,21 +179,35 @@ final class Faults {
     return () -> nodes.forEach(this::start);
   }
 
-  private static Runnable pause(@Nullable SimulatedProcess process, boolean stopMonotonicClock) {
+  private static Runnable pause(@Nullable SimulatedProcess process) {
     if (process == null) {
       return SKIPPED;
     }
-    process.pause(stopMonotonicClock);
+    process.pause(false);
     return process::resume;
   }
 
   private Runnable suspend(SimulatedNode node) {
     SimulatedProcess process = node.getProcess();
-    if (process == null || !clockBudget.canBreakClock(node)) {
+    if (process == null) {
       return SKIPPED;
     }
     clockBudget.recordSuspension(node, process);
-    return pause(process, true);
+    process.pause(true);
+    return () -> {
+      clockBudget.recordResumption();
+      process.resume();
+    };
+  }
+
+  private Runnable suspendCluster(SimulatedNode optionalNode) {
+    boolean includesAll = random.nextBoolean();
+    List<Runnable> resumeActions =
+        listNodes().stream()
+            .filter(node -> includesAll || !node.equals(optionalNode))
+            .map(this::suspend)
+            .toList();
+    return () -> resumeActions.forEach(Runnable::run);
   }
 
   private Runnable partitionRandomly() {
@@ -295,7 +314,7 @@ final class Faults {
 
   /** Half of the wrong clocks stay wrong, which must cause no lasting delay. */
   private Runnable breakClock(SimulatedNode node, Duration error, double drift) {
-    if (!clockBudget.canBreakClock(node)) {
+    if (!clockBudget.tryBreakWallClock(node)) {
       return SKIPPED;
     }
     scheduler.trace(node, "has a clock error of", error, "and a drift of", drift);

@@ -24,7 +24,12 @@ final class OperationRecord {
   long revealedNanos = NEVER;
 
   @Nullable Outcome outcome;
+
+  /** The latest deadline that was seen, and how much later it is than the first. */
   @Nullable Long deadlineMillis;
+
+  long deadlineShiftMillis;
+  @Nullable Long finalDeadlineMillis;
   @Nullable String idempotencyKey;
 
   OperationRecord(Operation operation, int index, int generation, int position) {
@@ -32,6 +37,10 @@ final class OperationRecord {
     this.index = index;
     this.generation = generation;
     this.position = position;
+  }
+
+  boolean isRelativeWait() {
+    return operation instanceof Operation.Wait wait && wait.options().timeout() != null;
   }
 
   @Override

@@ -6,9 +6,11 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.simulator.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +30,12 @@ public final class RunHistory {
 
   private final String runId;
   private final Scheduler scheduler;
+  private final Supplier<Duration> maxClockLag;
   private RunProgress knownProgress = RunProgress.NONE;
 
-  RunHistory(String runId, List<Operation> script, Scheduler scheduler) {
+  RunHistory(
+      String runId, List<Operation> script, Scheduler scheduler, Supplier<Duration> maxClockLag) {
+    this.maxClockLag = maxClockLag;
     this.runId = runId;
     this.scheduler = scheduler;
     int generation = 0;
@@ -148,11 +153,39 @@ public final class RunHistory {
     record.reachedNanos = Math.min(record.reachedNanos, scheduler.getNowNanos());
   }
 
-  public void recordDeadline(int index, long deadlineMillis) {
+  private void recordDeadline(int index, long deadlineMillis) {
     OperationRecord record = operations.get(index);
-    Long first = Objects.requireNonNullElse(record.deadlineMillis, deadlineMillis);
-    check(first == deadlineMillis, "P4", "the deadline of %s moved to %d", record, deadlineMillis);
-    record.deadlineMillis = first;
+    long previous = Objects.requireNonNullElse(record.deadlineMillis, deadlineMillis);
+    record.deadlineShiftMillis += Math.max(deadlineMillis - previous, 0);
+    record.deadlineMillis = Math.max(previous, deadlineMillis);
+    // A read may have been answered before an earlier observation.
+    long shiftMillis = Math.max(record.deadlineShiftMillis, previous - deadlineMillis);
+    long maxShiftMillis = record.isRelativeWait() ? getMaxClockLag().toMillis() : 0;
+    check(
+        shiftMillis <= maxShiftMillis,
+        "P4",
+        "the deadline of %s moved by %d ms",
+        record,
+        shiftMillis);
+  }
+
+  /** Records the deadline of a wait that has its outcome, which no lag can change. */
+  public void recordFinalDeadline(int index, long deadlineMillis) {
+    OperationRecord record = operations.get(index);
+    recordDeadline(index, deadlineMillis);
+    check(
+        Objects.equals(record.deadlineMillis, deadlineMillis)
+            && Objects.requireNonNullElse(record.finalDeadlineMillis, deadlineMillis)
+                == deadlineMillis,
+        "P4",
+        "the deadline of %s moved to %d",
+        record,
+        deadlineMillis);
+    record.finalDeadlineMillis = deadlineMillis;
+  }
+
+  Duration getMaxClockLag() {
+    return maxClockLag.get();
   }
 
   /** Records an outcome that the handler may rely on as durable. */

@@ -90,7 +90,7 @@ final class WaitChecker {
         };
     run.check(matches, "P4", "%s returned %s, but the history has %s", record, outcome, entry);
     if (entry.hasDeadline()) {
-      run.recordDeadline(record.index, entry.getDeadline());
+      run.recordFinalDeadline(record.index, entry.getDeadline());
     }
   }
 
@@ -124,7 +124,7 @@ final class WaitChecker {
     } else if (timeout != null && timeout.isPositive() && record.deadlineMillis < Long.MAX_VALUE) {
       Instant reached = Instant.EPOCH.plusNanos(record.reachedNanos);
       run.check(
-          Duration.between(reached, deadline).compareTo(timeout) >= 0,
+          Duration.between(reached, deadline).plus(run.getMaxClockLag()).compareTo(timeout) >= 0,
           "P6",
           "%s began at %s and has the early deadline %s",
           record,
@@ -139,14 +139,21 @@ final class WaitChecker {
       return;
     }
     long latestNanos = Math.max(toEpochNanos(entry.getDeadline()), timeliness.healthyNanos());
+    long maxLagNanos = timeliness.maxClockLag().plus(run.getMaxClockLag()).toNanos();
     run.check(
         event.getAcceptedAt() < entry.getDeadline()
-            && mailbox.getInvokedNanos(event) - timeliness.maxClockLag().toNanos() < latestNanos,
+            && mailbox.getInvokedNanos(event) - maxLagNanos < latestNanos,
         "P7",
         "event %d, sent at %s, won %s after its deadline",
         event.getSequence(),
         formatTime(mailbox.getInvokedNanos(event)),
         record);
+  }
+
+  /** Returns the earliest true time at which a relative timeout may expire, or else 0. */
+  private static long getEndOfTimeout(OperationRecord record, WaitOptions options) {
+    Duration timeout = options.timeout();
+    return timeout == null ? 0 : record.reachedNanos + timeout.toNanos();
   }
 
   private void checkTimeout(
@@ -157,17 +164,18 @@ final class WaitChecker {
         "%s closed its names, but an event was accepted and not read",
         record);
     long deadlineNanos = record.deadlineMillis == null ? 0 : toEpochNanos(record.deadlineMillis);
+    long earliestNanos = Math.max(deadlineNanos, getEndOfTimeout(record, wait.options()));
     run.check(
-        record.revealedNanos >= deadlineNanos,
+        record.revealedNanos >= earliestNanos,
         "P6",
         "%s had timed out at %s, before its deadline %s",
         record,
         formatTime(record.revealedNanos),
-        formatTime(deadlineNanos));
+        formatTime(earliestNanos));
     long dueNanos = Math.max(deadlineNanos, record.reachedNanos);
     for (MailboxEvent event : losers) {
       run.check(
-          mailbox.getAcknowledgedNanos(event) >= dueNanos,
+          mailbox.getAcknowledgedNanos(event) >= Math.max(dueNanos, earliestNanos),
           "P6",
           "%s timed out although event %d was acknowledged before its deadline",
           record,
@@ -175,7 +183,8 @@ final class WaitChecker {
     }
     long delayNanos = record.observedNanos - Math.max(dueNanos, timeliness.healthyNanos());
     run.check(
-        record.deadlineMillis == null || delayNanos <= timeliness.maxTimeoutDelay().toNanos(),
+        record.deadlineMillis == null
+            || delayNanos <= timeliness.maxTimeoutDelay().plus(run.getMaxClockLag()).toNanos(),
         "P7",
         "the timeout of %s reached a handler %d ms late, at %s",
         record,

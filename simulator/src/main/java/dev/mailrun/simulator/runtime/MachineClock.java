@@ -10,12 +10,14 @@ import java.util.random.RandomGenerator;
 public final class MachineClock {
   private static final long MAX_HEALTHY_ERROR_NANOS = 200_000;
   private static final double MAX_MONOTONIC_DRIFT = 200e-6;
+  private static final long MIN_DETECTABLE_GAIN_NANOS = 3_000_000;
 
   private final Scheduler scheduler;
   private final long healthyErrorNanos;
   private final double monotonicDrift;
   private final long startNanos;
   private long monotonicOriginNanos;
+  private long lastReadOffsetNanos;
   private long wallErrorNanos;
   private double wallDrift;
   private long wallDriftStartNanos;
@@ -29,9 +31,14 @@ public final class MachineClock {
   }
 
   public long getWallMillis() {
+    lastReadOffsetNanos = getWallNanos() - getMonotonicNanos();
+    return getWallNanos() / 1_000_000;
+  }
+
+  private long getWallNanos() {
     long nowNanos = scheduler.getNowNanos();
     long driftNanos = (long) ((double) (nowNanos - wallDriftStartNanos) * wallDrift);
-    return (nowNanos + healthyErrorNanos + wallErrorNanos + driftNanos) / 1_000_000;
+    return nowNanos + healthyErrorNanos + wallErrorNanos + driftNanos;
   }
 
   long getMonotonicNanos() {
@@ -44,8 +51,16 @@ public final class MachineClock {
     return (long) ((double) nanos / (1 + monotonicDrift)) + 2;
   }
 
-  /** Removes a suspension, which has just ended, from the monotonic clock. */
+  /**
+   * Removes a suspension, which has just ended, from the monotonic clock. One that a backward step
+   * of the wall clock cancels exactly is undetectable, and remains a pause.
+   */
   void skipSuspension(long durationNanos) {
+    long stepNanos = getWallNanos() - getMonotonicNanos() - lastReadOffsetNanos;
+    if (stepNanos < -MIN_DETECTABLE_GAIN_NANOS / 2
+        && Math.abs(stepNanos + durationNanos) < MIN_DETECTABLE_GAIN_NANOS) {
+      return;
+    }
     monotonicOriginNanos -= durationNanos + (long) ((double) durationNanos * monotonicDrift) - 2;
   }
 

@@ -34,8 +34,9 @@ import org.junit.jupiter.api.Test;
 class HistoryCheckerTest {
   private final Scheduler scheduler = new Scheduler(null);
   private final long deadline = scheduler.getNowMillis() + 1_000;
-  private final History history = new History(scheduler);
-  private final RunHistory run =
+  private Duration maxClockLag = Duration.ZERO;
+  private History history = new History(scheduler, () -> maxClockLag);
+  private RunHistory run =
       history.addRun(
           List.of(Operation.Wait.of("a", WaitOptions.deadline(Instant.ofEpochMilli(deadline)))));
   private final List<MailboxEvent> mailbox = new ArrayList<>();
@@ -112,6 +113,22 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void rejectsShortenedRelativeTimeoutWhileClusterTimeLags() {
+    maxClockLag = Duration.ofSeconds(3);
+    replaceRun(WaitOptions.timeout(Duration.ofSeconds(2)));
+    timeOutAfter(Duration.ofSeconds(2).minusNanos(1));
+    assertViolation("P6", this::checkHistory);
+  }
+
+  @Test
+  void rejectsFinalDeadlineThatMovesWhileClusterTimeLags() {
+    maxClockLag = Duration.ofSeconds(3);
+    replaceRun(WaitOptions.timeout(Duration.ofSeconds(2)));
+    run.recordFinalDeadline(0, deadline);
+    assertViolation("P4", () -> run.recordFinalDeadline(0, deadline + 1));
+  }
+
+  @Test
   void rejectsLateTimeout() {
     timeOutAfter(Duration.ofMillis(6_001));
     assertViolation("P7", this::checkHistory);
@@ -122,6 +139,12 @@ class HistoryCheckerTest {
     acceptEvent("r1", EVENT_STATE_READ);
     QueryResult stale = QueryResult.newBuilder().setCode(RESULT_CODE_OK).build();
     assertViolation("P8", () -> run.recordRead(run.getKnownProgress(), stale));
+  }
+
+  private void replaceRun(WaitOptions options) {
+    history = new History(scheduler, () -> maxClockLag);
+    run = history.addRun(List.of(Operation.Wait.of("a", options)));
+    run.recordReached(0);
   }
 
   private void answerSend(String referenceId, ResultCode code, long sequence) {

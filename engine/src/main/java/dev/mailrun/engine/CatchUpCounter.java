@@ -1,0 +1,59 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.format.CatchUpState;
+
+/**
+ * Sums the time by which log time may have advanced faster than true time.
+ *
+ * <p>After a suspension of most machines, log time lags and later catches up in one step, which
+ * must not shorten a relative timeout. Each entry states an upper bound of true time, and a
+ * catch-up reduces the gap between log time and that bound. The correction of wrong wall clocks
+ * reduces the gap too, but then log time does not jump, so no more than its advance is counted.
+ */
+final class CatchUpCounter {
+  /**
+   * A smaller reduction of the gap is jitter. Timeouts that start during a possible lag are longer
+   * by this amount, since it is not counted.
+   */
+  static final long TOLERANCE_MILLIS = 50;
+
+  private long gapMillis;
+  private long totalMillis;
+
+  CatchUpCounter(CatchUpState state) {
+    this.gapMillis = state.getGapMs();
+    this.totalMillis = state.getTotalMs();
+  }
+
+  CatchUpState getState() {
+    return CatchUpState.newBuilder().setGapMs(gapMillis).setTotalMs(totalMillis).build();
+  }
+
+  long getTotalMillis() {
+    return totalMillis;
+  }
+
+  boolean isLagPossible() {
+    return gapMillis > 0;
+  }
+
+  /**
+   * Records a log entry.
+   *
+   * @param advanceMillis how far the entry advanced log time
+   * @param newGapMillis its upper bound of true time, including the possible lag, minus log time
+   */
+  void recordEntry(long advanceMillis, long newGapMillis, long possibleLagMillis) {
+    if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
+      return;
+    }
+    long reductionMillis = gapMillis - newGapMillis;
+    boolean lagEnded = newGapMillis <= TOLERANCE_MILLIS;
+    if (lagEnded || reductionMillis > TOLERANCE_MILLIS) {
+      totalMillis += Math.min(reductionMillis, advanceMillis + TOLERANCE_MILLIS);
+      gapMillis = lagEnded ? 0 : newGapMillis;
+    } else {
+      gapMillis = Math.max(gapMillis, newGapMillis);
+    }
+  }
+}

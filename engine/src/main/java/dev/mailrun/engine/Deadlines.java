@@ -1,0 +1,48 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.WaitEntry;
+
+/**
+ * Turns relative timeouts into deadlines in log time. A deadline is fixed, unless log time may have
+ * lagged when the wait opened: it then moves by each later catch-up, so the duration is preserved.
+ */
+final class Deadlines {
+  private Deadlines() {}
+
+  /** Sets the deadline of a wait that opens now, keeping a requested one that is earlier. */
+  static void computeDeadline(WaitEntry.Builder wait, LogContext context) {
+    wait.clearPossibleLagMs().clearTotalCatchUpMs();
+    if (!wait.hasTimeoutMs()) {
+      return;
+    }
+    long maxDeadline = wait.hasDeadline() ? wait.getDeadline() : Long.MAX_VALUE;
+    if (wait.getTimeoutMs() == 0) {
+      wait.setDeadline(Math.min(context.now(), maxDeadline));
+      return;
+    }
+    long marginMillis = Math.min(context.possibleLagMillis(), CatchUpCounter.TOLERANCE_MILLIS);
+    long deadline = LogContext.addSaturated(context.latest() + marginMillis, wait.getTimeoutMs());
+    wait.setDeadline(Math.min(deadline, maxDeadline));
+    if (context.possibleLagMillis() > marginMillis && deadline < maxDeadline) {
+      wait.setPossibleLagMs(
+              Math.min(context.possibleLagMillis() - marginMillis, maxDeadline - deadline))
+          .setTotalCatchUpMs(context.totalCatchUpMillis());
+    }
+  }
+
+  /** Moves the open wait's deadline by the catch-up since the last call. Returns whether it did. */
+  static boolean applyCatchUp(Run run, long totalCatchUpMillis) {
+    WaitEntry wait = run.record.getOpenWait();
+    long shiftMillis =
+        Math.min(wait.getPossibleLagMs(), totalCatchUpMillis - wait.getTotalCatchUpMs());
+    if (shiftMillis <= 0) {
+      return false;
+    }
+    run.record.setOpenWait(
+        wait.toBuilder()
+            .setDeadline(wait.getDeadline() + shiftMillis)
+            .setPossibleLagMs(wait.getPossibleLagMs() - shiftMillis)
+            .setTotalCatchUpMs(wait.getTotalCatchUpMs() + shiftMillis));
+    return true;
+  }
+}
