@@ -10,11 +10,15 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.cert.Certificate;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -42,29 +46,31 @@ public record NodeSecurity(
       new NodeSecurity(null, null, null, Authorizer.OPEN, "", Map.of(), null);
 
   /** Reads the node directory that {@link CredentialsDirectory} created. */
+  @SuppressWarnings("JavaUtilDate") // X509Certificate returns no other type.
   public static NodeSecurity load(Path directory) throws IOException {
     File authority = requireFile(directory, CredentialsDirectory.CA_CERTIFICATE).toFile();
-    File certificate = requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE).toFile();
-    File key = requireFile(directory, CredentialsDirectory.NODE_KEY).toFile();
+    X509Certificate certificate =
+        readCertificate(requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE));
+    PrivateKey key = readKey(requireFile(directory, CredentialsDirectory.NODE_KEY));
     String nodeToken =
         Files.readString(requireFile(directory, CredentialsDirectory.NODE_TOKEN)).strip();
     return new NodeSecurity(
-        SslContextBuilder.forServer(certificate, key).protocols(TLS_VERSIONS).build(),
-        SslContextBuilder.forServer(certificate, key)
+        SslContextBuilder.forServer(key, certificate).protocols(TLS_VERSIONS).build(),
+        SslContextBuilder.forServer(key, certificate)
             .protocols(TLS_VERSIONS)
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
             .build(),
         SslContextBuilder.forClient()
             .protocols(TLS_VERSIONS)
-            .keyManager(certificate, key)
+            .keyManager(key, certificate)
             .trustManager(authority)
             .endpointIdentificationAlgorithm("HTTPS")
             .build(),
         TokenTable.load(requireFile(directory, CredentialsDirectory.TOKEN_TABLE), nodeToken),
         nodeToken,
         Map.of(),
-        readExpiry(certificate.toPath()));
+        certificate.getNotAfter().toInstant());
   }
 
   public NodeSecurity withWebhooks(Map<String, Webhook> newWebhooks) {
@@ -84,11 +90,20 @@ public record NodeSecurity(
     return serverTls == null ? "NodeSecurity[plain]" : "NodeSecurity[TLS]";
   }
 
-  @SuppressWarnings("JavaUtilDate") // X509Certificate returns no other type.
-  private static Instant readExpiry(Path file) throws IOException {
+  /** Netty's reader would load and verify Bouncy Castle, which costs a second of start-up. */
+  private static PrivateKey readKey(Path file) throws IOException {
+    String base64 = Files.readString(file).replaceAll("-----(BEGIN|END) PRIVATE KEY-----|\\s", "");
+    try {
+      return KeyFactory.getInstance("EC")
+          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(base64)));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException(file + " is not an EC key in PKCS #8 PEM form", e);
+    }
+  }
+
+  private static X509Certificate readCertificate(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      Certificate certificate = CertificateFactory.getInstance("X.509").generateCertificate(input);
-      return ((X509Certificate) certificate).getNotAfter().toInstant();
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     } catch (CertificateException e) {
       throw new IOException(file + " is not a PEM certificate", e);
     }
