@@ -29,9 +29,10 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
   private static final Duration CACHE_CREATION_TIMEOUT = Duration.ofMinutes(5);
 
   private static final List<String> SDK_LOAD =
-      List.of("--runs=3000", "--rate=2500", "--storm-runs=3000", "--storm-at=2s");
+      List.of("--prefix=sdk", "--runs=3000", "--rate=2500", "--storm-runs=3000", "--storm-at=2s");
   private static final List<String> HTTP_LOAD =
       List.of(
+          "--prefix=http",
           "--runs=1000",
           "--rate=750",
           "--interface=http",
