@@ -208,6 +208,9 @@ final class Applier implements Replica {
     if (!followsCheckpoints() || reloadPending || applicableIndex < appliedIndex) {
       return;
     }
+    if (context.getNanoTime() - group.executeUntilNanos < 0) {
+      inbox.requireExecution(group.getLastIndex());
+    }
     Checkpoint next = inbox.findNext(appliedIndex);
     if (next != null && checkpoints.getIndex() < appliedIndex) {
       checkpoints.requestCheckpoint();

@@ -41,6 +41,9 @@ final class Group implements RaftHost, RaftLog {
 
   long sizeBytes;
 
+  /** Until this time the member executes every entry, also as a follower. */
+  long executeUntilNanos;
+
   private final HostContext context;
   private @Nullable RaftNode raft;
   private @Nullable Applier applier;
@@ -62,6 +65,7 @@ final class Group implements RaftHost, RaftLog {
     this.loader = new EntryLoader(context, log);
     this.storedIndex = log.getBaseIndex();
     this.flushedIndex = storedIndex;
+    this.executeUntilNanos = context.getNanoTime();
   }
 
   @Nullable RaftNode getRaft() {

@@ -11,6 +11,7 @@ import dev.mailrun.replication.proto.Split;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -260,6 +261,14 @@ public final class ReplicaHost implements ReplicaManager {
         groupId,
         (group, leader) ->
             ReplicaStatuses.isCaughtUp(group, nodeId) && leader.transferLeadership(nodeId));
+  }
+
+  @Override
+  public void executeLog(int groupId, Duration duration) {
+    Group group = context.groups.get(groupId);
+    if (group != null) {
+      group.executeUntilNanos = context.getNanoTime() + duration.toNanos();
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,12 @@ public interface ReplicaManager {
   boolean removeMember(int groupId, int nodeId);
 
   boolean transferLeadership(int groupId, int nodeId);
+
+  /**
+   * Makes the local follower execute the log for {@code duration}, instead of storing the leader's
+   * checkpoints. It then meets a transfer or a split with no backlog, and with its code compiled.
+   */
+  void executeLog(int groupId, Duration duration);
 
   /** Moves the slots from {@code splitSlot} on to a new group with the same members. */
   boolean splitGroup(int groupId, int splitSlot, int newGroupId);

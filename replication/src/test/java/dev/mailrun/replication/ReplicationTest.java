@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +25,30 @@ class ReplicationTest {
     assertThat(leader.host.getStatus(GROUP_ID).followers())
         .hasSize(2)
         .allMatch(ReplicaStatus.Follower::caughtUp);
+  }
+
+  @Test
+  void preparedFollowerExecutesEntriesWithoutWaitingForACheckpoint() {
+    cluster.waitForConvergence();
+    cluster.getNode(2).host.executeLog(GROUP_ID, Duration.ofSeconds(3));
+    long maxPreparedLag = 0;
+    long maxOtherLag = 0;
+
+    for (int round = 0; round < 40; round++) {
+      assertThat(cluster.propose(0)).isTrue();
+      cluster.runFor(20);
+      maxPreparedLag = Math.max(maxPreparedLag, getApplyLag(2));
+      maxOtherLag = Math.max(maxOtherLag, getApplyLag(3));
+    }
+
+    assertThat(maxPreparedLag).isZero();
+    assertThat(maxOtherLag).isGreaterThan(5);
+    cluster.waitForConvergence();
+  }
+
+  private long getApplyLag(int nodeId) {
+    ReplicaStatus status = cluster.getNode(nodeId).host.getStatus(GROUP_ID);
+    return status.commitIndex() - status.appliedIndex();
   }
 
   @Test

@@ -133,7 +133,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     if (passCount++ % PASSES_PER_TICK == 0) {
       tick();
     }
-    reconciler.reconcileLedGroups();
+    reconciler.reconcileGroups();
     schedulePass();
   }
 

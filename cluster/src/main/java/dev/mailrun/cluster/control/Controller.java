@@ -160,7 +160,7 @@ final class Controller {
     planning = true;
     environment.runBlocking(
         () -> Planner.plan(new Topology(input), observations),
-        plan -> finishRound(map, plan, observations.loadKnown()));
+        plan -> finishRound(map, plan, observations));
   }
 
   private Observations collectObservations() {
@@ -177,14 +177,15 @@ final class Controller {
         reports.getTickCount());
   }
 
-  private void finishRound(ClusterMap base, ClusterMap plan, boolean loadKnown) {
+  private void finishRound(ClusterMap base, ClusterMap plan, Observations observations) {
     planning = false;
     if (stopped || !canPropose() || history.getVersion() != base.getVersion()) {
       return;
     }
     if (!plan.equals(base)) {
       proposeMap(plan, () -> {});
-    } else if (loadKnown && reports.countReports() >= countLiveNodes(base)) {
+    } else if (observations.loadKnown()
+        && observations.freeBytesByNodeId().size() >= countLiveNodes(base)) {
       settledVersion = base.getVersion();
     }
   }

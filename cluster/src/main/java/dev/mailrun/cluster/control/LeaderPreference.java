@@ -4,6 +4,7 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,13 +14,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * Moves leadership to the preferred replica, without the controller. That replica asks for it,
  * because a new leader serves only after it has applied the log, and only it knows how far behind
- * it is. It asks for one group at a time, so that a cold JVM takes on load gradually.
+ * it is. It asks for one group at a time, so that a cold JVM takes on load gradually, and first
+ * executes that group's log for a while, since a follower's JVM may never have run a command.
  */
 final class LeaderPreference {
   /** Keeps a node that restarts repeatedly, or keeps losing the leadership, from taking it. */
   private static final int STABLE_TICKS = 3;
 
-  private static final int REQUEST_INTERVAL_TICKS = 2;
+  private static final int PREPARATION_TICKS = 2;
+  private static final int NO_GROUP = -1;
 
   /** A leader accepts no command during a transfer, so one that failed is not repeated soon. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -32,8 +35,9 @@ final class LeaderPreference {
   private final ControlChannel channel;
   private final Map<Integer, Transfer> transfersByGroupId = new HashMap<>();
   private Map<Integer, Progress> progressByGroupId = new HashMap<>();
+  private int preparedGroupId = NO_GROUP;
   private int ticksUntilRequest;
-  private int requestCount;
+  private int preparationCount;
 
   LeaderPreference(ControlContext context, ControlChannel channel) {
     this.context = context;
@@ -56,12 +60,33 @@ final class LeaderPreference {
     progressByGroupId = next;
     ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
     boolean canLead = context.clock().isAvailable() && !context.replicas().isReplaying();
-    if (ticksUntilRequest == 0 && !candidates.isEmpty() && canLead) {
-      ticksUntilRequest = REQUEST_INTERVAL_TICKS;
-      ReplicaStatus replica = candidates.get(Math.floorMod(requestCount++, candidates.size()));
-      channel.send(
-          replica.leaderNodeId(),
-          ControlMessage.newBuilder().setLeadershipRequestGroupId(replica.groupId()));
+    if (ticksUntilRequest == 0 && canLead) {
+      requestPreparedGroup(candidates);
+      prepareNextGroup(candidates);
+    }
+  }
+
+  /** Removes the prepared group from {@code candidates}, and asks for it if it was among them. */
+  private void requestPreparedGroup(List<ReplicaStatus> candidates) {
+    for (ReplicaStatus replica : candidates) {
+      if (replica.groupId() == preparedGroupId) {
+        channel.send(
+            replica.leaderNodeId(),
+            ControlMessage.newBuilder().setLeadershipRequestGroupId(preparedGroupId));
+      }
+    }
+    candidates.removeIf(replica -> replica.groupId() == preparedGroupId);
+    preparedGroupId = NO_GROUP;
+  }
+
+  private void prepareNextGroup(List<ReplicaStatus> candidates) {
+    if (!candidates.isEmpty()) {
+      preparedGroupId =
+          candidates.get(Math.floorMod(preparationCount++, candidates.size())).groupId();
+      ticksUntilRequest = PREPARATION_TICKS;
+      // The additional tick covers the transfer.
+      Duration duration = context.timeouts().reportInterval().multipliedBy(PREPARATION_TICKS + 1);
+      context.replicas().executeLog(preparedGroupId, duration);
     }
   }
 

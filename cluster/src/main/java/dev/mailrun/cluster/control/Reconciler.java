@@ -6,6 +6,9 @@ import dev.mailrun.cluster.wire.RemovalConfirmation;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Moves the local replicas toward the map. It keeps no progress: each pass compares the map with
@@ -19,6 +22,7 @@ final class Reconciler {
   private final ControlChannel channel;
   private final ReportRoute route;
   private final ReplicaManager replicas;
+  private Map<Integer, Long> splitNanoTimesByGroupId = new HashMap<>();
 
   Reconciler(ControlContext context, ControlChannel channel, ReportRoute route) {
     this.context = context;
@@ -27,20 +31,38 @@ final class Reconciler {
     this.replicas = context.replicas();
   }
 
-  /** Takes one step in each group that this node leads. */
-  void reconcileLedGroups() {
+  /** Takes one step in each group that this node leads, and prepares followers for splits. */
+  void reconcileGroups() {
+    Map<Integer, Long> splitTimes = new HashMap<>();
     for (ReplicaStatus replica : replicas.listReplicas()) {
       PartitionInfo group = context.getTopology().findGroup(replica.groupId());
-      if (group == null || replica.role() != ReplicaStatus.Role.LEADER) {
+      if (group == null) {
         continue;
       }
       if (replica.slots().endSlot() > group.getEndSlot()) {
-        splitGroup(group);
-      } else if (route.isMapCurrent()) {
+        splitTimes.put(group.getId(), advanceSplit(replica, group));
+      } else if (replica.role() == ReplicaStatus.Role.LEADER && route.isMapCurrent()) {
         Reconfiguration.chooseNext(replica, context.getNodeId(), Topology.getDesiredNodeIds(group))
             .ifPresent(step -> executeStep(group.getId(), step));
       }
     }
+    splitNanoTimesByGroupId = splitTimes;
+  }
+
+  /**
+   * The new half has no leader until a follower has executed the log up to the split, so the leader
+   * gives its followers one report interval to catch up. Returns when that interval ends.
+   */
+  private long advanceSplit(ReplicaStatus replica, PartitionInfo parent) {
+    Duration interval = context.timeouts().reportInterval();
+    long now = context.environment().loop().getNanoTime();
+    long splitTime = splitNanoTimesByGroupId.getOrDefault(parent.getId(), now + interval.toNanos());
+    if (replica.role() != ReplicaStatus.Role.LEADER) {
+      replicas.executeLog(parent.getId(), interval);
+    } else if (now - splitTime >= 0) {
+      splitGroup(parent);
+    }
+    return splitTime;
   }
 
   /** Asks about each local replica that the map does not assign to this node. */

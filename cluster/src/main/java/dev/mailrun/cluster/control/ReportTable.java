@@ -34,10 +34,6 @@ final class ReportTable {
     return reportsByNodeId.get(nodeId);
   }
 
-  int countReports() {
-    return reportsByNodeId.size();
-  }
-
   /** Returns, for each group, the report of the leader with the highest term. */
   Map<Integer, LeaderReport> indexLeaderReports() {
     Map<Integer, LeaderReport> leaders = new HashMap<>();
@@ -52,9 +48,11 @@ final class ReportTable {
     return leaders;
   }
 
+  /** Omits a node whose report preceded its first measurement. */
   Map<Integer, Long> indexFreeDiskBytes() {
     Map<Integer, Long> freeBytes = new HashMap<>();
     reportsByNodeId.forEach((nodeId, report) -> freeBytes.put(nodeId, report.getFreeDiskBytes()));
+    freeBytes.values().removeIf(bytes -> bytes == 0);
     return freeBytes;
   }
 }

@@ -39,6 +39,10 @@ final class PlannedNode {
     return alive && !leaving;
   }
 
+  boolean hasReported() {
+    return freeBytes >= 0;
+  }
+
   /** Requires room for the replica twice, for compaction, in the first 80% of the disk. */
   boolean hasRoomFor(PlannedGroup group) {
     return freeBytes - 2 * group.getSizeBytes() >= dataBytes / 4 && !group.members.contains(this);

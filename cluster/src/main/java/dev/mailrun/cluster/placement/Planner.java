@@ -13,8 +13,11 @@ public final class Planner {
     LeaderBalancer.replaceUnavailableLeaders(layout);
     new RepairPlanner(layout).plan();
     // Each step changes the weights that the next would balance. Moves precede splits, which cost
-    // CPU, so that the nodes of a growing cluster are relieved first.
+    // CPU, so that the nodes of a growing cluster are relieved first. A node that has just joined
+    // can
+    // receive no replica until it has reported.
     if (observations.loadKnown()
+        && layout.listServingNodes().stream().allMatch(PlannedNode::hasReported)
         && !new ReplicaBalancer(layout).plan(observations.round())
         && !SplitPlanner.plan(layout)) {
       LeaderBalancer.balanceLeaders(layout);

@@ -28,6 +28,7 @@ final class ClusterModel {
   final double[] slotLoads = new double[Slots.COUNT + 1];
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
+  final Set<Integer> silentNodeIds = new HashSet<>();
   final Set<Integer> stalledGroupIds = new HashSet<>();
   ClusterMap map;
   int moveCount;
@@ -93,6 +94,7 @@ final class ClusterModel {
     Map<Integer, Long> freeBytes = new HashMap<>();
     map.getNodesList()
         .forEach(n -> freeBytes.put(n.getId(), fullNodeIds.contains(n.getId()) ? 0 : 1L << 40));
+    freeBytes.keySet().removeAll(silentNodeIds);
     return Planner.plan(
         topology,
         new Observations(

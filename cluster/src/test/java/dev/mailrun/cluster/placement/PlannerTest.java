@@ -78,6 +78,19 @@ class PlannerTest {
   }
 
   @Example
+  void nothingIsSplitBeforeANewNodeHasReported() {
+    var cluster = new ClusterModel(3, 1, 3);
+    cluster.addNodes(1);
+    cluster.silentNodeIds.add(4);
+
+    assertThat(cluster.planRound()).isEqualTo(cluster.map);
+
+    cluster.silentNodeIds.clear();
+    cluster.runUntilIdle();
+    assertThat(cluster.map.getPartitionsCount()).isEqualTo(16);
+  }
+
+  @Example
   void oneHotRunCausesBoundedSplits() {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.slotLoads[77] = 1e9;
