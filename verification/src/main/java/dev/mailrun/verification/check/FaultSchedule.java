@@ -14,6 +14,7 @@ record FaultSchedule(List<Fault> faults) {
   static final long NO_LIMIT = Long.MAX_VALUE;
 
   private static final long RECOVERY_LIMIT_MILLIS = 5_000;
+  private static final long TASK_MOVE_LIMIT_MILLIS = 3_000;
   private static final long FAILOVER_LIMIT_MILLIS = 2_000;
   private static final long HEALTHY_DECISION_LIMIT_MILLIS = 1_000;
 
@@ -45,7 +46,8 @@ record FaultSchedule(List<Fault> faults) {
         switch (delay) {
           case SEND -> FAILOVER_LIMIT_MILLIS;
           case DECISION, CLOCK_LAG -> HEALTHY_DECISION_LIMIT_MILLIS;
-          case HANDLER, COMPLETION -> RECOVERY_LIMIT_MILLIS;
+          case HANDLER, COMPLETION ->
+              isWorkerFrozenAt(startMillis) ? TASK_MOVE_LIMIT_MILLIS : RECOVERY_LIMIT_MILLIS;
           case STORM_HANDLER -> NO_LIMIT;
         };
     if (allowedMillis == NO_LIMIT) {
@@ -74,8 +76,18 @@ record FaultSchedule(List<Fault> faults) {
       case MINORITY ->
           (delay == Delay.SEND ? fromEndMillis : fromStartMillis) + RECOVERY_LIMIT_MILLIS;
       case MAJORITY -> fromEndMillis + RECOVERY_LIMIT_MILLIS;
+      case WORKER -> 0;
       case WORKERS -> needsWorker ? fromEndMillis + RECOVERY_LIMIT_MILLIS : 0;
     };
+  }
+
+  private boolean isWorkerFrozenAt(long millis) {
+    return faults.stream()
+        .anyMatch(
+            f ->
+                f.scope() == Fault.Scope.WORKER
+                    && f.startMillis() <= millis
+                    && millis <= f.endMillis());
   }
 
   private static boolean hasEffectAt(Fault fault, long millis) {

@@ -3,6 +3,7 @@ package dev.mailrun.verification.faults;
 import static dev.mailrun.verification.trace.Fault.Scope.CRASH;
 import static dev.mailrun.verification.trace.Fault.Scope.MAJORITY;
 import static dev.mailrun.verification.trace.Fault.Scope.MINORITY;
+import static dev.mailrun.verification.trace.Fault.Scope.WORKER;
 import static dev.mailrun.verification.trace.Fault.Scope.WORKERS;
 
 import dev.mailrun.verification.trace.TrueTime;
@@ -235,7 +236,7 @@ public final class FaultRunner {
   private void pauseWorker() throws IOException, InterruptedException {
     ManagedProcess worker = workers.pickWorker(random);
     log.recordFault(
-        MINORITY,
+        WORKER,
         "pause-worker " + worker.getName(),
         () -> pauseProcesses(List.of(worker), DOWN_TIME));
   }

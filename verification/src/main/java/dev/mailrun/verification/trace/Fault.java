@@ -21,6 +21,8 @@ public record Fault(long startMillis, long endMillis, Scope scope, String descri
     MINORITY,
     /** Some runs had no healthy majority. */
     MAJORITY,
+    /** One worker was frozen, and others were running. */
+    WORKER,
     /** No worker was running. */
     WORKERS
   }
@@ -49,8 +51,8 @@ public record Fault(long startMillis, long endMillis, Scope scope, String descri
           fields[3]);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(
-          "A fault must be 'START_MILLIS END_MILLIS crash|minority|majority|workers description',"
-              + " but is: "
+          "A fault must be 'START_MILLIS END_MILLIS crash|minority|majority|worker|workers"
+              + " description', but is: "
               + line,
           e);
     }
