@@ -39,6 +39,9 @@ public final class RunHandle {
   /** The index entries of the last checkpoint; present exactly while the handle is dirty. */
   private @Nullable IndexEntries storedIndexEntries;
 
+  /** While the handle is dirty: the record of the last checkpoint, or null if there was none. */
+  private byte @Nullable [] storedRecord;
+
   private int storedCheckpointCount;
 
   int pinCount;
@@ -135,6 +138,7 @@ public final class RunHandle {
   void update(@Nullable Run updatedRun) {
     if (storedIndexEntries == null) {
       storedIndexEntries = requireNonNull(indexEntries);
+      storedRecord = encoded;
       cache.addDirty(this);
     }
     run = updatedRun;
@@ -159,13 +163,23 @@ public final class RunHandle {
   void drainWrites(WriteBatch batch) {
     getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
     encodeRun();
-    if (encoded == null) {
-      batch.delete(Table.RUNS, key);
-    } else {
-      batch.put(Table.RUNS, key, encoded);
-    }
+    writeRecord(batch);
+    storedRecord = null;
     storedIndexEntries = null;
     indexEntries = null;
+  }
+
+  private void writeRecord(WriteBatch batch) {
+    if (encoded == null) {
+      batch.delete(Table.RUNS, key);
+      return;
+    }
+    byte[] patch = storedRecord == null ? null : RecordPatches.createPatch(storedRecord, encoded);
+    if (patch == null) {
+      batch.put(Table.RUNS, key, encoded);
+    } else {
+      batch.patch(key, patch);
+    }
   }
 
   private void encodeRun() {

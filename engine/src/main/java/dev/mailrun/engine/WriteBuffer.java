@@ -46,7 +46,7 @@ final class WriteBuffer {
 
   /** Buffers a put, or a delete if {@code value} is null. */
   void write(Table table, byte[] key, byte @Nullable [] value) {
-    var mutation = new WriteBatch.Mutation(table, key, value);
+    var mutation = new WriteBatch.Mutation(table, key, value, false);
     WriteBatch.Mutation replaced = dirty.put(new ItemKey(table, key), mutation);
     dirtyBytes += estimateBytes(mutation) - (replaced == null ? 0 : estimateBytes(replaced));
   }

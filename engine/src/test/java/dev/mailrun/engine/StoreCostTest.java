@@ -50,6 +50,30 @@ class StoreCostTest {
   }
 
   @Test
+  void sendDoesNotWriteEarlierEventsAndStepsAgain() {
+    run.openWait(createWait("scan"));
+    for (int index = 0; index < 8; index++) {
+      evictAll();
+      run.send(createSend("scan", "r" + index).setPayload(createPayload("x".repeat(256))));
+      run.commit(createCommit(createStep("log", "y".repeat(100)), createEntry(createWait("scan"))));
+
+      assertThat(partition.writeCheckpoint().getSizeBytes()).isBetween(356L, 560L);
+    }
+  }
+
+  @Test
+  void changeThatBarelyGrowsTheRecordReplacesItsPatches() {
+    run.commit(createCommit().setStatusValue(createPayload("a".repeat(300))));
+    evictAll();
+
+    run.commit(createCommit().setStatusValue(createPayload("b".repeat(310))));
+
+    assertThat(partition.writeCheckpoint().getMutations())
+        .extracting(WriteBatch.Mutation::isPatch)
+        .containsExactly(false);
+  }
+
+  @Test
   void duplicateAndPrematureExpiryWriteNothing() {
     run.send("a", "r1");
     run.openWait(createWait("b").setTimeoutMs(10));

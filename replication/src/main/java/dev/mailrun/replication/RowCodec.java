@@ -22,6 +22,7 @@ final class RowCodec {
         Rows.Row.Builder row =
             Rows.Row.newBuilder()
                 .setTableFormatId(mutation.table().getFormatId())
+                .setIsPatch(mutation.isPatch())
                 .setKey(UnsafeByteOperations.unsafeWrap(mutation.key()));
         byte[] value = mutation.value();
         if (value != null) {
@@ -45,7 +46,9 @@ final class RowCodec {
     input.enableAliasing(true);
     try {
       for (Rows.Row row : Rows.parseFrom(input).getRowsList()) {
-        if (row.hasValue()) {
+        if (row.getIsPatch()) {
+          batch.patch(row.getKey().toByteArray(), row.getValue().toByteArray());
+        } else if (row.hasValue()) {
           batch.put(findTable(row), row.getKey().toByteArray(), row.getValue().toByteArray());
         } else {
           batch.delete(findTable(row), row.getKey().toByteArray());

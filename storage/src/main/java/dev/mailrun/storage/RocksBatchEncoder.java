@@ -1,6 +1,6 @@
 package dev.mailrun.storage;
 
-import com.google.protobuf.CodedOutputStream;
+import dev.mailrun.engine.store.Varints;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import java.nio.ByteBuffer;
@@ -16,6 +16,7 @@ final class RocksBatchEncoder {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final byte DELETE_TAG = 0x4;
   private static final byte PUT_TAG = 0x5;
+  private static final byte MERGE_TAG = 0x6;
 
   private RocksBatchEncoder() {}
 
@@ -31,39 +32,41 @@ final class RocksBatchEncoder {
     ByteBuffer buffer = ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
     buffer.putLong(0).putInt(mutations.size());
     for (Mutation mutation : mutations) {
-      byte[] value = mutation.value();
-      buffer.put(value == null ? DELETE_TAG : PUT_TAG);
-      putVarint(buffer, getFamilyId(mutation, familyIds));
-      putVarint(buffer, 1 + mutation.key().length);
-      buffer.put((byte) mutation.table().getFormatId()).put(mutation.key());
-      if (value != null) {
-        putVarint(buffer, value.length);
-        buffer.put(value);
-      }
+      writeMutation(buffer, mutation, familyIds);
     }
     return buffer.array();
+  }
+
+  private static void writeMutation(ByteBuffer buffer, Mutation mutation, int[] familyIds) {
+    byte[] value = mutation.value();
+    buffer.put(value == null ? DELETE_TAG : mutation.isPatch() ? MERGE_TAG : PUT_TAG);
+    Varints.write(buffer, getFamilyId(mutation, familyIds));
+    Varints.write(buffer, 1 + mutation.key().length);
+    buffer.put((byte) mutation.table().getFormatId()).put(mutation.key());
+    if (value != null) {
+      Varints.write(buffer, getStoredBytes(mutation, value));
+      if (mutation.table() == WriteBatch.PATCHED_TABLE) {
+        Varints.write(buffer, PatchChain.encodeHeader(value.length, mutation.isPatch()));
+      }
+      buffer.put(value);
+    }
   }
 
   private static int getEncodedBytes(Mutation mutation, int[] familyIds) {
     byte[] value = mutation.value();
     return 1
-        + CodedOutputStream.computeUInt32SizeNoTag(getFamilyId(mutation, familyIds))
-        + getPrefixedBytes(1 + mutation.key().length)
-        + (value == null ? 0 : getPrefixedBytes(value.length));
+        + Varints.getSize(getFamilyId(mutation, familyIds))
+        + Varints.getPrefixedSize(1 + mutation.key().length)
+        + (value == null ? 0 : Varints.getPrefixedSize(getStoredBytes(mutation, value)));
+  }
+
+  private static int getStoredBytes(Mutation mutation, byte[] value) {
+    return mutation.table() == WriteBatch.PATCHED_TABLE
+        ? Varints.getSize(PatchChain.encodeHeader(value.length, mutation.isPatch())) + value.length
+        : value.length;
   }
 
   private static int getFamilyId(Mutation mutation, int[] familyIds) {
     return familyIds[ColumnFamily.forTable(mutation.table()).ordinal()];
-  }
-
-  private static int getPrefixedBytes(int length) {
-    return CodedOutputStream.computeUInt32SizeNoTag(length) + length;
-  }
-
-  private static void putVarint(ByteBuffer buffer, int value) {
-    for (; value >= 0x80; value >>>= 7) {
-      buffer.put((byte) (value | 0x80));
-    }
-    buffer.put((byte) value);
   }
 }

@@ -64,7 +64,7 @@ final class RocksCursor implements KeyValueReader.Cursor {
   @Override
   public byte[] getValue() {
     checkPositioned();
-    return resource.call(iterator::value);
+    return PatchChain.decodeValue(table, resource.call(iterator::value));
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's configuration (journal/rocksdb-tuning.md), and the owner of its native objects. */
@@ -85,6 +86,7 @@ final class RocksOptions implements AutoCloseable {
     if (family == ColumnFamily.RECORDS) {
       // Most reads miss the memtable, and a miss in its skip list costs about 3 microseconds.
       options
+          .setMergeOperator(own(new StringAppendOperator("")))
           .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
           .setMemtableWholeKeyFiltering(true);
     }

@@ -151,7 +151,8 @@ public final class RocksStateStore implements StateStore {
 
   private byte @Nullable [] readValue(ReadOptions readOptions, Table table, byte[] key)
       throws RocksDBException {
-    return database.get(getFamily(table), readOptions, StoreKeys.encodeKey(table, key));
+    byte[] stored = database.get(getFamily(table), readOptions, StoreKeys.encodeKey(table, key));
+    return stored == null ? null : PatchChain.decodeValue(table, stored);
   }
 
   private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey) {

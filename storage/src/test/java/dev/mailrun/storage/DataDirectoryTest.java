@@ -72,9 +72,9 @@ class DataDirectoryTest {
   @Test
   void newerFormatIsRefused() {
     try (DataDirectory directory = DataDirectory.open(disk)) {
-      directory.write("format", ByteString.fromHex("00000002"));
+      directory.write("format", ByteString.fromHex("00000003"));
     }
-    assertThatThrownBy(() -> DataDirectory.open(disk)).hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> DataDirectory.open(disk)).hasMessageContaining("format version 3");
   }
 
   @Test

@@ -62,6 +62,24 @@ class RocksStateStoreTest extends StateStoreContract {
     }
   }
 
+  /** The stored value is missing, shorter than the patch's base, or as long but different. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 50, 100})
+  void patchOfAnotherValueIsCorruption(int storedBytes) {
+    WriteBatch batch = new WriteBatch();
+    if (storedBytes >= 0) {
+      batch.put(Table.RUNS, COUNTER_KEY, createBytes(storedBytes));
+    }
+    batch.patch(COUNTER_KEY, createAppendingPatch(createBytes(100), createBytes(10)));
+    try (StateStore store = openStore()) {
+      store.write(batch);
+      assertThatThrownBy(() -> store.get(Table.RUNS, COUNTER_KEY))
+          .isInstanceOf(CorruptionException.class);
+      assertThatThrownBy(() -> readAllValues(store.openCursor(Table.RUNS, END_KEY)))
+          .isInstanceOf(CorruptionException.class);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"CURRENT", "MANIFEST-.*", ".*\\.sst"})
   void missingFileIsCorruptionAndTheStoreCanBeDestroyed(String namePattern) {

@@ -15,7 +15,7 @@ public final class SortedMapStore implements KeyValueReader {
 
   public void write(WriteBatch batch) {
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
-      byte[] value = mutation.value();
+      byte[] value = mutation.computeValue(this);
       if (value == null) {
         getEntries(mutation.table()).remove(mutation.key());
       } else {

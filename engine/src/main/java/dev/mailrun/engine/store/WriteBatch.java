@@ -6,26 +6,42 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Puts and deletes that a store applies atomically and in order. The batch keeps the arrays. */
+/** Mutations that a store applies atomically and in order. The batch keeps the arrays. */
 public final class WriteBatch {
+  /** The only table whose values can be patched. */
+  public static final Table PATCHED_TABLE = Table.RUNS;
+
   private static final int SORT_PREFIX_BYTES = 3;
   private static final Comparator<Mutation> KEY_ORDER =
       (first, second) -> Arrays.compareUnsigned(first.key(), second.key());
 
-  /** A put, or a delete if {@code value} is null. */
+  /** A put, a {@link ValuePatch}, or a delete if {@code value} is null. */
   @SuppressWarnings("ArrayRecordComponent") // Copies would double the cost of a checkpoint.
-  public record Mutation(Table table, byte[] key, byte @Nullable [] value) {}
+  public record Mutation(Table table, byte[] key, byte @Nullable [] value, boolean isPatch) {
+    /** Returns the key's value after this mutation, for a store that holds whole values. */
+    public byte @Nullable [] computeValue(KeyValueReader store) {
+      return isPatch && value != null
+          ? ValuePatch.applyToStored(store.get(table, key), value)
+          : value;
+    }
+  }
 
   private final List<Mutation> mutations = new ArrayList<>();
   private long sizeBytes;
 
   public void put(Table table, byte[] key, byte[] value) {
-    mutations.add(new Mutation(table, key, value));
+    mutations.add(new Mutation(table, key, value, false));
     sizeBytes += key.length + value.length;
   }
 
+  /** Changes a value of {@link #PATCHED_TABLE}, which must be the base of {@code patch}. */
+  public void patch(byte[] key, byte[] patch) {
+    mutations.add(new Mutation(PATCHED_TABLE, key, patch, true));
+    sizeBytes += key.length + patch.length;
+  }
+
   public void delete(Table table, byte[] key) {
-    mutations.add(new Mutation(table, key, null));
+    mutations.add(new Mutation(table, key, null, false));
     sizeBytes += key.length;
   }
 

@@ -1,0 +1,92 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import dev.mailrun.engine.store.ValuePatch;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes a run record that has grown as a patch of its stored version, so that a send does not
+ * write the earlier events and history entries again (journal/run-record.md).
+ */
+final class RecordPatches {
+  private RecordPatches() {}
+
+  /**
+   * Returns the patch from {@code stored} to {@code current}, or null if the whole record should be
+   * written. The store keeps every patch since the last whole record, so a patch may be at most 1.5
+   * times the growth. That bounds the stored bytes to 1.5 times the record, without any count.
+   */
+  static byte @Nullable [] createPatch(byte[] stored, byte[] current) {
+    int growthBytes = current.length - stored.length;
+    if (growthBytes <= 0) {
+      return null;
+    }
+    byte[] patch = compareFields(stored, current);
+    return patch.length <= growthBytes + growthBytes / 2 && patch.length < current.length
+        ? patch
+        : null;
+  }
+
+  /** Copies the unchanged start of each top-level field, which covers the old items of a list. */
+  private static byte[] compareFields(byte[] stored, byte[] current) {
+    var patch = new ValuePatch.Builder(current);
+    var storedField = new FieldCursor(stored);
+    var currentField = new FieldCursor(current);
+    while (storedField.isValid() && currentField.isValid()) {
+      int order = Integer.compare(storedField.tag, currentField.tag);
+      if (order == 0) {
+        int storedStart = storedField.contentStart;
+        int currentStart = currentField.contentStart;
+        int mismatch =
+            Arrays.mismatch(
+                stored, storedStart, storedField.end, current, currentStart, currentField.end);
+        patch.addCopy(
+            currentStart, storedStart, mismatch < 0 ? currentField.end - currentStart : mismatch);
+      }
+      if (order <= 0) {
+        storedField.advance();
+      }
+      if (order >= 0) {
+        currentField.advance();
+      }
+    }
+    return patch.build();
+  }
+
+  /** A position on one top-level field of an encoded record. Fields are ordered by their tags. */
+  private static final class FieldCursor {
+    private final CodedInputStream input;
+    int tag;
+    int contentStart;
+    int end;
+
+    FieldCursor(byte[] record) {
+      this.input = CodedInputStream.newInstance(record);
+      advance();
+    }
+
+    boolean isValid() {
+      return tag != 0;
+    }
+
+    void advance() {
+      try {
+        tag = input.readTag();
+        contentStart = input.getTotalBytesRead();
+        if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+          int length = input.readRawVarint32();
+          contentStart = input.getTotalBytesRead();
+          input.skipRawBytes(length);
+        } else if (isValid()) {
+          input.skipField(tag);
+        }
+        end = input.getTotalBytesRead();
+      } catch (IOException e) {
+        throw new IllegalStateException("A run record is malformed at offset " + end, e);
+      }
+    }
+  }
+}
