@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.ValuePatch;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.engine.store.ValuePatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -46,8 +46,8 @@ public final class ValuePatch {
 
   private static void copyLiteral(ByteBuffer patch, ByteBuffer result) {
     int length = Varints.read(patch);
-    patch.get(result.array(), result.position(), length);
-    result.position(result.position() + length);
+    result.put(patch.slice(patch.position(), length));
+    patch.position(patch.position() + length);
   }
 
   private static int computeChecksum(byte[] value) {
