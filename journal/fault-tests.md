@@ -36,6 +36,16 @@ observation carries a digest of the results so far, and that must match the hist
   accepts either. The same review confirmed the race, and found one loss: no test now proves that
   a read by itself halts the node.
 
+- **The recorder measured its own cold start.** Against warm servers, its 8 cores were 90 to 98% busy
+  for the first 10 to 25 s, while it compiled its code and opened its TLS connections. Sends took up
+  to 2.5 s (M4) and 3.9 s (M5) then; in M5 the servers were 45 to 85% busy. `--ramp-up` raises the rate
+  over that time and exempts nothing. A model that had not written it accepted it, on three
+  conditions: the 30 minutes come after the ramp-up, `verify faults` still runs without one, and the
+  failed runs stay listed here. Cold servers still meet the full load after each restart of all nodes.
+- **One waiting health check overstated a restart.** A node serves the newest TLS handshake first, so
+  in M3 a check that connected once got its answer up to 8 s after the port had opened. That moved the
+  end of the fault, and with it the limit. Later runs try a new connection every 0.25 s.
+
 ## Runs on one machine
 
 Three nodes. The machine was shared with builds and benchmarks, at a load average of 13 to 80 on 32
