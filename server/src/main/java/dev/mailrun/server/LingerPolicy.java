@@ -16,6 +16,11 @@ final class LingerPolicy {
   private static final double MIN_COMMANDS_PER_SECOND = 800;
   private static final double FULL_COMMANDS_PER_SECOND = 6_000;
 
+  /**
+   * Most input has no effect before the next turn, so a wake-up for each packet would be wasted.
+   */
+  private static final int POLLS_PER_TURN = 3;
+
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final LongSupplier commandCount;
@@ -43,6 +48,8 @@ final class LingerPolicy {
     double load =
         (commandsPerSecond - MIN_COMMANDS_PER_SECOND)
             / (FULL_COMMANDS_PER_SECOND - MIN_COMMANDS_PER_SECOND);
-    turns.setLingerNanos((long) ((double) maxLingerNanos * Math.clamp(load, 0, 1)));
+    long lingerNanos = (long) ((double) maxLingerNanos * Math.clamp(load, 0, 1));
+    turns.setLingerNanos(lingerNanos);
+    loop.setPollIntervalNanos(lingerNanos / POLLS_PER_TURN);
   }
 }

@@ -202,7 +202,8 @@ public final class Node {
             config.member().clientAddress(),
             localService::createSession);
     return new ClusterClient(
-        new NodeConnection.Context(environment.loop(), network, FrameBatcher.attachTo(turns)),
+        new NodeConnection.Context(
+            environment.loop(), network, FrameBatcher.createForwarding(turns)),
         environment.random(),
         new ClusterClient.Settings(
             List.of(),

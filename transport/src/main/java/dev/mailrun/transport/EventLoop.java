@@ -13,6 +13,13 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} on the loop after at least {@code delayNanos}. */
   ScheduledTask schedule(long delayNanos, Runnable task);
 
+  /**
+   * Lets the loop delay input and the tasks of other threads by up to {@code intervalNanos}, in
+   * order to handle them in one wake-up. Scheduled tasks are not delayed. A loop on virtual time
+   * has no wake-ups to save.
+   */
+  default void setPollIntervalNanos(long intervalNanos) {}
+
   /** A task that has been scheduled. */
   interface ScheduledTask {
     void cancel();

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.transport.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -17,7 +16,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
@@ -29,25 +27,18 @@ import java.util.function.Consumer;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  /** How long tasks from other threads may run before the loop polls its sockets again. */
-  private static final long TASK_QUANTUM_MILLIS = 2;
-
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  private final SingleThreadIoEventLoop loop;
+  private final CoalescingIoLoop loop;
   private final Consumer<Throwable> failureHandler;
 
   /** {@code failureHandler} receives, on the loop, what a task or a connection handler throws. */
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     this.loop =
-        new SingleThreadIoEventLoop(
-            null,
+        new CoalescingIoLoop(
             new DefaultThreadFactory(threadName, true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Returns the group for Netty bootstraps whose channels share this thread. */
@@ -99,6 +90,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     Future<?> future = loop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void setPollIntervalNanos(long intervalNanos) {
+    loop.setPollIntervalNanos(intervalNanos);
   }
 
   void runGuarded(Runnable task) {

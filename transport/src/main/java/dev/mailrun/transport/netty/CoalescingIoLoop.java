@@ -1,0 +1,45 @@
+package dev.mailrun.transport.netty;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A Netty loop with a minimum interval between polls of its sockets. Within the interval the thread
+ * is parked instead of blocked in the selector, so neither a packet nor a task of another thread
+ * wakes it, and their senders make no wake-up call. See journal/http-server.md.
+ */
+final class CoalescingIoLoop extends SingleThreadIoEventLoop {
+  /** How long tasks from other threads may run before the loop polls its sockets again. */
+  private static final long TASK_QUANTUM_MILLIS = 2;
+
+  private long pollIntervalNanos;
+  private long lastPollNanos = System.nanoTime();
+
+  CoalescingIoLoop(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
+    super(
+        null,
+        threadFactory,
+        ioHandlerFactory,
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MILLIS);
+  }
+
+  /** Must be called on the loop. */
+  void setPollIntervalNanos(long intervalNanos) {
+    pollIntervalNanos = intervalNanos;
+  }
+
+  @Override
+  protected int runIo() {
+    long remainingNanos = lastPollNanos + pollIntervalNanos - System.nanoTime();
+    if (remainingNanos > 0 && !hasTasks()) {
+      LockSupport.parkNanos(Math.min(remainingNanos, deadlineNanos() - ticker().nanoTime()));
+    }
+    lastPollNanos = System.nanoTime();
+    return super.runIo();
+  }
+}
