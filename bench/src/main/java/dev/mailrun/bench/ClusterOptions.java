@@ -4,11 +4,9 @@ import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.transport.netty.Addresses;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say how to reach the cluster. */
@@ -34,19 +32,7 @@ final class ClusterOptions {
           "HTTP ports, for sends and server CPU (default: one below each of --addresses).")
   List<String> httpAddresses = new ArrayList<>();
 
-  @Option(
-      names = "--token-file",
-      paramLabel = "FILE",
-      defaultValue = "${env:MAILRUN_TOKEN_FILE}",
-      description = "The file with the access token (or MAILRUN_TOKEN_FILE, or MAILRUN_TOKEN).")
-  @Nullable Path tokenFile;
-
-  @Option(
-      names = "--ca-file",
-      paramLabel = "FILE",
-      defaultValue = "${env:MAILRUN_CA_FILE}",
-      description = "The cluster's CA certificate, for TLS (or MAILRUN_CA_FILE).")
-  @Nullable Path caFile;
+  @Mixin AccessOptions access = new AccessOptions();
 
   @Option(
       names = "--interface",
@@ -81,7 +67,7 @@ final class ClusterOptions {
   List<Long> workerPids = new ArrayList<>();
 
   MailrunClient createClient() throws IOException {
-    return MailrunClient.builder(new ConnectionOptions(addresses, readToken(), caFile))
+    return MailrunClient.builder(new ConnectionOptions(addresses, access.readToken(), access.getCaFile()))
         .callbackExecutor(Runnable::run)
         .build();
   }
@@ -91,17 +77,11 @@ final class ClusterOptions {
         httpAddresses.isEmpty()
             ? addresses.stream().map(ClusterOptions::deriveHttpAddress).toList()
             : httpAddresses;
-    return new ConnectionOptions(targets, readToken(), caFile);
+    return new ConnectionOptions(targets, access.readToken(), access.getCaFile());
   }
 
   private static String deriveHttpAddress(String clientAddress) {
     int clientPort = Addresses.parse(clientAddress).getPort();
     return clientAddress.substring(0, clientAddress.lastIndexOf(':') + 1) + (clientPort - 1);
-  }
-
-  private String readToken() throws IOException {
-    return tokenFile != null
-        ? Files.readString(tokenFile).strip()
-        : System.getenv().getOrDefault("MAILRUN_TOKEN", "").strip();
   }
 }

@@ -1,7 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mailrun.cli.AccessOptions;
+import dev.mailrun.bench.AccessOptions;
 import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.Terminal;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.AccessOptions;
+import dev.mailrun.bench.AccessOptions;
 import dev.mailrun.cli.ExitCode;
 import dev.mailrun.examples.ExampleWorkflows;
 import dev.mailrun.sdk.ConnectionOptions;

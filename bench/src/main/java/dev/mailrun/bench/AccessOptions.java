@@ -1,4 +1,4 @@
-package dev.mailrun.cli;
+package dev.mailrun.bench;
 
 import java.io.IOException;
 import java.nio.file.Files;
