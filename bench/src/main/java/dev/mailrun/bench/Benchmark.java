@@ -56,6 +56,7 @@ final class Benchmark {
   private final LoadPlan plan;
   private final Workload workload;
   private final ShipmentLedger ledger;
+  private final Sender sender;
   private final Dispatcher dispatcher;
   private final ShipmentPopulation shipments;
   private final TrackingPopulation trackingRuns;
@@ -64,10 +65,12 @@ final class Benchmark {
   private final int liveRunCount;
   private final int stormRunCount;
   private final List<StormMeter> stormMeters = new ArrayList<>();
+  private long warmupQueuedCount;
 
   Benchmark(Context context, LoadOptions options, Sender sender) {
     this.context = context;
     this.options = options;
+    this.sender = sender;
     plan = options.createPlan();
     workload = options.createWorkload();
     liveRunCount = options.computeShare(options.liveRunCount);
@@ -179,6 +182,7 @@ final class Benchmark {
         second -> {
           if (second == plan.warmupSeconds()) {
             meters.forEach(CpuMeter::start);
+            warmupQueuedCount = sender.getQueuedCount();
           } else if (second == cpuEndSecond) {
             meters.forEach(CpuMeter::stop);
           }
@@ -189,6 +193,7 @@ final class Benchmark {
     context.summary.addMaximum("cpu.workers", workerCpu.getUsedMicros());
     context.summary.addCount("cpu.generator", generatorCpu.getUsedMicros());
     context.summary.addCount("unknownAttempts", dispatcher.getUnknownCount());
+    context.summary.addCount("queuedForConnection", sender.getQueuedCount() - warmupQueuedCount);
   }
 
   private void printLoadProgress(int second, int openCount) {

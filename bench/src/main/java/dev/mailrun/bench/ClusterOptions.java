@@ -44,7 +44,7 @@ final class ClusterOptions {
       names = "--http-connections",
       paramLabel = "N",
       description = "The most HTTP connections, over all nodes (default: ${DEFAULT-VALUE}).")
-  int httpConnectionCount = 2_048;
+  int httpConnectionCount = 8_192;
 
   @Option(
       names = "--http-threads",
@@ -67,7 +67,8 @@ final class ClusterOptions {
   List<Long> workerPids = new ArrayList<>();
 
   MailrunClient createClient() throws IOException {
-    return MailrunClient.builder(new ConnectionOptions(addresses, access.readToken(), access.getCaFile()))
+    return MailrunClient.builder(
+            new ConnectionOptions(addresses, access.readToken(), access.getCaFile()))
         .callbackExecutor(Runnable::run)
         .build();
   }

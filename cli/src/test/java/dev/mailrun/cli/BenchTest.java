@@ -75,6 +75,14 @@ class BenchTest {
     assertThat(report.at("/check/runs").asLong()).isGreaterThan(100);
     assertThat(report.at("/check/timeouts").asLong()).isPositive();
     assertThat(report.at("/hotRun/acked").asLong()).isPositive();
+    assertThat(report.at("/sends/queuedForConnection").asLong(-1)).isZero();
+  }
+
+  @Test
+  void reportsSendsThatWaitedForAConnection() throws Exception {
+    var result = runBench("--interface=http", "--http-threads=1", "--http-connections=1");
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(result.json().at("/sends/queuedForConnection").asLong()).isPositive();
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1 keep-alive connections to one node on one loop, with one request at a time on each. */
@@ -38,10 +39,13 @@ final class HttpConnectionPool {
 
   private final NettyEventLoop loop;
   private final FixedChannelPool pool;
+  private final int maxConnections;
+  private final LongAdder queuedCount = new LongAdder();
 
   HttpConnectionPool(
       NettyEventLoop loop, String address, @Nullable SslContext sslContext, int maxConnections) {
     this.loop = loop;
+    this.maxConnections = maxConnections;
     InetSocketAddress target = Addresses.parse(address);
     Bootstrap bootstrap =
         new Bootstrap()
@@ -79,10 +83,18 @@ final class HttpConnectionPool {
     var reply = new CompletableFuture<Reply>();
     loop.execute(
         () -> {
+          if (pool.acquiredChannelCount() >= maxConnections) {
+            queuedCount.increment();
+          }
           Future<Channel> acquisition = pool.acquire();
           acquisition.addListener(_ -> writeRequest(acquisition, request, reply));
         });
     return reply;
+  }
+
+  /** Returns the number of requests that found every permitted connection in use. */
+  long getQueuedCount() {
+    return queuedCount.sum();
   }
 
   private static void writeRequest(

@@ -87,6 +87,14 @@ public final class HttpSender implements Sender, AutoCloseable {
         .handle((reply, failure) -> failure == null ? parseReply(reply) : refuse(node, failure));
   }
 
+  @Override
+  public long getQueuedCount() {
+    return nodes.stream()
+        .flatMap(node -> node.pools.stream())
+        .mapToLong(HttpConnectionPool::getQueuedCount)
+        .sum();
+  }
+
   /** Requests {@code path} from every node, and returns the bodies in the order of the nodes. */
   public List<CompletableFuture<String>> fetchFromAllNodes(String path) {
     return nodes.stream()

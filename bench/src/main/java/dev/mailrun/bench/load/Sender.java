@@ -10,6 +10,11 @@ public interface Sender {
   /** The future fails if the outcome is unknown. It completes on an I/O thread. */
   CompletableFuture<SendResult> send(Event.Content content);
 
+  /** Returns the number of sends so far that waited in this process for a free connection. */
+  default long getQueuedCount() {
+    return 0;
+  }
+
   static Sender usingSdk(MailrunClient client) {
     return content ->
         client.sendAsync(

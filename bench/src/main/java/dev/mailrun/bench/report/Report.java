@@ -95,6 +95,7 @@ public final class Report {
             .put("skipped", skippedCount);
     if (prefix.isEmpty()) {
       counts.put("unknownAttempts", summary.getCount("unknownAttempts"));
+      counts.put("queuedForConnection", summary.getCount("queuedForConnection"));
     }
     String refusalPrefix = prefix + Summary.REFUSAL_PREFIX;
     data.counts()
