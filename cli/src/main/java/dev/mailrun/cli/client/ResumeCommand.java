@@ -3,6 +3,8 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,6 +13,9 @@ import picocli.CommandLine.Parameters;
 /** {@code mailrun resume}. */
 @Command(description = "Retry one parked run, or all of them.")
 public final class ResumeCommand extends ClientCommand {
+  /** The runs of one page are resumed at the same time, on one connection each. */
+  private static final int PAGE_SIZE = 64;
+
   @Parameters(arity = "0..1", paramLabel = "RUN_ID")
   private @Nullable String runId;
 
@@ -43,14 +48,16 @@ public final class ResumeCommand extends ClientCommand {
     ApiRequest listing =
         ApiRequest.of("GET", "v1", "runs")
             .withParameter("status", "parked")
+            .withParameter("pageSize", PAGE_SIZE)
             .withParameter("workflow", workflow);
     long runCount = 0;
     String pageToken = null;
     do {
       JsonNode page = client.call(listing.withParameter("pageToken", pageToken));
-      for (JsonNode run : page.path("runs")) {
-        runCount += resumeIfOpen(client, run.path("runId").asText()) ? 1 : 0;
-      }
+      List<String> runIds =
+          page.path("runs").valueStream().map(run -> run.path("runId").asText()).toList();
+      List<Boolean> resumed = ParallelCalls.runForEach(runIds, id -> resumeIfOpen(client, id));
+      runCount += Collections.frequency(resumed, true);
       pageToken = page.path("nextPageToken").textValue();
     } while (pageToken != null);
     return runCount;
