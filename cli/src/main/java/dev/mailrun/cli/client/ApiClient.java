@@ -19,6 +19,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -28,6 +29,10 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
@@ -65,27 +70,33 @@ public final class ApiClient implements AutoCloseable {
   private final HttpClient http;
   private final List<String> urls;
   private final String token;
+  private final Duration responseTimeout;
 
   /** {@code token} may be empty. Without {@code caFile}, HTTPS trusts the system's CAs. */
   public ApiClient(List<String> urls, String token, @Nullable Path caFile) throws IOException {
-    this(createHttpClient(caFile), urls.stream().map(ApiClient::checkUrl).toList(), token);
+    this(
+        createHttpClient(caFile),
+        urls.stream().map(ApiClient::checkUrl).toList(),
+        token,
+        RESPONSE_TIMEOUT);
   }
 
-  private ApiClient(HttpClient http, List<String> urls, String token) {
+  ApiClient(HttpClient http, List<String> urls, String token, Duration responseTimeout) {
     this.http = http;
     this.urls = urls;
     this.token = token;
+    this.responseTimeout = responseTimeout;
   }
 
   /** Returns a client for the URL at {@code index} alone. */
   public ApiClient selectNode(int index) {
-    return new ApiClient(http, List.of(urls.get(index)), token);
+    return new ApiClient(http, List.of(urls.get(index)), token, responseTimeout);
   }
 
   /** Returns a client for the node at {@code host:port}, with the scheme of the first URL. */
   ApiClient selectAddress(String address) {
     String scheme = URI.create(urls.getFirst()).getScheme();
-    return new ApiClient(http, List.of(checkUrl(scheme + "://" + address)), token);
+    return new ApiClient(http, List.of(checkUrl(scheme + "://" + address)), token, responseTimeout);
   }
 
   /** Returns the JSON body of a successful answer, or throws an {@link ApiException}. */
@@ -97,8 +108,7 @@ public final class ApiClient implements AutoCloseable {
     var failures = new ArrayList<String>();
     for (String url : urls) {
       try {
-        return checkResponse(
-            http.send(createRequest(url, request), HttpResponse.BodyHandlers.ofByteArray()));
+        return checkResponse(sendRequest(url, request));
       } catch (ConnectException | HttpConnectTimeoutException e) {
         failures.add(url);
       } catch (SSLHandshakeException e) {
@@ -138,12 +148,28 @@ public final class ApiClient implements AutoCloseable {
     }
   }
 
+  /** {@link HttpRequest#timeout} is not used, because it ends when the response's head arrives. */
+  private HttpResponse<byte[]> sendRequest(String url, ApiRequest request)
+      throws IOException, InterruptedException {
+    Duration timeout = responseTimeout.plus(request.serverWait());
+    Future<HttpResponse<byte[]>> response =
+        http.sendAsync(createRequest(url, request), HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new HttpTimeoutException("timed out after " + timeout.toSeconds() + " s");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } finally {
+      response.cancel(true);
+    }
+  }
+
   private HttpRequest createRequest(String url, ApiRequest request) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(url + request.target()))
             .method(request.method(), request.body())
-            .header("Content-Type", request.contentType())
-            .timeout(RESPONSE_TIMEOUT.plus(request.serverWait()));
+            .header("Content-Type", request.contentType());
     if (!token.isEmpty()) {
       builder.header("Authorization", "Bearer " + token);
     }

@@ -1,0 +1,102 @@
+package dev.mailrun.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.mailrun.cli.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the CLI's client against a server with scripted answers. */
+@Timeout(60)
+class ApiClientTest {
+  private HttpServer server;
+  private String url;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.start();
+    url = "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  private static void sendJson(HttpExchange exchange, int status, String body) throws IOException {
+    String contentType = status < 300 ? "application/json" : "application/problem+json";
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+    exchange.close();
+  }
+
+  private static String formatRuns(String... runIds) {
+    return Stream.of(runIds)
+        .map("{\"runId\":\"%s\"}"::formatted)
+        .collect(joining(",", "\"runs\":[", "]"));
+  }
+
+  @Test
+  void timesOutIfTheBodyOfAResponseStalls() {
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 100);
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+        });
+    try (var client =
+        new ApiClient(HttpClient.newHttpClient(), List.of(url), "", Duration.ofSeconds(2))) {
+      assertThatThrownBy(() -> client.call(ApiRequest.of("POST", "v1", "runs", "a", "cancel")))
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN))
+          .hasMessageContaining("timed out after 2 s");
+    }
+  }
+
+  @Test
+  void resumesTheRunsOfAPageConcurrentlyAndSkipsClosedOnes() {
+    server.createContext(
+        "/v1/runs",
+        exchange ->
+            sendJson(
+                exchange,
+                200,
+                exchange.getRequestURI().getQuery().contains("pageToken=second")
+                    ? "{" + formatRuns("c", "closed") + "}"
+                    : "{" + formatRuns("a", "b") + ",\"nextPageToken\":\"second\"}"));
+    var openRequests = new ArrayList<HttpExchange>();
+    server.createContext(
+        "/v1/runs/",
+        exchange -> {
+          openRequests.add(exchange);
+          if (openRequests.size() == 2) {
+            for (HttpExchange request : openRequests) {
+              boolean closed = request.getRequestURI().getPath().equals("/v1/runs/closed/resume");
+              sendJson(request, closed ? 409 : 200, closed ? "{\"code\":\"run_closed\"}" : "{}");
+            }
+            openRequests.clear();
+          }
+        });
+    var result = TestCluster.runInProcess("resume", "--all", "--url=" + url);
+    assertThat(result.output()).as(result.error()).isEqualToIgnoringNewLines("Resumed runs: 3");
+  }
+}
