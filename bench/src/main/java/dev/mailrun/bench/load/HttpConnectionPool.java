@@ -1,7 +1,6 @@
 package dev.mailrun.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.transport.netty.Addresses;
 import dev.mailrun.transport.netty.NettyEventLoop;
@@ -19,7 +18,8 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -35,7 +35,9 @@ final class HttpConnectionPool {
 
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-  private static final int READ_TIMEOUT_SECONDS = 20;
+
+  /** Counts from the last read or write, so a request on a long-idle connection gets all of it. */
+  private static final int IDLE_TIMEOUT_SECONDS = 20;
 
   private final NettyEventLoop loop;
   private final FixedChannelPool pool;
@@ -72,7 +74,7 @@ final class HttpConnectionPool {
     channel
         .pipeline()
         .addLast(
-            new ReadTimeoutHandler(READ_TIMEOUT_SECONDS, SECONDS),
+            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
             new HttpClientCodec(),
             new HttpObjectAggregator(MAX_REPLY_BYTES),
             new ReplyHandler());
@@ -120,6 +122,13 @@ final class HttpConnectionPool {
       CompletableFuture<Reply> reply = releaseChannel(context);
       if (reply != null) {
         reply.complete(new Reply(response.status().code(), response.content().toString(UTF_8)));
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof IdleStateEvent) {
+        exceptionCaught(context, new IOException("No reply within " + IDLE_TIMEOUT_SECONDS + " s"));
       }
     }
 
