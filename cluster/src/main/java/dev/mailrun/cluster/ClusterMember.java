@@ -27,7 +27,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,7 @@ public final class ClusterMember {
   private final AddressBook addressBook;
   private final Joiner joiner;
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
-  private IntToLongFunction commandCounter = _ -> 0;
+  private LoadSource loadSource = _ -> 0;
   private @Nullable Topology topology;
   private @Nullable JoinedMember joined;
   private @Nullable Closeable listener;
@@ -152,9 +151,8 @@ public final class ClusterMember {
     return messenger.getConnectionCount();
   }
 
-  /** Sets the source of load: the cumulative command count of a partition, which may restart. */
-  public void setCommandCounter(IntToLongFunction newCommandCounter) {
-    commandCounter = newCommandCounter;
+  public void setLoadSource(LoadSource newLoadSource) {
+    loadSource = newLoadSource;
   }
 
   /** Hands over every leadership, closes the peer port, and runs {@code onStopped} on the loop. */
@@ -200,7 +198,7 @@ public final class ClusterMember {
                 environment,
                 store,
                 messenger,
-                partitionId -> commandCounter.applyAsLong(partitionId),
+                () -> loadSource,
                 this::installTopology),
             storedTopology,
             replicaManagerFactory,

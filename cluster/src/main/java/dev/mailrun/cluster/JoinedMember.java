@@ -19,7 +19,7 @@ import dev.mailrun.replication.StateMachine;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ final class JoinedMember {
       MemberEnvironment environment,
       MembershipStore store,
       ConnectionMessenger messenger,
-      IntToLongFunction commandCounter,
+      Supplier<LoadSource> loadSource,
       Consumer<Topology> onTopology) {}
 
   private final Context context;
@@ -87,7 +87,7 @@ final class JoinedMember {
                 clock,
                 history,
                 replicas,
-                context.commandCounter()),
+                context.loadSource()),
             controllerHost);
   }
 

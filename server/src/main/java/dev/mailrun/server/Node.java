@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.ClusterMap;
@@ -66,6 +67,7 @@ public final class Node {
     partitions = new Partitions(context, config.resources().runCacheBytes());
     context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
     member = createMember(partitions);
+    member.setLoadSource(new PartitionLoads(partitions, context.metrics()));
     var dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     clientService =
@@ -98,7 +100,6 @@ public final class Node {
     new IndexGauges(partitions).start();
     workerDiscovery.start();
     checkFreeDiskSpace();
-    member.setCommandCounter(partitions::getCommandCount);
     member.addMapListener(this::adoptMap);
     member.start();
     openClientPortAfterReplay(onServing);
@@ -234,5 +235,17 @@ public final class Node {
     freeDiskBytes = freeBytes;
     admission.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
     environment.loop().schedule(DISK_CHECK_PERIOD_NANOS, this::checkFreeDiskSpace);
+  }
+
+  private record PartitionLoads(Partitions partitions, NodeMetrics metrics) implements LoadSource {
+    @Override
+    public long getCommandCount(int partitionId) {
+      return partitions.getCommandCount(partitionId);
+    }
+
+    @Override
+    public long pollCommitLatencyMicros() {
+      return metrics.pollCommitLatencyMicros();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
@@ -8,13 +9,12 @@ import dev.mailrun.cluster.peer.ConnectionMessenger;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaManager;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /**
  * The parts of a member that the control plane works with.
  *
  * @param self this node as it is configured now, which the map may not reflect yet
- * @param commandCounter the cumulative command count of a local partition
  */
 public record ControlContext(
     NodeInfo self,
@@ -24,7 +24,7 @@ public record ControlContext(
     ClusterClock clock,
     MapHistory history,
     ReplicaManager replicas,
-    IntToLongFunction commandCounter) {
+    Supplier<LoadSource> loadSource) {
 
   int getNodeId() {
     return self.getId();

@@ -41,6 +41,7 @@ final class Controller {
   private final FailureDetector failureDetector;
   private final MoveTimer moveTimer;
   private final LoadTracker loads = new LoadTracker();
+  private final SlowNodeTracker slowNodes = new SlowNodeTracker();
   private final ReportTable reports = new ReportTable();
   private final Map<String, NodeInfo> applicantsByName = new TreeMap<>();
 
@@ -131,6 +132,7 @@ final class Controller {
     }
     reports.tick();
     loads.tick(getTopology(), reports.indexLeaderReports());
+    slowNodes.tick(reports.indexCommitLatencies());
     failureDetector.tick(machine.getMap());
     if (!machine.isProposalPending() && !planning && isWarmedUp()) {
       if (canPropose()) {
@@ -170,6 +172,7 @@ final class Controller {
     return new Observations(
         groups,
         loads.indexLoadRatios(),
+        slowNodes.indexLeaderPenalties(),
         reports.indexFreeDiskBytes(),
         failureDetector.findLostNodeIds(machine.getMap()),
         moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),

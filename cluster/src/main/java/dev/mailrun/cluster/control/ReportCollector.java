@@ -29,6 +29,7 @@ final class ReportCollector {
         NodeReport.newBuilder()
             .setNodeId(context.getNodeId())
             .setConnectionCount(context.messenger().getConnectionCount())
+            .setCommitLatencyMicros(context.loadSource().get().pollCommitLatencyMicros())
             .setFreeDiskBytes(freeDiskBytes);
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());
     if (listed != null
@@ -50,7 +51,7 @@ final class ReportCollector {
   }
 
   private CommandCount measureLoad(ReplicaStatus leader, GroupReport.Builder group) {
-    long count = context.commandCounter().applyAsLong(leader.groupId());
+    long count = context.loadSource().get().getCommandCount(leader.groupId());
     long now = context.environment().loop().getNanoTime();
     CommandCount previous = countsByGroupId.get(leader.groupId());
     if (previous != null

@@ -48,6 +48,17 @@ final class ReportTable {
     return leaders;
   }
 
+  /** Omits the nodes that have proposed nothing. */
+  Map<Integer, Long> indexCommitLatencies() {
+    Map<Integer, Long> latencies = new HashMap<>();
+    for (NodeReport report : reportsByNodeId.values()) {
+      if (report.getCommitLatencyMicros() > 0) {
+        latencies.put(report.getNodeId(), report.getCommitLatencyMicros());
+      }
+    }
+    return latencies;
+  }
+
   /** Omits a node whose report preceded its first measurement. */
   Map<Integer, Long> indexFreeDiskBytes() {
     Map<Integer, Long> freeBytes = new HashMap<>();

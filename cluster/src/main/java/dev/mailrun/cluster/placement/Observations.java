@@ -9,6 +9,7 @@ import java.util.Set;
  *
  * @param reportsByGroupId the groups that have a leader
  * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
+ * @param leaderPenaltiesByNodeId how many more partitions a slow node counts as leading
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
@@ -18,6 +19,7 @@ import java.util.Set;
 public record Observations(
     Map<Integer, GroupReport> reportsByGroupId,
     Map<Integer, Double> loadRatiosByPartitionId,
+    Map<Integer, Integer> leaderPenaltiesByNodeId,
     Map<Integer, Long> freeBytesByNodeId,
     Set<Integer> lostNodeIds,
     Set<Integer> stalledGroupIds,

@@ -30,6 +30,7 @@ final class ClusterModel {
   final Set<Integer> fullNodeIds = new HashSet<>();
   final Set<Integer> silentNodeIds = new HashSet<>();
   final Set<Integer> stalledGroupIds = new HashSet<>();
+  final Map<Integer, Integer> leaderPenalties = new HashMap<>();
   ClusterMap map;
   int moveCount;
   int roundCount;
@@ -98,7 +99,14 @@ final class ClusterModel {
     return Planner.plan(
         topology,
         new Observations(
-            reports, ratios, freeBytes, lostNodeIds, stalledGroupIds, true, roundCount++));
+            reports,
+            ratios,
+            leaderPenalties,
+            freeBytes,
+            lostNodeIds,
+            stalledGroupIds,
+            true,
+            roundCount++));
   }
 
   List<Integer> listServingNodeIds() {

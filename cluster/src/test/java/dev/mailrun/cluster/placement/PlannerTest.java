@@ -28,6 +28,23 @@ class PlannerTest {
     assertThat(cluster.planRound()).isEqualTo(cluster.map);
   }
 
+  @Example
+  void aSlowNodeGivesUpLeadershipsButNoReplicas() {
+    var cluster = new ClusterModel(12, 1, 3);
+
+    cluster.leaderPenalties.put(5, 3);
+    cluster.runUntilIdle();
+
+    assertThat(cluster.map.getPartitionsList())
+        .filteredOn(partition -> partition.getReplicaNodeIds(0) == 5)
+        .hasSize(2);
+    assertThat(cluster.moveCount).isZero();
+
+    cluster.leaderPenalties.clear();
+    cluster.runUntilIdle();
+    assertThat(cluster.computeLeaderImbalance()).isLessThan(0.07);
+  }
+
   @Property(tries = 40, seed = "1")
   void growingAndShrinkingEndsWithEvenLoad(
       @ForAll @IntRange(min = 1, max = 4) int initialPerZone,

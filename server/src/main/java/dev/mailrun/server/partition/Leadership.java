@@ -162,6 +162,7 @@ public final class Leadership {
     if (proposal != null) {
       long nowNanos = getContext().loop().getNanoTime();
       getPacer().recordEntry(proposal.callbacks().size(), proposal.proposedNanos(), nowNanos);
+      getContext().metrics().recordCommit(nowNanos - proposal.proposedNanos());
     }
     return proposal;
   }

@@ -189,7 +189,7 @@ class ControllerTest {
     var cluster = MemberCluster.form(1, 3, 1);
 
     for (MemberNode node : cluster.nodes) {
-      node.member.setCommandCounter(id -> id == 1 ? 10 * cluster.scheduler.getNowMillis() : 0);
+      node.member.setLoadSource(id -> id == 1 ? 10 * cluster.scheduler.getNowMillis() : 0);
     }
 
     cluster.waitUntil("a split", () -> cluster.getMap().getPartitions(1).getId() != 2);
@@ -209,7 +209,7 @@ class ControllerTest {
     long startMillis = cluster.scheduler.getNowMillis();
 
     for (MemberNode node : cluster.nodes) {
-      node.member.setCommandCounter(_ -> 10 * (cluster.scheduler.getNowMillis() - startMillis));
+      node.member.setLoadSource(_ -> 10 * (cluster.scheduler.getNowMillis() - startMillis));
     }
     cluster.runSeconds(60);
 
