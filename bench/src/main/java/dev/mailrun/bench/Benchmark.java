@@ -103,7 +103,6 @@ final class Benchmark {
     } else {
       try (var earlyChecker = new EarlyChecker(verifier, ledger, options.checkDelay)) {
         shipments.setFinishListener(earlyChecker::scheduleCheck);
-        ledger.getStorms().forEach(earlyChecker::scheduleStormChecks);
         generateLoad(clock, serverCpu, workerCpu);
       }
     }

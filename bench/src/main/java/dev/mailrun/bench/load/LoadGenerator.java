@@ -17,6 +17,9 @@ public final class LoadGenerator {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final long MAX_SLEEP_NANOS = 1_000_000;
 
+  /** Limits the wake-ups at high rates. The delay that it adds counts as latency. */
+  private static final long MIN_BATCH_INTERVAL_NANOS = 300_000;
+
   /** A duplicate repeats one of this many most recent unique sends. */
   private static final int RECENT_EVENT_COUNT = 1_000;
 
@@ -26,6 +29,7 @@ public final class LoadGenerator {
   private final ShipmentPopulation shipments;
   private final TrackingPopulation trackingRuns;
   private final SplittableRandom random;
+  private long lastSendNanos;
 
   public LoadGenerator(
       LoadPlan plan,
@@ -58,8 +62,11 @@ public final class LoadGenerator {
       if (nowNanos >= nextSecond * NANOS_PER_SECOND) {
         secondListener.accept(nextSecond++);
       }
-      long sleepNanos = Math.min(mainStream.dueNanos, hotStream.dueNanos) - clock.getElapsedNanos();
-      LockSupport.parkNanos(Math.min(sleepNanos, MAX_SLEEP_NANOS));
+      long wakeNanos =
+          Math.max(
+              Math.min(mainStream.dueNanos, hotStream.dueNanos),
+              lastSendNanos + MIN_BATCH_INTERVAL_NANOS);
+      LockSupport.parkNanos(Math.min(wakeNanos - clock.getElapsedNanos(), MAX_SLEEP_NANOS));
     }
   }
 
@@ -87,6 +94,7 @@ public final class LoadGenerator {
 
     void sendDueEvents(long nowNanos) {
       while (dueNanos <= nowNanos) {
+        lastSendNanos = nowNanos;
         sendEvent(dueNanos);
         scheduleNextSend();
       }
