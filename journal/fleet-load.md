@@ -44,10 +44,71 @@ cache outlived every young collection. The throughput collectors with a 16 MiB c
 **Heartbeats.** 600 workers at one ping every 400 ms are 1,500 pings a second for each node. They
 now ping once a second. The gain was not measured alone.
 
+## The steady state at full size
+
+The runs above left out most of the work: without `--steady-state`, few of 20M runs reach their third
+event in 10 minutes. With it, 40,000 sends/s also bring 11,000 starts, completions and purges a second.
+At 8770083 that saturated the cluster: 35,000 acks a second, with a p99 of 1 to 5 s. Each node's two
+cores went to these, in percent of one core, from `/proc` over 6 s:
+
+| Tunnel between VMs | Compaction | Event loop | Steal | Cold reads | Store writes and flushes | Idle |
+|---|---|---|---|---|---|---|
+| 60 to 70 | 8 to 56 | 21 to 38 | 10 to 30 | 12 to 36 | 6 to 18 | 0 to 28 |
+
+### Packets to and from workers
+
+A packet costs about 100 µs in these tunnels, and two thirds of a node's 6,900 packets a second were
+on its 600 worker connections. With no load at all, their heartbeats cost 0.4 cores on each node.
+
+| Option | Why not, or why |
+|---|---|
+| Ping rarely while a worker holds no task | A dead worker stays attached for longer, and a run could lose 2.5 s on each of several |
+| Keep most workers on standby | Handlers that use CPU would overload the few active ones |
+| Each worker leaves nodes that have over 64 workers, down to two | Built (7ccd49e). Every worker still gets an equal share. |
+
+Together with time slices in dispatch (c2b77fd), which arrived in the same build, this left about 100
+workers on a node. Packets fell from about 6,000 to 4,400 a second at 40,000 sends/s, and the tunnel
+threads from 53 to 42% of a core. While runs were being started they fell from 5,700 to 2,500.
+
+### Collectors
+
+Four nodes each, in one cluster at 40,000 sends/s with 23M runs and a 2 MiB run cache, over 40 s. The
+slow node below is left out.
+
+| Collector | Median pause, ms | Longest, ms | Event loop, % of a core |
+|---|---|---|---|
+| Parallel | 13 to 22 | 20 to 47 | 28 to 39 |
+| Parallel, huge pages, pre-touched | 8 to 10 | 19 to 34 | 23 to 32 |
+| ZGC, huge pages, pre-touched | 0.1 to 0.3 | 2 | 32 to 37 |
+
+With a 16 MiB cache, Parallel's median was 30 to 75 ms while runs were being started, and generational
+Shenandoah's under 1 ms. The mean ack latency at the leader did not differ by collector: 14 to 18 ms
+on nodes with idle time. On a node with a backlog, Parallel paused for 150 to 350 ms, and ZGC took 25
+to 40% of a core.
+
+### One slow VM
+
+One node had no idle time, lagged as a follower, and had a mean ack latency of 670 ms beside 14 to 42
+on the others. The cluster's p99 per second was 400 to 1,600 ms. **Killing that node** brought it to 50
+to 330 ms. So the controller now moves leaderships away from a node whose commit latency stays at twice
+the median. CPU use was rejected as the signal, because low-priority compaction fills the idle time of
+healthy nodes too. Moving replicas was rejected because a snapshot costs the slow node more CPU first.
+
+### The generator
+
+- `--check-after` had a timer and a thread wake-up for each finished run. That took 1.4 cores, and the
+  generator's VM had 1 to 2 cores of steal. Checks now start every 20 ms.
+- With ZGC and no heap limit, the generator touched 9 GB of new memory and stalled for seconds. These
+  VMs get their memory from the host on first use. Its heap is now fixed and pre-touched.
+- One run reported 49 missing runs. It was started without `--check-after` and `--run-retention`
+  against nodes with a retention of 2 minutes, and its check ended 2.3 minutes after the first send.
+  The 20 that it printed were among the first 16,000 runs started under load, which fits runs that
+  completed early. It was not proved for each.
+
 ## Wrong guesses
 
 - That 7,200 connections would be the problem. They attached in seconds, and I/O for clients was
-  about a quarter of the event loop.
+  about a quarter of the event loop. That conclusion was wrong in turn: it ignored the tunnels.
 - That a 10 ms linger would rescue the second row. The nodes with G1 still saturated.
 - That `-XX:+AlwaysPreTouch` should be the default. It removes page faults from collections, but
   commits 1.5 GiB for every idle test node, and delayed start-up by seconds on these VMs.
