@@ -20,6 +20,9 @@ final class Applier implements Replica {
   /** Application pauses at this multiple of the checkpoint size. */
   private static final int MAX_DIRTY_CHECKPOINTS = 4;
 
+  /** Reads for announced entries share one queue, in which a follower must not delay a leader. */
+  private static final int FOLLOWER_WINDOW_DIVISOR = 16;
+
   /** A forced configuration raises the term by this many bits' worth; see {@link RaftNode}. */
   private static final int FORCED_TERM_BITS = 20;
 
@@ -100,9 +103,18 @@ final class Applier implements Replica {
 
   /** Returns whether so much is committed and unapplied that a follower should take no more. */
   boolean isBacklogged() {
+    return getBacklogBytes() > 2 * settings.maxBacklogBytes();
+  }
+
+  /** Returns whether more is committed and unapplied than a follower that keeps up ever has. */
+  boolean isLagging() {
+    return getBacklogBytes() > settings.maxBacklogBytes();
+  }
+
+  /** Returns the size of the entries that are committed and not applied. */
+  private long getBacklogBytes() {
     EntryCache cache = group.log.cache;
-    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(group.durable.getCommitIndex())
-        > 2 * settings.maxBacklogBytes();
+    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(group.durable.getCommitIndex());
   }
 
   void onAppended(Entry entry) {
@@ -162,9 +174,11 @@ final class Applier implements Replica {
   void announceEntries() {
     EntryCache cache = group.log.cache;
     long lastIndex = Math.min(getExecutionLimit(), Math.min(cache.getLastIndex(), splitIndex - 1));
+    long windowBytes =
+        settings.announceBytes() / (followsCheckpoints() ? FOLLOWER_WINDOW_DIVISOR : 1);
     while (announcedIndex < lastIndex
         && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex)
-            < settings.announceBytes()) {
+            < windowBytes) {
       Entry entry = cache.getEntry(++announcedIndex);
       if (entry.type() == Entry.Type.COMMAND) {
         machine.onAppend(entry.index(), entry.term(), entry.data());

@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import dev.mailrun.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -72,8 +73,13 @@ final class LogTruncator {
   private void truncate() {
     long endPosition = context.wal.getEndPosition();
     long position = endPosition - settings.retainedBytes();
+    boolean hasSpareSpace =
+        context.environment.directory().getDisk().getFreeBytes() >= settings.spareDiskBytes();
     for (Group group : context.groups.values()) {
       position = Math.min(position, getRequiredPosition(group, endPosition));
+      if (hasSpareSpace) {
+        position = Math.min(position, getAbsentVoterPosition(group, endPosition));
+      }
     }
     if (position - context.wal.getStartPosition() < settings.files().segmentBytes()) {
       return;
@@ -94,11 +100,33 @@ final class LogTruncator {
     long unflushedIndex = group.getFlushedIndex() + 1;
     long position =
         unflushedIndex < log.cache.getFirstIndex() ? log.getPosition(unflushedIndex) : endPosition;
-    long pinnedIndex = group.loader.getPinnedIndex();
-    if (pinnedIndex > log.getBaseIndex()
-        && log.getPosition(pinnedIndex) >= endPosition - settings.maxRetainedBytes()) {
-      position = Math.min(position, log.getPosition(pinnedIndex));
+    return Math.min(position, getRetainablePosition(log, group.loader.getPinnedIndex(), endPosition));
+  }
+
+  /**
+   * Returns the position from which a voter that is down would continue, since entries are far
+   * cheaper than a snapshot. One that never answered this leader is probably its predecessor, whose
+   * log may end a little before this term.
+   */
+  private long getAbsentVoterPosition(Group group, long endPosition) {
+    RaftNode leader = group.getLeader();
+    long position = endPosition;
+    if (leader == null) {
+      return position;
     }
-    return position;
+    for (int voterId : leader.getMembership().voters()) {
+      if (voterId != context.nodeId && !leader.isFollowerResponsive(voterId)) {
+        long matchIndex = leader.getMatchIndex(voterId);
+        long nextIndex = matchIndex > 0 ? matchIndex + 1 : leader.getLeaderFirstIndex();
+        position = Math.min(position, getRetainablePosition(group.log, nextIndex, endPosition));
+      }
+    }
+    return position - settings.files().segmentBytes();
+  }
+
+  /** Returns {@code endPosition} if the entry is released, or too old to keep for a follower. */
+  private long getRetainablePosition(GroupLog log, long index, long endPosition) {
+    long position = index > log.getBaseIndex() ? log.getPosition(index) : endPosition;
+    return position >= endPosition - settings.maxRetainedBytes() ? position : endPosition;
   }
 }

@@ -104,9 +104,16 @@ final class MessageRouter implements PeerMessenger.Receiver {
       routeToStatelessMember(group, senderId, message);
     } else if (message.hasCheckpoint()) {
       group.getApplier().onCheckpoint(message.getCheckpoint());
-    } else if (!message.hasAppend() || !group.getApplier().isBacklogged()) {
+    } else if (!message.hasAppend()) {
       deliver(group, senderId, message);
+    } else if (!group.getApplier().isBacklogged()) {
+      deliver(group, senderId, group.getApplier().isLagging() ? copyMessage(message) : message);
     }
+  }
+
+  /** An entry that waits long would otherwise keep its whole frame, with checkpoints, in the heap. */
+  private static GroupMessage copyMessage(GroupMessage message) {
+    return Records.parse(GroupMessage.parser(), message.toByteString());
   }
 
   /** If a local replica holds the slots, the group is its child and a split will create it. */

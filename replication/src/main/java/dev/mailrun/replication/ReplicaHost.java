@@ -222,6 +222,15 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public boolean isCatchingUp() {
+    return context.replaying
+        || snapshotReceiver.isInstalling()
+        || context.groups.values().stream()
+            .map(Group::getApplier)
+            .anyMatch(applier -> applier != null && applier.isLagging());
+  }
+
+  @Override
   public void addChangeListener(Runnable listener) {
     changeListeners.add(listener);
   }

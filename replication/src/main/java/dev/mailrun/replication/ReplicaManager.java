@@ -39,6 +39,9 @@ public interface ReplicaManager {
    */
   boolean isReplaying();
 
+  /** Returns whether any replica is replaying, installing a snapshot or far behind its leader. */
+  boolean isCatchingUp();
+
   /** Runs {@code listener} after a replica's existence, leader, members or slots changed. */
   void addChangeListener(Runnable listener);
 

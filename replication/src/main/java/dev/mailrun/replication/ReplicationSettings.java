@@ -15,7 +15,7 @@ public record ReplicationSettings(
       new ReplicationSettings(
           Duration.ofMillis(100),
           RaftSettings.DEFAULT,
-          new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 4 << 20),
+          new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 1536 << 20, 4 << 20),
           new Apply(8 << 20, 1 << 20, Duration.ofMillis(400), 4 << 20),
           new Snapshots(1 << 20, 48 << 20, 512 << 20));
 
@@ -24,7 +24,7 @@ public record ReplicationSettings(
       new ReplicationSettings(
           DEFAULT.tickInterval,
           new RaftSettings(8, 13, 4 << 10, 32 << 10),
-          new Log(new WalSettings(16 << 10, 2), 16 << 10, 32 << 10, 256 << 10, 2 << 10),
+          new Log(new WalSettings(16 << 10, 2), 16 << 10, 32 << 10, 256 << 10, 1 << 20, 2 << 10),
           new Apply(64 << 10, 8 << 10, Duration.ofMillis(250), 16 << 10),
           new Snapshots(4 << 10, 1 << 20, 0));
 
@@ -34,7 +34,8 @@ public record ReplicationSettings(
    * @param flushIntervalBytes the growth after which the store is flushed, which bounds what a
    *     restart applies again
    * @param retainedBytes what truncation keeps for followers that lag
-   * @param maxRetainedBytes what truncation keeps for a follower that is catching up
+   * @param maxRetainedBytes what truncation keeps for a follower that is catching up or is down
+   * @param spareDiskBytes the free space below which nothing more is kept for one that is down
    * @param cachedBytes the applied entries that each leader keeps in memory for its followers
    */
   public record Log(
@@ -42,6 +43,7 @@ public record ReplicationSettings(
       long flushIntervalBytes,
       long retainedBytes,
       long maxRetainedBytes,
+      long spareDiskBytes,
       long cachedBytes) {}
 
   /**

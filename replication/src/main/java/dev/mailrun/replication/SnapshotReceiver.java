@@ -52,6 +52,10 @@ final class SnapshotReceiver {
     return installedCount;
   }
 
+  boolean isInstalling() {
+    return !installations.isEmpty();
+  }
+
   void onChunk(int senderId, GroupMessage message) {
     SnapshotChunk chunk = message.getSnapshotChunk();
     Installation installation = installations.get(message.getGroupId());

@@ -29,6 +29,32 @@ class TruncationTest {
     assertThat(cluster.getNode(3).host.getStatistics().installedSnapshotCount()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void voterThatWasDownBrieflyReturnsThroughTheLog(int nodeId) {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.getNode(nodeId).kill();
+    cluster.write(600);
+    assertThat(cluster.listUpNodes())
+        .anyMatch(node -> node.host.getStatistics().walBytes() > MAX_WAL_BYTES);
+
+    cluster.getNode(nodeId).start();
+    cluster.waitForConvergence();
+
+    assertThat(cluster.getNode(nodeId).host.getStatistics().installedSnapshotCount()).isZero();
+  }
+
+  @Test
+  void leaderWithoutSpareDiskSpaceKeepsNothingForADeadFollower() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.getNode(1).disk.setCapacityBytes(cluster.settings.log().spareDiskBytes());
+    cluster.getNode(3).kill();
+
+    cluster.write(600);
+
+    assertThat(cluster.getNode(1).host.getStatistics().walBytes()).isLessThan(MAX_WAL_BYTES);
+  }
+
   @Test
   void idleGroupWithUncommittedEntriesDoesNotHoldTheLogOrLoseThem() {
     TestCluster cluster = new TestCluster(1, 3);
@@ -98,7 +124,7 @@ class TruncationTest {
     TestCluster cluster = TestCluster.createWithGroup(crashAfterMillis, 3);
     TestNode follower = cluster.getNode(3);
     follower.kill();
-    cluster.write(600);
+    cluster.write(1_500);
     follower.start();
     cluster.waitUntil(() -> follower.host.getStatus(GROUP_ID) == null);
     cluster.runFor(crashAfterMillis);
@@ -135,6 +161,23 @@ class TruncationTest {
     assertThat(status.lastIndex() - status.appliedIndex()).isLessThan(800);
     follower.applyPaused = false;
     cluster.waitForConvergence();
+  }
+
+  @Test
+  void nodeIsCatchingUpWhileAFollowerLags() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    TestNode follower = cluster.getNode(3);
+    follower.kill();
+    cluster.write(600);
+    follower.start();
+    cluster.waitUntil(() -> !follower.host.isReplaying());
+    follower.applyPaused = true;
+
+    cluster.waitUntil(follower.host::isCatchingUp);
+    follower.applyPaused = false;
+    cluster.waitForConvergence();
+
+    assertThat(follower.host.isCatchingUp()).isFalse();
   }
 
   @Test

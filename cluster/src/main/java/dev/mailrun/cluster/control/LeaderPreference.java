@@ -59,7 +59,7 @@ final class LeaderPreference {
     }
     progressByGroupId = next;
     ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
-    boolean canLead = context.clock().isAvailable() && !context.replicas().isReplaying();
+    boolean canLead = context.clock().isAvailable() && !context.replicas().isCatchingUp();
     if (ticksUntilRequest == 0 && canLead) {
       requestPreparedGroup(candidates);
       prepareNextGroup(candidates);

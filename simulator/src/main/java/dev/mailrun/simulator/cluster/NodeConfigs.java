@@ -75,6 +75,7 @@ final class NodeConfigs {
             defaults.log().flushIntervalBytes(),
             defaults.log().retainedBytes(),
             defaults.log().maxRetainedBytes(),
+            defaults.log().spareDiskBytes(),
             defaults.log().cachedBytes());
     return new ReplicationSettings(
         defaults.tickInterval(), defaults.raft(), log, defaults.apply(), defaults.snapshots());
