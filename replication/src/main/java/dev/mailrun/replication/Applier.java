@@ -393,6 +393,12 @@ final class Applier implements Replica {
   }
 
   @Override
+  public boolean hasDiskSpace() {
+    RaftNode leader = group.getLeader();
+    return leader == null || context.peers.hasQuorumWithSpace(leader);
+  }
+
+  @Override
   public void confirmRead(ReadCallback callback) {
     RaftNode leader = getCurrentLeader();
     if (leader == null) {

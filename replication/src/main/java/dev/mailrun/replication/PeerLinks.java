@@ -1,6 +1,7 @@
 package dev.mailrun.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.replication.proto.SyncMark;
@@ -29,16 +30,21 @@ final class PeerLinks {
     boolean due;
     boolean handshakePending;
     boolean heardFrom;
+    boolean diskNearlyFull;
     long sentPosition = -1;
   }
 
   final IncarnationLedger ledger;
+
+  /** Whether this node's disk is nearly full, which every batch tells its receiver. */
+  boolean diskNearlyFull;
 
   private final PeerMessenger messenger;
   private final Map<Integer, Link> links = new TreeMap<>();
   private final List<Integer> dueNodeIds = new ArrayList<>();
   private boolean lossUnsynced;
   private long tickCount;
+  private int nearlyFullPeerCount;
 
   PeerLinks(PeerMessenger messenger, IncarnationLedger ledger) {
     this.messenger = messenger;
@@ -71,6 +77,24 @@ final class PeerLinks {
             markDue(nodeId);
           }
         });
+  }
+
+  /** Returns whether {@code leader} has a majority that does not depend on a nearly full disk. */
+  boolean hasQuorumWithSpace(RaftNode leader) {
+    if (diskNearlyFull || nearlyFullPeerCount == 0) {
+      return !diskNearlyFull;
+    }
+    boolean hasNearlyFullVoter = false;
+    int usableCount = 1;
+    for (int voterId : leader.getMembership().voters()) {
+      Link link = links.get(voterId);
+      if (link != null && link.diskNearlyFull) {
+        hasNearlyFullVoter = true;
+      } else if (leader.isFollowerResponsive(voterId)) {
+        usableCount++;
+      }
+    }
+    return !hasNearlyFullVoter || usableCount >= leader.getMembership().getQuorumSize();
   }
 
   /** Holds all output, since a peer discards its evidence once this node confirms it. */
@@ -111,6 +135,10 @@ final class PeerLinks {
     }
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
     link.heardFrom = true;
+    if (link.diskNearlyFull != batch.getDiskNearlyFull()) {
+ link.diskNearlyFull = batch.getDiskNearlyFull();
+ nearlyFullPeerCount += link.diskNearlyFull ? 1 : -1;
+}
     if (!admitted && !link.handshakePending) {
       link.handshakePending = true;
       markDue(nodeId);
@@ -138,7 +166,7 @@ final class PeerLinks {
 
   private void flushLink(int nodeId, Link link) {
     PeerBatch.Builder batch =
-        PeerBatch.newBuilder().setFormatVersion(FORMAT_VERSION).setSender(ledger.getOwnMark());
+        PeerBatch.newBuilder().setFormatVersion(FORMAT_VERSION).setSender(ledger.getOwnMark()).setDiskNearlyFull(diskNearlyFull);
     SyncMark peerMark = ledger.getPeerMark(nodeId);
     if (peerMark != null) {
       batch.setReceiver(peerMark);

@@ -26,6 +26,13 @@ public interface Replica {
   long propose(ByteString data);
 
   /**
+   * Returns whether this leader may take new data: its own disk is not nearly full, and it has a
+   * majority without the voters whose disks are. A node stops when its disk is full, so the
+   * remaining space is kept for the commands that end runs.
+   */
+  boolean hasDiskSpace();
+
+  /**
    * Confirms leadership with a majority. The callback runs exactly once: with true when the state
    * machine has applied every entry that was committed before this call, or else with false.
    */

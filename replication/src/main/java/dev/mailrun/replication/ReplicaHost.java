@@ -81,6 +81,11 @@ public final class ReplicaHost implements ReplicaManager {
     tick();
   }
 
+  /** Sets this node's part of {@link Replica#hasDiskSpace}. */
+  public void setDiskNearlyFull(boolean diskNearlyFull) {
+    context.peers.diskNearlyFull = diskNearlyFull;
+  }
+
   public HostStatistics getStatistics() {
     return new HostStatistics(
         context.wal.getEndPosition() - context.wal.getStartPosition(),

@@ -20,6 +20,28 @@ class ReplicationTest {
   private final TestNode follower = cluster.getNode(3);
 
   @Test
+  void leaderHasDiskSpaceWhileAMajorityThatIncludesItHas() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    Replica leader = cluster.getNode(1).machines.get(TestCluster.FIRST_GROUP_ID).replica;
+
+    cluster.getNode(2).host.setDiskNearlyFull(true);
+    cluster.runFor(1_000);
+    assertThat(leader.hasDiskSpace()).isTrue();
+
+    cluster.getNode(3).host.setDiskNearlyFull(true);
+    cluster.waitUntil(() -> !leader.hasDiskSpace());
+    cluster.getNode(3).host.setDiskNearlyFull(false);
+    cluster.waitUntil(leader::hasDiskSpace);
+    cluster.getNode(3).kill();
+    cluster.waitUntil(() -> !leader.hasDiskSpace());
+    cluster.getNode(2).host.setDiskNearlyFull(false);
+    cluster.waitUntil(leader::hasDiskSpace);
+
+    cluster.getNode(1).host.setDiskNearlyFull(true);
+    assertThat(leader.hasDiskSpace()).isFalse();
+  }
+
+  @Test
   void firstVoterLeadsANewGroup() {
     assertThat(follower.host.getStatus(GROUP_ID).leaderNodeId()).isEqualTo(1);
     assertThat(leader.host.getStatus(GROUP_ID).followers())

@@ -33,6 +33,7 @@ import dev.mailrun.transport.peer.PeerMessenger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a cluster, without HTTP. It is constructed and used on its loop, and is deterministic
@@ -55,6 +56,7 @@ public final class Node {
   private final ClusterClient client;
   private final WorkerDiscovery workerDiscovery;
   private PartitionPolicy policy;
+  private @Nullable ReplicaHost replicaHost;
   private long mapVersion;
   private long freeDiskBytes;
 
@@ -191,6 +193,7 @@ public final class Node {
             environment.onFatalError());
     ReplicaHost host =
         ReplicaHost.open(nodeId, config.replication(), hostEnvironment, stateMachines);
+    replicaHost = host;
     host.start();
     return host;
   }
@@ -233,7 +236,9 @@ public final class Node {
 
   private void onFreeDiskSpace(long freeBytes) {
     freeDiskBytes = freeBytes;
-    admission.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
+    if (replicaHost != null) {
+      replicaHost.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
+    }
     environment.loop().schedule(DISK_CHECK_PERIOD_NANOS, this::checkFreeDiskSpace);
   }
 

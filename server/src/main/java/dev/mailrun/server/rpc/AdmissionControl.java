@@ -20,11 +20,6 @@ public final class AdmissionControl {
   private long commandBytes;
   private int readCount;
   private int waitingReadCount;
-  private boolean diskNearlyFull;
-
-  public void setDiskNearlyFull(boolean diskNearlyFull) {
-    this.diskNearlyFull = diskNearlyFull;
-  }
 
   /**
    * Returns the refusal, or null if the caller must later call {@link #releaseCommand}.
@@ -33,10 +28,6 @@ public final class AdmissionControl {
    *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
    */
   @Nullable CommandResult admitCommand(Request request, int delayedRunCount) {
-    Command command = request.getCommand();
-    if (diskNearlyFull && (command.hasSend() || command.hasStart() || command.hasRestore())) {
-      return NodeResults.DISK_FULL;
-    }
     if (commandCount + delayedRunCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {
       return NodeResults.OVERLOADED;
     }

@@ -72,7 +72,8 @@ public final class RequestHandler {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
     long arrivalNanos = session.getLastFrameNanos();
-    refusal = admission.admitCommand(request, dispatcher.getDelayedRunCount());
+    boolean addsData = command.hasSend() || command.hasStart() || command.hasRestore();
+    refusal = addsData && !leadership.getReplica().hasDiskSpace() ? NodeResults.DISK_FULL : admission.admitCommand(request, dispatcher.getDelayedRunCount());
     if (refusal != null) {
       recordSend(command, refusal, arrivalNanos);
       return refusal;

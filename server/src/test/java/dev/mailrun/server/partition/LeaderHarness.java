@@ -168,6 +168,11 @@ public final class LeaderHarness implements Replica {
   }
 
   @Override
+  public boolean hasDiskSpace() {
+    return true;
+  }
+
+  @Override
   public void confirmRead(ReadCallback callback) {
     loop.execute(() -> callback.onRead(true));
   }
