@@ -78,6 +78,40 @@ class CorruptStoreTest {
     }
   }
 
+  @Test
+  void haltsWhenOnlyAReadFindsACorruptBlock(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
+      TestHttp http = cluster.getHttp(0);
+      ChildProcess node = cluster.getNode(0);
+      http.startWaits("run", "{'name': 'a'}");
+      assertThat(http.send("run", "a", "large", createLargePayload()).status()).isIn(200, 202);
+      Path store = stopFirstNode(cluster).resolve("store");
+      // The restart empties the block cache. Compactions then finish on intact files.
+      node.restart();
+      cluster.waitUntilReady(0);
+      waitUntilTableFilesAreStable(store);
+
+      corruptLargestTableFile(store);
+      assertThat(http.describeRun("run").path("status").asText()).isEqualTo("running");
+      var exitStatus = node.onExit();
+      assertPayloadIsUnavailable(http);
+
+      assertThat(exitStatus.get()).isEqualTo(70);
+      assertThat(store.resolve("CORRUPT")).content().contains("checksum");
+      assertThat(node.getLogFile()).content().containsPattern("at .*Rocks(StateStore.get|Cursor)");
+    }
+  }
+
+  private static void waitUntilTableFilesAreStable(Path store) throws Exception {
+    TestCluster.waitUntil(
+        "no compaction changes the files",
+        () -> {
+          List<Path> before = listFiles(store, ".sst");
+          Thread.sleep(2_000);
+          return listFiles(store, ".sst").equals(before);
+        });
+  }
+
   private static void assertPayloadIsUnavailable(TestHttp http) throws InterruptedException {
     try {
       assertThat(http.request("GET", "/v1/runs/run/events/1/payload", new byte[0]).status())
