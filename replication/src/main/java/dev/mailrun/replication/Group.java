@@ -29,6 +29,7 @@ final class Group implements RaftHost, RaftLog {
   final DurableGroupState durable;
   final GroupLog log;
   final EntryLoader loader;
+  final BacklogHandover handover = new BacklogHandover();
 
   /** The slots in which the member has keys, possibly those of a partial snapshot. */
   @Nullable SlotRange slots;
@@ -149,14 +150,17 @@ final class Group implements RaftHost, RaftLog {
     if (raft == null) {
       return;
     }
-    boolean electable = applier != null && !context.shuttingDown && !context.replaying;
-    raft.setElectable(electable);
-    if (electable
+    raft.setElectable(isElectable());
+    if (isElectable()
         && raft.getLeaderId() == 0
         && (durable.getHardState().votedFor() == context.nodeId
             || raft.getMembership().voters().equals(List.of(context.nodeId)))) {
       raft.campaign();
     }
+  }
+
+  private boolean isElectable() {
+    return applier != null && !context.shuttingDown && !context.replaying;
   }
 
   private RestoredState createRestoredState() {
@@ -215,6 +219,9 @@ final class Group implements RaftHost, RaftLog {
     if (raft != null) {
       raft.tick();
     }
+    if (raft != null && applier != null) {
+      handover.tick(raft, applier.getAppliedIndex());
+    }
   }
 
   /** Returns whether a split is committed and not yet applied. Its child may already be running. */
@@ -272,6 +279,8 @@ final class Group implements RaftHost, RaftLog {
     GroupMessage.Builder wire = MessageCodec.encode(id, message);
     if (wire.hasHeartbeat() || wire.hasVoteRequest()) {
       wire.setOutline(requireNonNull(applier).getOutline());
+    } else if (wire.hasHeartbeatReply() && isElectable()) {
+      wire.getHeartbeatReplyBuilder().setAppliedIndex(requireNonNull(applier).getAppliedIndex());
     }
     context.peers.send(nodeId, wire.build());
   }

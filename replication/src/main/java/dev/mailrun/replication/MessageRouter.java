@@ -145,6 +145,9 @@ final class MessageRouter implements PeerMessenger.Receiver {
   }
 
   private void deliver(Group group, int senderId, GroupMessage wire) {
+    if (wire.hasHeartbeatReply()) {
+      group.handover.onHeartbeatReply(senderId, wire.getHeartbeatReply().getAppliedIndex());
+    }
     Message message = MessageCodec.decode(wire);
     if (message != null) {
       boolean wasSuspect = group.durable.isSuspect();

@@ -20,6 +20,22 @@ class ReplicationTest {
   private final TestNode follower = cluster.getNode(3);
 
   @Test
+  void electedReplicaWithABacklogHandsOverToOneWithout() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    TestNode lagging = cluster.getNode(2);
+    lagging.applyPaused = true;
+    lagging.host.executeLog(TestCluster.FIRST_GROUP_ID, Duration.ofMinutes(1));
+    cluster.write(200);
+    cluster.runFor(1_000);
+
+    cluster.getNode(1).kill();
+    cluster.waitUntil(
+        () -> lagging.host.getStatus(TestCluster.FIRST_GROUP_ID).leaderNodeId() == lagging.id);
+
+    assertThat(cluster.tryWrite(1_000)).isTrue();
+  }
+
+  @Test
   void leaderHasDiskSpaceWhileAMajorityThatIncludesItHas() {
     TestCluster cluster = TestCluster.createWithGroup(1, 3);
     Replica leader = cluster.getNode(1).machines.get(TestCluster.FIRST_GROUP_ID).replica;
