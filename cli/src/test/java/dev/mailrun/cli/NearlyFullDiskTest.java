@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Restarts a real node with a {@code --min-free-disk} that no disk can satisfy. */
+/** Restarts a real node with a {@code --min-free-disk} above the size of its disk. */
 @Timeout(300)
 class NearlyFullDiskTest {
   @Test
@@ -26,7 +26,7 @@ class NearlyFullDiskTest {
       node.kill();
 
       var command = new ArrayList<>(node.getCommand());
-      command.add("--min-free-disk=1000000GiB");
+      command.add("--min-free-disk=8000GiB");
       var fullNode = new ChildProcess("full", command, directory.resolve("full.log"));
       try {
         cluster.waitUntilReady(0);

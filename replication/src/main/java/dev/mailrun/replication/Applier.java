@@ -177,8 +177,7 @@ final class Applier implements Replica {
     long windowBytes =
         settings.announceBytes() / (followsCheckpoints() ? FOLLOWER_WINDOW_DIVISOR : 1);
     while (announcedIndex < lastIndex
-        && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex)
-            < windowBytes) {
+        && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex) < windowBytes) {
       Entry entry = cache.getEntry(++announcedIndex);
       if (entry.type() == Entry.Type.COMMAND) {
         machine.onAppend(entry.index(), entry.term(), entry.data());

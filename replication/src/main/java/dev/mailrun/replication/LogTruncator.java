@@ -100,7 +100,8 @@ final class LogTruncator {
     long unflushedIndex = group.getFlushedIndex() + 1;
     long position =
         unflushedIndex < log.cache.getFirstIndex() ? log.getPosition(unflushedIndex) : endPosition;
-    return Math.min(position, getRetainablePosition(log, group.loader.getPinnedIndex(), endPosition));
+    return Math.min(
+        position, getRetainablePosition(log, group.loader.getPinnedIndex(), endPosition));
   }
 
   /**

@@ -111,7 +111,9 @@ final class MessageRouter implements PeerMessenger.Receiver {
     }
   }
 
-  /** An entry that waits long would otherwise keep its whole frame, with checkpoints, in the heap. */
+  /**
+   * An entry that waits long would otherwise keep its whole frame, with checkpoints, in the heap.
+   */
   private static GroupMessage copyMessage(GroupMessage message) {
     return Records.parse(GroupMessage.parser(), message.toByteString());
   }

@@ -136,9 +136,9 @@ final class PeerLinks {
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
     link.heardFrom = true;
     if (link.diskNearlyFull != batch.getDiskNearlyFull()) {
- link.diskNearlyFull = batch.getDiskNearlyFull();
- nearlyFullPeerCount += link.diskNearlyFull ? 1 : -1;
-}
+      link.diskNearlyFull = batch.getDiskNearlyFull();
+      nearlyFullPeerCount += link.diskNearlyFull ? 1 : -1;
+    }
     if (!admitted && !link.handshakePending) {
       link.handshakePending = true;
       markDue(nodeId);
@@ -166,7 +166,10 @@ final class PeerLinks {
 
   private void flushLink(int nodeId, Link link) {
     PeerBatch.Builder batch =
-        PeerBatch.newBuilder().setFormatVersion(FORMAT_VERSION).setSender(ledger.getOwnMark()).setDiskNearlyFull(diskNearlyFull);
+        PeerBatch.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setSender(ledger.getOwnMark())
+            .setDiskNearlyFull(diskNearlyFull);
     SyncMark peerMark = ledger.getPeerMark(nodeId);
     if (peerMark != null) {
       batch.setReceiver(peerMark);

@@ -1,6 +1,5 @@
 package dev.mailrun.server.rpc;
 
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.server.partition.NodeResults;

@@ -73,7 +73,10 @@ public final class RequestHandler {
     }
     long arrivalNanos = session.getLastFrameNanos();
     boolean addsData = command.hasSend() || command.hasStart() || command.hasRestore();
-    refusal = addsData && !leadership.getReplica().hasDiskSpace() ? NodeResults.DISK_FULL : admission.admitCommand(request, dispatcher.getDelayedRunCount());
+    refusal =
+        addsData && !leadership.getReplica().hasDiskSpace()
+            ? NodeResults.DISK_FULL
+            : admission.admitCommand(request, dispatcher.getDelayedRunCount());
     if (refusal != null) {
       recordSend(command, refusal, arrivalNanos);
       return refusal;
