@@ -19,6 +19,7 @@ import dev.mailrun.replication.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ final class GroupRecovery {
   private final boolean execute;
   private final Consumer<AdminResponse> onResponse;
   private final List<Integer> nodeIds;
+  private final int maxEndSlot;
   private final Map<Integer, ReplicaInspection> inspectionsByNodeId = new TreeMap<>();
   private int pendingInspectionCount;
 
@@ -57,6 +59,7 @@ final class GroupRecovery {
     this.execute = execute;
     this.onResponse = onResponse;
     this.nodeIds = Topology.listInvolvedNodeIds(group);
+    this.maxEndSlot = findMaxEndSlot();
   }
 
   static ReplicaInspection inspectReplica(@Nullable ReplicaStatus replica) {
@@ -92,6 +95,13 @@ final class GroupRecovery {
     if (--pendingInspectionCount > 0) {
       return;
     }
+    // The inspection of a silent node takes seconds, in which another recovery may have finished.
+    if (!Objects.equals(group, context.getTopology().findGroup(group.getId()))
+        || maxEndSlot != findMaxEndSlot()) {
+      onResponse.accept(
+          createError(UNAVAILABLE, "The partition changed during the inspection; check it again"));
+      return;
+    }
     int survivorId = chooseSurvivor();
     String obstacle = findObstacle(survivorId);
     if (obstacle != null) {
@@ -119,13 +129,16 @@ final class GroupRecovery {
 
   /** A replica that missed a finished split would serve slots that another partition owns. */
   private boolean isUsable(int nodeId) {
-    int maxEndSlot =
-        context.getTopology().getMap().getPartitionsList().stream()
-            .filter(child -> !isController() && child.getParentId() == group.getId())
-            .mapToInt(PartitionInfo::getEndSlot)
-            .max()
-            .orElse(group.getEndSlot());
     return getInspection(nodeId).getHasData() && getInspection(nodeId).getEndSlot() <= maxEndSlot;
+  }
+
+  /** Returns the end of the group's slots, including those of a pending split. */
+  private int findMaxEndSlot() {
+    return context.getTopology().getMap().getPartitionsList().stream()
+        .filter(child -> !isController() && child.getParentId() == group.getId())
+        .mapToInt(PartitionInfo::getEndSlot)
+        .max()
+        .orElse(group.getEndSlot());
   }
 
   private @Nullable String findObstacle(int survivorId) {
