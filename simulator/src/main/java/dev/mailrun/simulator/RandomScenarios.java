@@ -50,6 +50,19 @@ final class RandomScenarios {
     simulation.cluster.addNode();
     simulation.faults.planRandomFaults(
         DURATION, FaultKind.ADD_NODE, FaultKind.DRAIN_NODE, FaultKind.REMOVE_NODE);
+    simulation.faults.planCrashAtRandomStage();
+    simulation.faults.planCrashAtRandomStage();
+    simulation.scheduler.runFor(DURATION);
+    simulation.heal();
+  }
+
+  /** Each workflow has its own workers, which attach to only some nodes. A zone may fail. */
+  static void runLargeCluster(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(12);
+    workloads.planFamilies(3);
+    workloads.planRace(10, 4);
+    simulation.faults.planRandomFaults(DURATION, FaultKind.ZONE_POWER_LOSS);
     simulation.scheduler.runFor(DURATION);
     simulation.heal();
   }

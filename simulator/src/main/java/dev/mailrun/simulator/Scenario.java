@@ -1,8 +1,13 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.simulator.cluster.ClusterShape;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** What a simulation does between forming its cluster and checking its history. */
 enum Scenario {
@@ -11,6 +16,9 @@ enum Scenario {
   STORM(RandomScenarios::runStorm),
   MIXED(RandomScenarios::runMixed),
   RECONFIGURATION(RandomScenarios::runReconfiguration),
+  LARGE_CLUSTER(RandomScenarios::runLargeCluster, ClusterShape::drawLarge),
+  RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
+  LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
@@ -21,19 +29,37 @@ enum Scenario {
   BUSY_COMPLETION(ReportedFaults::floodCompletingRun),
   EXTREME_TIMEOUTS(ReportedFaults::waitWithExtremeTimeouts);
 
+  /** The scenarios that cost several times as much occur once in a rotation. */
   private static final List<Scenario> DEFAULT_ROTATION =
-      List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION);
+      Stream.concat(
+              Collections.nCopies(6, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
+                  .stream()
+                  .flatMap(List::stream),
+              Stream.of(LARGE_CLUSTER, RETENTION, LOST_MAJORITY))
+          .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.
   private final Consumer<Simulation> script;
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final Function<RandomGenerator, ClusterShape> drawShape;
+
   Scenario(Consumer<Simulation> script) {
+    this(script, ClusterShape::draw);
+  }
+
+  Scenario(Consumer<Simulation> script, Function<RandomGenerator, ClusterShape> drawShape) {
     this.script = script;
+    this.drawShape = drawShape;
   }
 
   /** Returns the scenario of a seed for which none was named. */
   static Scenario getDefault(long seed) {
     return DEFAULT_ROTATION.get(Math.floorMod(seed, DEFAULT_ROTATION.size()));
+  }
+
+  ClusterShape drawShape(RandomGenerator random) {
+    return drawShape.apply(random);
   }
 
   void run(Simulation simulation) {

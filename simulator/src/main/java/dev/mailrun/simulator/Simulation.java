@@ -5,6 +5,7 @@ import dev.mailrun.simulator.cluster.ReplicaComparison;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultSchedule;
+import dev.mailrun.simulator.history.FinalState;
 import dev.mailrun.simulator.history.History;
 import dev.mailrun.simulator.history.HistoryChecker;
 import dev.mailrun.simulator.history.Outcome;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Simulation {
   private static final Duration WARM_UP = Duration.ofMillis(400);
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   /** The trace hash identifies the execution, and the counters say what it exercised. */
   record Result(long traceHash, Map<String, Long> counters) {}
@@ -42,30 +43,37 @@ final class Simulation {
   final FaultSchedule faults;
 
   private final List<Runnable> finalChecks = new ArrayList<>();
+  private boolean audited;
   private Timeliness timeliness = Timeliness.withoutFaults();
 
-  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+  private Simulation(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
     random = new SplittableRandom(seed);
     scheduler = new Scheduler(traceOutput);
     history = new History(scheduler, this::getMaxClockLag);
-    ClusterShape shape = ClusterShape.draw(random);
+    ClusterShape shape = scenario.drawShape(random);
     scheduler.trace(shape);
     cluster =
         new SimulatedCluster(
-            scheduler, shape, ScriptedWorkflow.createDefinitions(history), random.split());
+            scheduler,
+            shape,
+            ScriptedWorkflow.createDefinitions(history),
+            history::getStepExecutionCount,
+            random.split());
     clients = new Clients(scheduler, cluster, random.split());
     faults = new FaultSchedule(scheduler, cluster, clients, random.split());
   }
 
   /** Throws a {@link dev.mailrun.simulator.history.Violation} if the system breaks a promise. */
   static Result run(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
-    Simulation simulation = new Simulation(seed, traceOutput);
+    Simulation simulation = new Simulation(scenario, seed, traceOutput);
     simulation.cluster.initialize();
     simulation.faults.takeOldBackups();
     simulation.cluster.startWorkers();
     simulation.scheduler.runFor(WARM_UP);
     scenario.run(simulation);
-    simulation.finish();
+    if (!simulation.audited) {
+      simulation.auditRuns();
+    }
     return new Result(simulation.scheduler.getTraceHash(), simulation.collectCounters());
   }
 
@@ -88,24 +96,32 @@ final class Simulation {
     finalChecks.add(check);
   }
 
-  private void finish() {
+  /** Waits until every run has closed, and checks the history against their final states. */
+  Map<String, FinalState> auditRuns() {
+    audited = true;
     cluster.waitUntil("every command is answered", clients::isIdle, PROGRESS_TIMEOUT);
     Auditor auditor = new Auditor(cluster, history);
     auditor.waitUntilRunsClose();
     finalChecks.forEach(Runnable::run);
-    faults.restartNodes();
-    cluster.waitUntil("damaged nodes are refilled", faults::hasRecovered, PROGRESS_TIMEOUT);
-    auditor.waitUntilPlacementSettles();
-    cluster.waitUntil(
-        "all replicas are equal",
-        () -> ReplicaComparison.haveConverged(faults.listMembers()),
-        PROGRESS_TIMEOUT);
+    waitUntilReplicasConverge();
     if (random.nextInt(4) == 0) {
       cluster.getNodes().forEach(SimulatedNode::losePower);
       faults.restartNodes();
       faults.correctClocksIfTimeCannotResume();
     }
-    new HistoryChecker(history, auditor.readFinalStates(), timeliness).check();
+    Map<String, FinalState> finalStates = auditor.readFinalStates();
+    new HistoryChecker(history, finalStates, timeliness).check();
+    return finalStates;
+  }
+
+  void waitUntilReplicasConverge() {
+    faults.restartNodes();
+    cluster.waitUntil("damaged nodes are refilled", faults::hasRecovered, PROGRESS_TIMEOUT);
+    new Auditor(cluster, history).waitUntilPlacementSettles();
+    cluster.waitUntil(
+        "all replicas are equal",
+        () -> ReplicaComparison.haveConverged(faults.listMembers()),
+        PROGRESS_TIMEOUT);
   }
 
   private Map<String, Long> collectCounters() {
@@ -115,11 +131,10 @@ final class Simulation {
     counters.put("waits.received", history.countOutcomes(Outcome.Events.class));
     counters.put("waits.timed_out", history.countOutcomes(Outcome.Timeout.class));
     counters.put("waits.cancelled", history.countOutcomes(Outcome.Cancelled.class));
-    counters.put("seeds.with_clock_lag", getMaxClockLag().isZero() ? 0L : 1L);
     counters.put("map_changes", cluster.getMapVersion() - 1);
     counters.put("scheduler.events", scheduler.getEventCount());
     counters.put("scheduler.millis", scheduler.getElapsedMillis());
-    faults.getInjectedCounts().forEach((kind, count) -> counters.put("faults." + kind, count));
+    counters.putAll(faults.collectCounters());
     return counters;
   }
 }

@@ -3,6 +3,7 @@ package dev.mailrun.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.simulator.fault.FaultKind;
+import dev.mailrun.simulator.fault.ReconfigurationStage;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Map;
@@ -20,6 +21,10 @@ class SimulationTest {
     for (FaultKind kind : FaultKind.values()) {
       assertThat(counters).containsKey("faults." + kind);
     }
+    for (ReconfigurationStage stage : ReconfigurationStage.values()) {
+      assertThat(counters).containsKey("crashes." + stage);
+    }
+    assertThat(counters.get("faults.beyond_minority")).isPositive();
   }
 
   @ParameterizedTest
@@ -37,7 +42,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(from = "RACE", to = "RECONFIGURATION")
+  @EnumSource(from = "RACE", to = "LOST_MAJORITY")
   void seedDeterminesExecution(Scenario scenario) {
     Simulation.Result result = Simulation.run(scenario, 7, null);
 

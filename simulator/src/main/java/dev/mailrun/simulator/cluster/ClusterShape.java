@@ -1,5 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.simulator.runtime.Latency;
 import java.util.random.RandomGenerator;
 
@@ -7,29 +9,62 @@ import java.util.random.RandomGenerator;
  * The size and tuning of a simulated cluster.
  *
  * @param spareCount the machines that may join later
+ * @param zoneCount 0 or 3
+ * @param specializedWorkers whether each worker hosts only one of the workflows
  * @param smallBuffers whether caches, log segments and retained logs are so small that evictions,
  *     checkpoints and snapshots happen within seconds
  */
 public record ClusterShape(
     int nodeCount,
     int spareCount,
+    int zoneCount,
     int replicationFactor,
     int partitionCount,
     int workerCount,
+    boolean specializedWorkers,
     Latency networkLatency,
     Latency diskLatency,
-    boolean smallBuffers) {
+    boolean smallBuffers,
+    PartitionPolicy policy) {
+  private static final int MAX_SMALL_NODE_COUNT = 7;
 
+  /** Draws 3 to 5 nodes. */
   public static ClusterShape draw(RandomGenerator random) {
+    return draw(random, PartitionEngine.DEFAULT_POLICY);
+  }
+
+  public static ClusterShape draw(RandomGenerator random, PartitionPolicy policy) {
     int nodeCount = random.nextInt(5) == 0 ? 4 + random.nextInt(2) : 3;
+    return draw(random, nodeCount, nodeCount == 5 && random.nextBoolean() ? 5 : 3, policy);
+  }
+
+  /** Draws a cluster that has room for three replicas after two nodes are lost. */
+  public static ClusterShape drawMedium(RandomGenerator random) {
+    return draw(
+        random, random.nextInt(5, MAX_SMALL_NODE_COUNT + 1), 3, PartitionEngine.DEFAULT_POLICY);
+  }
+
+  /** Draws 9 to 24 nodes, so that each worker attaches to only some of them. */
+  public static ClusterShape drawLarge(RandomGenerator random) {
+    int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
+    return draw(
+        random, 3 * random.nextInt(3, 9), replicationFactor, PartitionEngine.DEFAULT_POLICY);
+  }
+
+  private static ClusterShape draw(
+      RandomGenerator random, int nodeCount, int replicationFactor, PartitionPolicy policy) {
+    boolean large = nodeCount > MAX_SMALL_NODE_COUNT;
     return new ClusterShape(
         nodeCount,
         2,
-        nodeCount == 5 && random.nextBoolean() ? 5 : 3,
-        1 + random.nextInt(4),
-        1 + random.nextInt(3),
+        large && random.nextInt(4) != 0 ? 3 : 0,
+        replicationFactor,
+        large ? nodeCount : 1 + random.nextInt(4),
+        large ? random.nextInt(3, 7) : 1 + random.nextInt(3),
+        large,
         random.nextBoolean() ? Latency.ofMicros(50, 200) : Latency.ofMicros(300, 1_500),
         random.nextBoolean() ? Latency.ofMicros(200, 500) : Latency.ofMicros(500, 5_000),
-        random.nextInt(4) != 0);
+        random.nextInt(4) != 0,
+        policy);
   }
 }

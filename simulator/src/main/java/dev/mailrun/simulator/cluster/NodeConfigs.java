@@ -2,7 +2,6 @@ package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
-import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.simulator.runtime.SimulatedNetwork;
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
  */
 final class NodeConfigs {
   private static final String CLIENT_PORT_SUFFIX = ":7421";
+  private static final int MAX_SEED_COUNT = 5;
   private static final long MIN_FREE_DISK_BYTES = 1 << 20;
   private static final ClusterTimeouts TIMEOUTS =
       new ClusterTimeouts(Duration.ofMillis(400), Duration.ofSeconds(2), Duration.ofSeconds(1));
@@ -31,18 +31,19 @@ final class NodeConfigs {
   }
 
   private static List<String> listSeeds(ClusterShape shape, String portSuffix) {
-    return IntStream.range(0, shape.nodeCount())
+    return IntStream.range(0, Math.min(shape.nodeCount(), MAX_SEED_COUNT))
         .mapToObj(i -> getNodeName(i) + portSuffix)
         .toList();
   }
 
-  static NodeConfig create(String name, ClusterShape shape) {
+  static NodeConfig create(int index, ClusterShape shape) {
+    String name = getNodeName(index);
     String peerAddress = name + SimulatedNetwork.PEER_PORT_SUFFIX;
     String clientAddress = name + CLIENT_PORT_SUFFIX;
     var member =
         new MemberSettings(
             name,
-            "",
+            shape.zoneCount() == 0 ? "" : "zone" + index % shape.zoneCount(),
             peerAddress,
             peerAddress,
             clientAddress,
@@ -57,7 +58,7 @@ final class NodeConfigs {
     return new NodeConfig(
         member,
         clientAddress,
-        PartitionEngine.DEFAULT_POLICY,
+        shape.policy(),
         createReplicationSettings(shape.smallBuffers()),
         resources);
   }

@@ -32,6 +32,17 @@ public final class ReplicaComparison {
     return true;
   }
 
+  /** Returns whether the stores hold no key of any run, in any table. */
+  public static boolean hasNoRunKeys(List<SimulatedNode> nodes) {
+    return nodes.stream()
+        .allMatch(
+            node ->
+                node.listReplicas().stream()
+                    .map(ReplicaStatus::slots)
+                    .filter(slots -> slots.endSlot() <= Slots.COUNT)
+                    .allMatch(slots -> readContents(node.getStorage().store(), slots).isEmpty()));
+  }
+
   private static List<ByteBuffer> readContents(KeyValueReader store, SlotRange slots) {
     List<ByteBuffer> contents = new ArrayList<>();
     for (Table table : Table.values()) {

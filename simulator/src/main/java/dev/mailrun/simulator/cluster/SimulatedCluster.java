@@ -17,12 +17,17 @@ import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The machines of one simulation: nodes, spare nodes, workers and SDK clients. */
 public final class SimulatedCluster {
@@ -42,6 +47,7 @@ public final class SimulatedCluster {
       Scheduler scheduler,
       ClusterShape shape,
       List<WorkflowDefinition<?>> workflows,
+      LongSupplier stepExecutionCount,
       SplittableRandom random) {
     this.scheduler = scheduler;
     this.shape = shape;
@@ -49,11 +55,20 @@ public final class SimulatedCluster {
     for (int i = 0; i < shape.nodeCount() + shape.spareCount(); i++) {
       Machine machine = network.addMachine(NodeConfigs.getNodeName(i));
       (i < shape.nodeCount() ? nodes : spareNodes)
-          .add(new SimulatedNode(scheduler, machine, shape, random.split()));
+          .add(
+              new SimulatedNode(
+                  scheduler,
+                  machine,
+                  NodeConfigs.create(i, shape),
+                  shape.diskLatency(),
+                  random.split()));
     }
     List<String> seeds = NodeConfigs.listClientSeeds(shape);
     for (int i = 1; i <= shape.workerCount(); i++) {
-      workers.add(new SimulatedWorker(network.addMachine("worker" + i), seeds, workflows));
+      List<WorkflowDefinition<?>> hosted =
+          shape.specializedWorkers() ? List.of(workflows.get(i % workflows.size())) : workflows;
+      workers.add(
+          new SimulatedWorker(network.addMachine("worker" + i), seeds, hosted, stepExecutionCount));
     }
     for (int i = 1; i <= CLIENT_COUNT; i++) {
       clients.add(createClient(network.addMachine("client" + i), seeds));
@@ -168,23 +183,37 @@ public final class SimulatedCluster {
   }
 
   /**
-   * Returns whether every group has a leader, and either lacks {@code member} or has refilled it. A
-   * paused leader's view is stale, so it does not count.
+   * Returns the leaders by group ID, or null unless each group has exactly one. A paused leader's
+   * view is stale, so it does not count.
+   */
+  public @Nullable Map<Integer, ReplicaStatus> findLeadersOfAllGroups() {
+    Map<Integer, ReplicaStatus> leaders = new TreeMap<>();
+    int slotCount = 0;
+    for (SimulatedNode node : nodes) {
+      for (ReplicaStatus replica : node.listReplicas()) {
+        if (replica.role() == ReplicaStatus.Role.LEADER && !node.isPaused()) {
+          if (leaders.put(replica.groupId(), replica) != null) {
+            return null;
+          }
+          slotCount += replica.slots().endSlot() - replica.slots().firstSlot();
+        }
+      }
+    }
+    // The controller group has one slot of its own.
+    return slotCount == Slots.COUNT + 1 ? leaders : null;
+  }
+
+  /**
+   * Returns whether every group has a leader, and either lacks {@code member} or has refilled it.
    */
   public boolean isInSyncOrRemoved(SimulatedNode member, int nodeId) {
+    Map<Integer, ReplicaStatus> leadersByGroupId = findLeadersOfAllGroups();
+    if (leadersByGroupId == null) {
+      return false;
+    }
+    Collection<ReplicaStatus> leaders = leadersByGroupId.values();
     List<Integer> groupIds = member.listReplicas().stream().map(ReplicaStatus::groupId).toList();
-    List<ReplicaStatus> leaders =
-        nodes.stream()
-            .filter(node -> node.getProcess() != null && !node.getProcess().isPaused())
-            .flatMap(node -> node.listReplicas().stream())
-            .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
-            .toList();
-    // The controller group has one slot of its own.
-    int slotCount =
-        leaders.stream().mapToInt(s -> s.slots().endSlot() - s.slots().firstSlot()).sum();
-    return slotCount == Slots.COUNT + 1
-        && leaders.stream().map(ReplicaStatus::groupId).distinct().count() == leaders.size()
-        && leaders.stream().noneMatch(ReplicaStatus::changePending)
+    return leaders.stream().noneMatch(ReplicaStatus::changePending)
         && leaders.stream()
             .allMatch(
                 status -> !status.voters().contains(nodeId) || groupIds.contains(status.groupId()))

@@ -44,13 +44,20 @@ public final class SimulatedNode {
   private boolean powerLossPending;
   private boolean shuttingDown;
   private long startNanos;
+  private int lastNodeId;
+  private int startCount;
 
-  SimulatedNode(Scheduler scheduler, Machine machine, ClusterShape shape, SplittableRandom random) {
+  SimulatedNode(
+      Scheduler scheduler,
+      Machine machine,
+      NodeConfig config,
+      Latency diskLatency,
+      SplittableRandom random) {
     this.scheduler = scheduler;
     this.machine = machine;
-    this.config = NodeConfigs.create(machine.toString(), shape);
+    this.config = config;
     this.random = random;
-    this.healthyDiskLatency = shape.diskLatency();
+    this.healthyDiskLatency = diskLatency;
   }
 
   public Machine getMachine() {
@@ -65,6 +72,21 @@ public final class SimulatedNode {
   /** Returns null while the node is down or starting. */
   public @Nullable ClusterMember getMember() {
     return node == null ? null : node.getClusterMember();
+  }
+
+  /** Returns the ID of the running or the last process that had one, or else 0. */
+  public int getLastNodeId() {
+    ClusterMember member = getMember();
+    return member != null && member.getNodeId() != 0 ? member.getNodeId() : lastNodeId;
+  }
+
+  /** Returns the empty string in a cluster without zones. */
+  public String getZone() {
+    return config.member().zone();
+  }
+
+  boolean isPaused() {
+    return process != null && process.isPaused();
   }
 
   public boolean isReady() {
@@ -86,6 +108,10 @@ public final class SimulatedNode {
 
   public long getAppliedCommandCount() {
     return node == null ? 0 : node.getAppliedCommandCount();
+  }
+
+  public int getStartCount() {
+    return startCount;
   }
 
   public Duration getUptime() {
@@ -130,6 +156,7 @@ public final class SimulatedNode {
       return;
     }
     scheduler.trace(this, "starts");
+    startCount++;
     ioErrorsExpected = false;
     storage.disk().setCapacityBytes(1L << 40);
     startNanos = scheduler.getNowNanos();
@@ -222,6 +249,7 @@ public final class SimulatedNode {
         process.kill();
       }
     }
+    lastNodeId = getLastNodeId();
     process = null;
     node = null;
     powerLossPending = false;

@@ -8,6 +8,8 @@ import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production worker and replay code. */
@@ -15,9 +17,16 @@ public final class SimulatedWorker {
   private final Machine machine;
   private final WorkerSettings settings;
   private final List<WorkflowDefinition<?>> workflows;
+  private final LongSupplier stepExecutionCount;
   private @Nullable SimulatedProcess process;
+  private @Nullable StepDelayingLoop workerLoop;
 
-  SimulatedWorker(Machine machine, List<String> seeds, List<WorkflowDefinition<?>> workflows) {
+  SimulatedWorker(
+      Machine machine,
+      List<String> seeds,
+      List<WorkflowDefinition<?>> workflows,
+      LongSupplier stepExecutionCount) {
+    this.stepExecutionCount = stepExecutionCount;
     this.machine = machine;
     this.settings = WorkerSettings.of(seeds, machine.toString(), "build-1");
     this.workflows = workflows;
@@ -43,10 +52,23 @@ public final class SimulatedWorker {
               throw new Violation("crash", machine + " stopped", failure);
             });
     process = loop;
+    workerLoop = new StepDelayingLoop(loop, stepExecutionCount);
     var environment =
-        HandlerEnvironment.createInline(machine.getClock()::getWallMillis, loop.createRandom());
-    var worker = new WorkerCore(loop, loop, environment, settings, workflows);
+        new HandlerEnvironment(
+            workerLoop::runHandler,
+            false,
+            () -> 0,
+            machine.getClock()::getWallMillis,
+            loop.createRandom());
+    var worker = new WorkerCore(workerLoop, loop, environment, settings, workflows);
     loop.execute(() -> worker.start(() -> {}));
+  }
+
+  /** Makes the steps of the current process last until the returned action runs. */
+  public Runnable blockSteps() {
+    StepDelayingLoop loop = Objects.requireNonNull(workerLoop, "the worker was never started");
+    loop.blockSteps();
+    return loop::unblockSteps;
   }
 
   public void kill() {

@@ -6,18 +6,24 @@ import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Allows one wrong wall clock at a time, and any number of suspensions. It also bounds the lag of
- * cluster time, which is zero unless a suspension overlaps another suspension or a wrong wall
- * clock: the nodes then cannot tell it from a step of their wall clocks.
+ * cluster time, which is zero unless nodes cannot tell a suspension from a step of their wall
+ * clocks. That needs a clock fault on another node at the same time, or else a wrong wall clock on
+ * the suspended node and a peer that has restarted since.
  */
 final class ClockBudget {
+  private record Suspension(SimulatedNode node, SimulatedProcess process, int peerStartCount) {}
+
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
-  private final Map<SimulatedNode, SimulatedProcess> unconfirmedProcesses = new HashMap<>();
+  private final Map<SimulatedNode, Suspension> unconfirmedSuspensions = new HashMap<>();
+  private final List<Suspension> suspensionsWithWrongWall = new ArrayList<>();
   private boolean faultsOverlapped;
   private int suspensionCount;
   private long suspensionStartNanos;
@@ -34,15 +40,20 @@ final class ClockBudget {
         .allMatch(other -> other.equals(node) || isWallCorrect(other))) {
       return false;
     }
-    faultsOverlapped |= !cluster.getNodes().stream().allMatch(this::hasConfirmedTime);
+    detectOverlap(node);
+    if (!hasConfirmedTime(node)) {
+      suspensionsWithWrongWall.add(unconfirmedSuspensions.get(node));
+    }
     return true;
   }
 
   void recordSuspension(SimulatedNode node, SimulatedProcess process) {
-    for (SimulatedNode other : cluster.getNodes()) {
-      faultsOverlapped |= !isWallCorrect(other) || !(other.equals(node) || hasConfirmedTime(other));
+    detectOverlap(node);
+    Suspension suspension = new Suspension(node, process, countPeerStarts(node));
+    unconfirmedSuspensions.put(node, suspension);
+    if (!isWallCorrect(node)) {
+      suspensionsWithWrongWall.add(suspension);
     }
-    unconfirmedProcesses.put(node, process);
     if (suspensionCount++ == 0) {
       suspensionStartNanos = scheduler.getNowNanos();
     }
@@ -57,7 +68,23 @@ final class ClockBudget {
   /** Returns zero, or after an overlap the time during which some machine was suspended. */
   Duration getMaxLag() {
     long currentNanos = suspensionCount == 0 ? 0 : scheduler.getNowNanos() - suspensionStartNanos;
-    return Duration.ofNanos(faultsOverlapped ? suspendedNanos + currentNanos : 0);
+    boolean canLag =
+        faultsOverlapped
+            || suspensionsWithWrongWall.stream()
+                .anyMatch(
+                    suspension -> countPeerStarts(suspension.node) > suspension.peerStartCount);
+    return Duration.ofNanos(canLag ? suspendedNanos + currentNanos : 0);
+  }
+
+  private void detectOverlap(SimulatedNode node) {
+    for (SimulatedNode other : cluster.getNodes()) {
+      faultsOverlapped |= !other.equals(node) && !(isWallCorrect(other) && hasConfirmedTime(other));
+    }
+  }
+
+  private int countPeerStarts(SimulatedNode node) {
+    return cluster.getNodes().stream().mapToInt(SimulatedNode::getStartCount).sum()
+        - node.getStartCount();
   }
 
   private static boolean isWallCorrect(SimulatedNode node) {
@@ -66,14 +93,16 @@ final class ClockBudget {
 
   /** A suspension counts until the node has confirmed the time with its peers. */
   private boolean hasConfirmedTime(SimulatedNode node) {
-    SimulatedProcess process = unconfirmedProcesses.get(node);
-    if (process != null && process.isAlive()) {
+    Suspension suspension = unconfirmedSuspensions.get(node);
+    if (suspension != null && suspension.process.isAlive()) {
       ClusterMember member = node.getMember();
-      if (process.isPaused() || member == null || member.getClock().getInterval() == null) {
+      if (suspension.process.isPaused()
+          || member == null
+          || member.getClock().getInterval() == null) {
         return false;
       }
     }
-    unconfirmedProcesses.remove(node);
+    unconfirmedSuspensions.remove(node);
     return true;
   }
 }

@@ -6,6 +6,8 @@ public enum FaultKind {
   POWER_LOSS,
   POWER_LOSS_DURING_IO,
   CLUSTER_POWER_LOSS,
+  /** Without zones, this strikes one node. */
+  ZONE_POWER_LOSS,
   GRACEFUL_RESTART,
   PAUSE_NODE,
   SUSPEND_MACHINE,
@@ -28,6 +30,8 @@ public enum FaultKind {
   /** Rolls back to a volume snapshot of any age. */
   RESTORED_VOLUME,
   CORRUPT_FILE,
+  /** See {@link SingleWitnessRollback}. */
+  SINGLE_WITNESS_ROLLBACK,
   /** Without a power loss the node detects any damage itself, so this overlaps other faults. */
   CORRUPT_FILE_AFTER_KILL,
   LOST_STORE,
@@ -38,6 +42,8 @@ public enum FaultKind {
   CLOCK_DRIFT,
   KILL_WORKER,
   PAUSE_WORKER,
+  /** The steps on one worker last until the fault ends. */
+  BLOCK_STEPS,
   WORKER_CLOCK_JUMP,
   ADD_NODE,
   DRAIN_NODE,
@@ -48,11 +54,31 @@ public enum FaultKind {
     return this == RESTORED_VOLUME || this == CORRUPT_FILE;
   }
 
-  /** Returns whether the fault can keep a peer from reporting a rollback of another node. */
-  boolean canHideWitness() {
+  /** Returns whether the node votes with a stale disk until a peer reports the loss. */
+  boolean needsWitness() {
+    return isLocallyInvisible() || this == RESTORED_OLD_VOLUME;
+  }
+
+  Scope getScope() {
     return switch (this) {
-      case CLOCK_JUMP, CLOCK_DRIFT, KILL_WORKER, PAUSE_WORKER, WORKER_CLOCK_JUMP -> false;
-      default -> true;
+      case CLOCK_JUMP, CLOCK_DRIFT, KILL_WORKER, PAUSE_WORKER, BLOCK_STEPS, WORKER_CLOCK_JUMP ->
+          Scope.NO_WITNESS;
+      case CLUSTER_POWER_LOSS,
+          ZONE_POWER_LOSS,
+          SUSPEND_CLUSTER,
+          RANDOM_PARTITION,
+          SLOW_NETWORK,
+          SLOW_DISK,
+          SINGLE_WITNESS_ROLLBACK ->
+          Scope.ANY_NODE;
+      default -> Scope.TARGET_NODE;
     };
+  }
+
+  /** The nodes that a fault can keep from reporting a rollback, or from hearing that report. */
+  enum Scope {
+    NO_WITNESS,
+    TARGET_NODE,
+    ANY_NODE
   }
 }

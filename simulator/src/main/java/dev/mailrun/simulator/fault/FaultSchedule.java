@@ -3,26 +3,23 @@ package dev.mailrun.simulator.fault;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.fault.WitnessBudget.ActiveFault;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Clients;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when faults begin and end. Faults overlap, and a third of them strike the leader that has
  * just acknowledged a send.
- *
- * <p>One combination is left out because it is undetectable: a loss of data that only peers can
- * notice, while the peers that know of that data are unreachable or have forgotten it. Such a fault
- * therefore overlaps only clock and worker faults until the node has restarted and heard from its
- * peers.
  */
 public final class FaultSchedule {
   private static final int MAX_FAULT_COUNT = 12;
@@ -33,11 +30,20 @@ public final class FaultSchedule {
           FaultKind.EMPTY_DISK,
           FaultKind.CORRUPT_FILE_AFTER_KILL,
           FaultKind.RESTORED_OLD_VOLUME);
+  private static final List<FaultKind> DISK_LOSSES =
+      List.of(
+          FaultKind.EMPTY_DISK,
+          FaultKind.LOST_STORE,
+          FaultKind.CORRUPT_FILE_AFTER_KILL,
+          FaultKind.RESTORED_OLD_VOLUME);
+  private static final List<FaultKind> CRASHES =
+      List.of(
+          FaultKind.KILL_NODE,
+          FaultKind.POWER_LOSS,
+          FaultKind.POWER_LOSS_DURING_IO,
+          FaultKind.CLUSTER_POWER_LOSS);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
-  /** Enough for a restarted node to hear from every peer. */
-  private static final Duration WITNESS_TIME = Duration.ofMillis(700);
-
+  private static final Duration STAGE_POLL_INTERVAL = Duration.ofMillis(1);
   private static final List<Latency> DURATIONS =
       List.of(
           Latency.ofMillis(0, 100), Latency.ofMillis(100, 1_500), Latency.ofMillis(1_500, 5_000));
@@ -48,9 +54,8 @@ public final class FaultSchedule {
   private final SplittableRandom random;
   private final Faults faults;
   private final List<Runnable> endActions = new ArrayList<>();
-  private final Map<FaultKind, Long> injectedCounts = new EnumMap<>(FaultKind.class);
-  private long exclusiveUntilNanos;
-  private int witnessHidingFaultCount;
+  private final Map<String, Long> counters = new TreeMap<>();
+  private final WitnessBudget witnessBudget;
   private boolean healed;
 
   public FaultSchedule(
@@ -60,10 +65,15 @@ public final class FaultSchedule {
     this.clients = clients;
     this.random = random;
     this.faults = new Faults(scheduler, cluster, random);
+    this.witnessBudget = new WitnessBudget(scheduler);
   }
 
-  public Map<FaultKind, Long> getInjectedCounts() {
-    return injectedCounts;
+  /** Returns how often each kind of fault occurred. */
+  public Map<String, Long> collectCounters() {
+    Map<String, Long> result = new TreeMap<>(counters);
+    result.put("faults.beyond_minority", faults.getMajorityLossCount());
+    result.put("seeds.with_clock_lag", getMaxClockLag().isZero() ? 0L : 1L);
+    return result;
   }
 
   /** Returns how far the faults so far can have made cluster time lag behind true time. */
@@ -111,10 +121,22 @@ public final class FaultSchedule {
     }
   }
 
+  /** Plans up to three faults of the given kinds, on any node. */
+  public void planFaults(Duration period, List<FaultKind> kinds, Duration maxDuration) {
+    for (int count = random.nextInt(4); count > 0; count--) {
+      Duration duration = new Latency(0, maxDuration.toNanos()).draw(random);
+      scheduler.schedule(
+          new Latency(0, period.toNanos()).draw(random),
+          () -> inject(faults.draw(kinds), faults.draw(faults.listNodes()), duration));
+    }
+  }
+
   private void injectRandomly(FaultKind kind) {
     Duration duration = faults.draw(DURATIONS).draw(random);
     if (random.nextInt(10) == 0) {
       switchQuorum(duration);
+    } else if (random.nextInt(30) == 0) {
+      clients.onNextAcceptance(_ -> loseSeveralDisks(duration));
     } else if (random.nextInt(3) == 0) {
       clients.onNextAcceptance(
           run ->
@@ -156,41 +178,108 @@ public final class FaultSchedule {
         DURATIONS.get(1).draw(random), () -> clients.onNextAcceptance(_ -> switchOver.run()));
   }
 
+  /** Makes a majority of one group lose data within a short time, as far as the budget allows. */
+  private void loseSeveralDisks(Duration duration) {
+    List<SimulatedNode> nodes = new ArrayList<>(faults.listNodes());
+    Collections.shuffle(nodes, random);
+    for (SimulatedNode node :
+        nodes.subList(0, Math.min(nodes.size(), cluster.getShape().replicationFactor()) - 1)) {
+      Duration delay = random.nextBoolean() ? Duration.ZERO : DURATIONS.get(0).draw(random);
+      scheduler.schedule(delay, () -> inject(faults.draw(DISK_LOSSES), node, duration));
+    }
+  }
+
+  /** Crashes the first node that reaches a random stage of a split or move. */
+  public void planCrashAtRandomStage() {
+    crashAtStage(faults.draw(List.of(ReconfigurationStage.values())));
+  }
+
+  private void crashAtStage(ReconfigurationStage stage) {
+    for (SimulatedNode node : faults.listNodes()) {
+      if (stage.isReachedBy(node)) {
+        Duration duration = faults.draw(DURATIONS).draw(random);
+        if (!inject(faults.draw(CRASHES), node, duration).equals(Faults.SKIPPED)) {
+          counters.merge("crashes." + stage, 1L, Long::sum);
+        }
+        return;
+      }
+    }
+    if (!healed) {
+      scheduler.schedule(STAGE_POLL_INTERVAL, () -> crashAtStage(stage));
+    }
+  }
+
+  /**
+   * Destroys {@code nodes} at once and returns true, provided that every committed entry keeps a
+   * copy. Their groups may then need a forced recovery.
+   */
+  public boolean tryDestroy(List<SimulatedNode> nodes) {
+    if (!SurvivingCopies.exist(
+        cluster, nodes.stream().map(SimulatedNode::getLastNodeId).toList())) {
+      return false;
+    }
+    scheduler.trace("FAULT", FaultKind.DESTROY_NODE, nodes);
+    nodes.forEach(faults::destroyWithoutBudget);
+    return true;
+  }
+
   /** Injects a fault that ends after {@code duration}, with {@link #heal} or with the result. */
   public Runnable inject(FaultKind kind, SimulatedNode node, Duration duration) {
     if (healed) {
       return Faults.SKIPPED;
     }
-    if ((kind.canHideWitness() && scheduler.getNowNanos() < exclusiveUntilNanos)
-        || (kind.isLocallyInvisible() && !isQuiet())) {
+    ActiveFault fault = new ActiveFault(kind, node);
+    Runnable endAction = witnessBudget.mustPostpone(fault) ? null : tryBegin(fault, duration);
+    if (endAction == null) {
       scheduler.schedule(RETRY_DELAY, () -> inject(kind, node, duration));
       return Faults.SKIPPED;
     }
-    return begin(kind, node, kind.isLocallyInvisible() ? duration.dividedBy(10) : duration);
+    return endAction;
   }
 
-  private boolean isQuiet() {
-    return witnessHidingFaultCount == 0
-        && cluster.getNodes().stream()
-            .allMatch(node -> node.getUptime().compareTo(WITNESS_TIME) > 0 && !node.hasSlowDisk());
+  /** Returns null if the fault needs a witness and none is available now. */
+  private @Nullable Runnable tryBegin(ActiveFault fault, Duration duration) {
+    if (fault.kind() == FaultKind.SINGLE_WITNESS_ROLLBACK) {
+      return tryRollBackWithOneWitness(fault);
+    }
+    if (!fault.kind().isLocallyInvisible()) {
+      return track(fault, faults.inject(fault.kind(), fault.node()), duration);
+    }
+    if (!witnessBudget.canReserve(cluster.getNodes())) {
+      return null;
+    }
+    Runnable endAction = faults.inject(fault.kind(), fault.node());
+    if (!endAction.equals(Faults.SKIPPED)) {
+      witnessBudget.reserve(cluster.getNodes(), duration.dividedBy(10));
+    }
+    return track(fault, endAction, duration.dividedBy(10));
   }
 
-  private Runnable begin(FaultKind kind, SimulatedNode node, Duration duration) {
-    Runnable endAction = faults.inject(kind, node);
+  private @Nullable Runnable tryRollBackWithOneWitness(ActiveFault fault) {
+    SimulatedNode victim = fault.node();
+    SimulatedNode witness = faults.draw(faults.listNodes());
+    List<SimulatedNode> pair = List.of(victim, witness);
+    if (!SingleWitnessRollback.canWitness(witness, victim) || !witnessBudget.canReserve(pair)) {
+      return null;
+    }
+    witnessBudget.reserve(pair, SingleWitnessRollback.TIME_UNTIL_RESTART);
+    Runnable endAction =
+        new SingleWitnessRollback(scheduler, cluster, faults, random).begin(victim, witness);
+    return track(fault, endAction, SingleWitnessRollback.DURATION);
+  }
+
+  /** Records a fault that has begun, and schedules its end. */
+  private Runnable track(ActiveFault fault, Runnable endAction, Duration duration) {
     if (endAction.equals(Faults.SKIPPED)) {
       return endAction;
     }
-    if (kind.isLocallyInvisible()) {
-      exclusiveUntilNanos = scheduler.getNowNanos() + duration.plus(WITNESS_TIME).toNanos();
-    }
-    scheduler.trace("FAULT", kind, node, "for", duration);
-    injectedCounts.merge(kind, 1L, Long::sum);
-    int witnessHidingIncrement = kind.canHideWitness() ? 1 : 0;
-    witnessHidingFaultCount += witnessHidingIncrement;
+    scheduler.trace("FAULT", fault.kind(), fault.node(), "for", duration);
+    counters.merge("faults." + fault.kind(), 1L, Long::sum);
+    witnessBudget.recordStart(fault);
     Runnable tracedEndAction =
         () -> {
-          scheduler.trace("END", kind, node);
-          witnessHidingFaultCount -= witnessHidingIncrement;
+          scheduler.trace("END", fault.kind(), fault.node());
+          witnessBudget.recordEnd(fault);
           endAction.run();
         };
     endActions.add(tracedEndAction);

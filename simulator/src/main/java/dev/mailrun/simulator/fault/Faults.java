@@ -60,6 +60,10 @@ final class Faults {
     return !dataLossBudget.isUnused();
   }
 
+  long getMajorityLossCount() {
+    return dataLossBudget.getMajorityLossCount();
+  }
+
   Duration getMaxClockLag() {
     return clockBudget.getMaxLag();
   }
@@ -94,7 +98,8 @@ final class Faults {
       case KILL_NODE -> stop(node, node::kill);
       case POWER_LOSS -> stop(node, node::losePower);
       case POWER_LOSS_DURING_IO -> restartAfter(node, node::losePowerDuringIo);
-      case CLUSTER_POWER_LOSS -> cutClusterPower();
+      case CLUSTER_POWER_LOSS -> cutPower(listNodes());
+      case ZONE_POWER_LOSS -> cutPower(listZone(node));
       case GRACEFUL_RESTART -> restartAfter(node, node::shutDown);
       case PAUSE_NODE -> pause(node.getProcess());
       case SUSPEND_MACHINE -> suspend(node);
@@ -116,17 +121,19 @@ final class Faults {
       case SLOW_DISK -> slowDisks(random.nextBoolean() ? List.of(node) : listNodes());
       case FULL_DISK -> fillDisk(node);
       case FAILED_SYNC -> failSyncs(node);
-      case EMPTY_DISK -> replaceStorage(node, NodeStorage::createEmpty);
+      case EMPTY_DISK -> replaceStorage(kind, node, NodeStorage::createEmpty);
       case RESTORED_FILES, RESTORED_OLD_VOLUME, RESTORED_VOLUME, RESTORED_STORE ->
           restoreBackup(kind, node);
-      case CORRUPT_FILE -> replaceStorage(node, () -> corruptFile(node.getStorage()));
+      case CORRUPT_FILE -> replaceStorage(kind, node, () -> corruptFile(node.getStorage()));
       case CORRUPT_FILE_AFTER_KILL -> corruptFileAfterKill(node);
-      case LOST_STORE -> replaceStorage(node, () -> node.getStorage().withEmptyStore());
+      case LOST_STORE -> replaceStorage(kind, node, () -> node.getStorage().withEmptyStore());
       case DESTROY_NODE -> destroy(node);
       case CLOCK_JUMP -> breakClock(node, drawClockJump(), 0);
       case CLOCK_DRIFT -> breakClock(node, Duration.ZERO, random.nextDouble(-0.1, 0.1));
       case KILL_WORKER -> killWorker(draw(cluster.getWorkers()));
       case PAUSE_WORKER -> pause(draw(cluster.getWorkers()).getProcess());
+      case BLOCK_STEPS -> draw(cluster.getWorkers()).blockSteps();
+      case SINGLE_WITNESS_ROLLBACK -> throw new IllegalArgumentException(kind + " needs a witness");
       case WORKER_CLOCK_JUMP -> {
         draw(cluster.getWorkers()).getMachine().getClock().setWallError(drawClockJump(), 0);
         yield Faults::keepFault;
@@ -145,6 +152,12 @@ final class Faults {
 
   private List<Machine> listNodeMachines() {
     return listNodes().stream().map(SimulatedNode::getMachine).toList();
+  }
+
+  private List<SimulatedNode> listZone(SimulatedNode member) {
+    return member.getZone().isEmpty()
+        ? List.of(member)
+        : listNodes().stream().filter(node -> node.getZone().equals(member.getZone())).toList();
   }
 
   private void start(SimulatedNode node) {
@@ -173,8 +186,7 @@ final class Faults {
     };
   }
 
-  private Runnable cutClusterPower() {
-    List<SimulatedNode> nodes = listNodes();
+  private Runnable cutPower(List<SimulatedNode> nodes) {
     nodes.forEach(SimulatedNode::losePower);
     return () -> nodes.forEach(this::start);
   }
@@ -261,8 +273,9 @@ final class Faults {
         });
   }
 
-  private Runnable replaceStorage(SimulatedNode node, Supplier<NodeStorage> createStorage) {
-    if (!dataLossBudget.tryCharge(node)) {
+  private Runnable replaceStorage(
+      FaultKind kind, SimulatedNode node, Supplier<NodeStorage> createStorage) {
+    if (!dataLossBudget.tryCharge(kind, node)) {
       return SKIPPED;
     }
     Runnable restart = stop(node, random.nextBoolean() ? node::kill : node::losePower);
@@ -276,6 +289,7 @@ final class Faults {
       return SKIPPED;
     }
     return replaceStorage(
+        kind,
         node,
         () ->
             kind == FaultKind.RESTORED_STORE
@@ -290,7 +304,7 @@ final class Faults {
 
   /** Restarts the node at once, so that no power loss comes between the damage and the recovery. */
   private Runnable corruptFileAfterKill(SimulatedNode node) {
-    if (!dataLossBudget.tryCharge(node)) {
+    if (!dataLossBudget.tryCharge(FaultKind.CORRUPT_FILE_AFTER_KILL, node)) {
       return SKIPPED;
     }
     node.kill();
@@ -300,12 +314,16 @@ final class Faults {
   }
 
   private Runnable destroy(SimulatedNode node) {
-    if (hasDestroyedNode() || !dataLossBudget.tryCharge(node)) {
+    if (hasDestroyedNode() || !dataLossBudget.tryCharge(FaultKind.DESTROY_NODE, node)) {
       return SKIPPED;
     }
+    destroyWithoutBudget(node);
+    return Faults::keepFault;
+  }
+
+  void destroyWithoutBudget(SimulatedNode node) {
     node.losePower();
     destroyedNodes.add(node);
-    return Faults::keepFault;
   }
 
   private Duration drawClockJump() {

@@ -40,6 +40,10 @@ public final class History {
     return ++stepExecutionCount;
   }
 
+  public long getStepExecutionCount() {
+    return stepExecutionCount;
+  }
+
   public long countOutcomes(Class<? extends Outcome> type) {
     return runs.values().stream()
         .flatMap(run -> run.operations.stream())

@@ -25,10 +25,10 @@ import dev.mailrun.simulator.history.Violation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Reads the final state of every run from a healthy cluster, through an SDK client. */
@@ -42,7 +42,7 @@ public final class Auditor {
 
   private final SimulatedCluster cluster;
   private final History history;
-  private final Map<String, FinalState> finalStates = new HashMap<>();
+  private final Map<String, FinalState> finalStates = new TreeMap<>();
   private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
   private int pendingCount;
   private boolean settled;

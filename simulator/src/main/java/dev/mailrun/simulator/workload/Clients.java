@@ -9,10 +9,12 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ResultCode;
@@ -140,6 +142,19 @@ public final class Clients {
     run.recordCloseRequested(false);
     Command command = createCommand(run).setCancel(CancelRun.getDefaultInstance()).build();
     submit(drawGateway(), command, () -> _ -> {});
+  }
+
+  public void acknowledgeDeadLetter(RunHistory run, long sequence) {
+    var request = AcknowledgeDeadLetter.newBuilder().setSequence(sequence);
+    Command command = createCommand(run).setAcknowledgeDeadLetter(request).build();
+    submit(drawGateway(), command, () -> _ -> {});
+  }
+
+  /** Repeats the send of a stored event once, without recording it in the history. */
+  public void resend(RunHistory run, MailboxEvent event, Consumer<CommandResult> onResult) {
+    Command command =
+        createCommand(run).setSend(createSend(event.getName(), event.getReferenceId())).build();
+    drawGateway().execute(client -> client.submit(command, REQUEST_TIMEOUT.toNanos(), onResult));
   }
 
   public void terminate(RunHistory run) {

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
  */
 public final class Workloads {
   public static final int DURATION_MILLIS = 7_000;
+  public static final String REFERENCE_PREFIX = "ref-";
 
   private static final double RACE_WINDOW_MILLIS = 5;
   private static final List<String> NAMES = List.of("a", "b");
@@ -217,6 +218,6 @@ public final class Workloads {
   }
 
   private String createReferenceId() {
-    return "ref-" + ++referenceCount;
+    return REFERENCE_PREFIX + ++referenceCount;
   }
 }

@@ -1,0 +1,123 @@
+package dev.mailrun.simulator;
+
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.RecoverRequest;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.fault.FaultKind;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.workload.Workloads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Two replicas of a group are destroyed under load, and an operator forces the recovery while other
+ * nodes crash. The survivor has every committed entry at that instant, so all promises must hold.
+ */
+final class LostMajorityScenario {
+  private static final Duration OPERATOR_INTERVAL = Duration.ofMillis(300);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration FAULT_PERIOD = Duration.ofSeconds(20);
+
+  /** A survivor that is silent for longer counts as lost, and its data is given up. */
+  private static final Duration MAX_FAULT_DURATION = Duration.ofMillis(500);
+
+  private static final List<FaultKind> FAULT_KINDS =
+      List.of(
+          FaultKind.KILL_NODE,
+          FaultKind.POWER_LOSS,
+          FaultKind.POWER_LOSS_DURING_IO,
+          FaultKind.PAUSE_NODE,
+          FaultKind.ISOLATE_NODE,
+          FaultKind.SLOW_DISK,
+          FaultKind.DROP_AND_REPEAT_FRAMES);
+
+  private final Simulation simulation;
+  private final List<Integer> lostNodeIds;
+
+  private LostMajorityScenario(Simulation simulation, List<SimulatedNode> lostNodes) {
+    this.simulation = simulation;
+    this.lostNodeIds = lostNodes.stream().map(SimulatedNode::getLastNodeId).toList();
+  }
+
+  static void run(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(8);
+    workloads.planFamilies(2);
+    workloads.planDuplicates(4);
+    simulation.scheduler.runFor(Latency.ofMillis(500, 4_000).draw(simulation.random));
+    List<SimulatedNode> lostNodes = drawTwoVoters(simulation);
+    simulation.cluster.waitUntil(
+        "the survivors have every committed entry",
+        () -> simulation.faults.tryDestroy(lostNodes),
+        Simulation.PROGRESS_TIMEOUT);
+    simulation.faults.planFaults(FAULT_PERIOD, FAULT_KINDS, MAX_FAULT_DURATION);
+    new LostMajorityScenario(simulation, lostNodes).recoverGroups();
+    simulation.heal();
+  }
+
+  private static List<SimulatedNode> drawTwoVoters(Simulation simulation) {
+    List<SimulatedNode> nodes = new ArrayList<>(simulation.cluster.getNodes());
+    Collections.shuffle(nodes, simulation.random);
+    List<ReplicaStatus> replicas = nodes.stream().flatMap(n -> n.listReplicas().stream()).toList();
+    List<Integer> voters = replicas.get(simulation.random.nextInt(replicas.size())).voters();
+    return nodes.stream().filter(node -> voters.contains(node.getLastNodeId())).limit(2).toList();
+  }
+
+  private void recoverGroups() {
+    simulation.cluster.waitUntil(
+        "every group has a majority again",
+        () -> {
+          listGroupsWithoutMajority().forEach(this::recoverGroup);
+          simulation.scheduler.runFor(OPERATOR_INTERVAL);
+          return listGroupsWithoutMajority().isEmpty()
+              && simulation.cluster.findLeadersOfAllGroups() != null;
+        },
+        RECOVERY_TIMEOUT);
+  }
+
+  private Set<Integer> listGroupsWithoutMajority() {
+    Set<Integer> groupIds = new TreeSet<>();
+    for (SimulatedNode node : simulation.cluster.getNodes()) {
+      for (ReplicaStatus replica : node.listReplicas()) {
+        if (2 * replica.voters().stream().filter(lostNodeIds::contains).count()
+            >= replica.voters().size()) {
+          groupIds.add(replica.groupId());
+        }
+      }
+    }
+    return groupIds;
+  }
+
+  /** Accepts the loss only if the report names a survivor. Several commands overlap. */
+  private void recoverGroup(int groupId) {
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    SimulatedNode node = nodes.get(simulation.random.nextInt(nodes.size()));
+    var request = RecoverRequest.newBuilder().setPartitionId(groupId);
+    executeRequest(
+        node,
+        request,
+        report -> {
+          if (report.getRecovery().getSurvivorNodeId() != 0) {
+            executeRequest(node, request.setAcceptDataLoss(true), _ -> {});
+          }
+        });
+  }
+
+  private void executeRequest(
+      SimulatedNode node, RecoverRequest.Builder request, Consumer<AdminResponse> onResponse) {
+    simulation.cluster.executeAdminRequest(
+        node,
+        AdminRequest.newBuilder().setRecover(request).build(),
+        response -> {
+          simulation.scheduler.trace(node, "answers", request, "with", response);
+          onResponse.accept(response);
+        });
+  }
+}
