@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Methods block. Calls for different names may run concurrently.
  */
 public final class DataDirectory implements AutoCloseable {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final String LOCK_PATH = "lock";
   private static final String METADATA_DIRECTORY = "metadata";

@@ -11,7 +11,6 @@ import java.util.List;
  * Serializes a batch in RocksDB's own batch format (db/write_batch.cc, which is also its log
  * format), so that a batch crosses JNI once instead of once per key.
  */
-@SuppressWarnings("EnumOrdinal") // Indexes an array in memory only.
 final class RocksBatchEncoder {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final byte DELETE_TAG = 0x4;
@@ -20,7 +19,7 @@ final class RocksBatchEncoder {
 
   private RocksBatchEncoder() {}
 
-  /** Takes the RocksDB ID of each {@link ColumnFamily} by ordinal. */
+  /** Takes the RocksDB ID of each of the {@link ColumnFamilies}. */
   static byte[] encode(WriteBatch batch, int[] familyIds) {
     // Sorted keys share their skip list path.
     batch.sort();
@@ -67,6 +66,6 @@ final class RocksBatchEncoder {
   }
 
   private static int getFamilyId(Mutation mutation, int[] familyIds) {
-    return familyIds[ColumnFamily.forTable(mutation.table()).ordinal()];
+    return familyIds[ColumnFamilies.findFamily(mutation.table(), mutation.key())];
   }
 }

@@ -2,6 +2,7 @@ package dev.mailrun.storage;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -9,28 +10,36 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
-/** A RocksDB iterator over one table. Its upper bound also stops a scan over tombstones. */
+/**
+ * Scans one table through a RocksDB iterator for each of its column families, which hold
+ * consecutive key ranges. The upper bound also stops a scan over tombstones.
+ */
 final class RocksCursor implements KeyValueReader.Cursor {
+  private static final byte[] NO_BYTES = {};
+
   private final Table table;
-  private final RocksIterator iterator;
+  private final List<RocksIterator> iterators;
   private final NativeGuard.Resource resource;
+  private int iteratorIndex;
   private boolean positioned;
 
+  /** {@code families} are those of {@code table}, from its first one to that of {@code endKey}. */
   RocksCursor(
       NativeGuard guard,
       RocksDB database,
-      ColumnFamilyHandle family,
+      List<ColumnFamilyHandle> families,
       ReadOptions baseOptions,
       Table table,
-      byte[] endKey) {
+      byte[] endKey)
+      throws RocksDBException {
     Slice upperBound = new Slice(StoreKeys.encodeKey(table, endKey));
     ReadOptions options = new ReadOptions(baseOptions).setIterateUpperBound(upperBound);
     this.table = table;
-    this.iterator = database.newIterator(family, options);
+    this.iterators = database.newIterators(families, options);
     this.resource =
         guard.register(
             () -> {
-              iterator.close();
+              iterators.forEach(RocksIterator::close);
               options.close();
               upperBound.close();
             });
@@ -38,10 +47,13 @@ final class RocksCursor implements KeyValueReader.Cursor {
 
   @Override
   public boolean seek(byte[] key) {
+    int familyOffset =
+        ColumnFamilies.findFamily(table, key) - ColumnFamilies.findFamily(table, NO_BYTES);
+    iteratorIndex = Math.min(familyOffset, iterators.size() - 1);
     return resource.call(
         () -> {
-          iterator.seek(StoreKeys.encodeKey(table, key));
-          return updatePositioned();
+          getIterator().seek(StoreKeys.encodeKey(table, key));
+          return skipExhaustedIterators();
         });
   }
 
@@ -50,21 +62,21 @@ final class RocksCursor implements KeyValueReader.Cursor {
     checkPositioned();
     return resource.call(
         () -> {
-          iterator.next();
-          return updatePositioned();
+          getIterator().next();
+          return skipExhaustedIterators();
         });
   }
 
   @Override
   public byte[] getKey() {
     checkPositioned();
-    return StoreKeys.decodeKey(resource.call(iterator::key));
+    return StoreKeys.decodeKey(resource.call(getIterator()::key));
   }
 
   @Override
   public byte[] getValue() {
     checkPositioned();
-    return PatchChain.decodeValue(table, resource.call(iterator::value));
+    return PatchChain.decodeValue(table, resource.call(getIterator()::value));
   }
 
   @Override
@@ -72,12 +84,23 @@ final class RocksCursor implements KeyValueReader.Cursor {
     resource.close();
   }
 
-  private boolean updatePositioned() throws RocksDBException {
-    positioned = iterator.isValid();
-    if (!positioned) {
-      iterator.status();
+  private RocksIterator getIterator() {
+    return iterators.get(iteratorIndex);
+  }
+
+  /** Moves on to the next family that has a key, and returns whether there is one. */
+  private boolean skipExhaustedIterators() throws RocksDBException {
+    positioned = false;
+    while (!getIterator().isValid()) {
+      getIterator().status();
+      if (iteratorIndex == iterators.size() - 1) {
+        return false;
+      }
+      iteratorIndex++;
+      getIterator().seek(StoreKeys.encodeKey(table, NO_BYTES));
     }
-    return positioned;
+    positioned = true;
+    return true;
   }
 
   private void checkPositioned() {

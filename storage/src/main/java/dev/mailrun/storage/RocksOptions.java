@@ -3,8 +3,8 @@ package dev.mailrun.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -25,10 +25,29 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB's configuration (journal/rocksdb-tuning.md), and the owner of its native objects. */
 final class RocksOptions implements AutoCloseable {
-  private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int LEVEL0_COMPACTION_FILES = 8;
-  private static final int INDEX_SPACE_OVERHEAD_PERCENT = 60;
-  private static final double MEMTABLE_BLOOM_RATIO = 0.01;
+  private static final int BLOCK_BYTES = 8 << 10;
+
+  /** A read consults the filter of every file in level 0. */
+  private static final int BLOOM_BITS_PER_KEY = 14;
+
+  private static final double MEMTABLE_BLOOM_RATIO = 0.002;
+  private static final int ARENA_BLOCKS_PER_MEMTABLE = 128;
+
+  /** Flushes are small and frequent, and each compaction of level 0 rewrites the next level. */
+  private static final int LEVEL0_COMPACTION_FILES = 28;
+
+  private static final int LEVEL0_SLOWDOWN_FILES = 64;
+  private static final int LEVEL0_STOP_FILES = 80;
+  private static final int LEVEL_SIZE_RATIO = 5;
+
+  /** Limits level 0 and the level below it, and thus a compaction's temporary disk space. */
+  private static final long BASE_LEVEL_BYTES = 256 << 20;
+
+  private static final long FILE_BYTES = 16 << 20;
+  private static final int INDEX_SORTED_RUNS = 12;
+  private static final int INDEX_MIN_MERGE_WIDTH = 4;
+  private static final int INDEX_SIZE_RATIO_PERCENT = 20;
+  private static final int INDEX_SPACE_OVERHEAD_PERCENT = 100;
 
   private final List<AbstractNativeReference> ownedObjects = new ArrayList<>();
   private final StoreSettings settings;
@@ -37,6 +56,7 @@ final class RocksOptions implements AutoCloseable {
   final DBOptions database;
   final List<ColumnFamilyDescriptor> families;
   final ReadOptions read = own(new ReadOptions());
+  final ReadOptions uncachedRead = own(new ReadOptions()).setFillCache(false);
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
   final FlushOptions flush = own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
 
@@ -46,7 +66,7 @@ final class RocksOptions implements AutoCloseable {
     this.database = createDatabaseOptions();
     // On two cores, a compaction at normal priority doubles the p99 latency of the event loop.
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    this.families = Arrays.stream(ColumnFamily.values()).map(this::createDescriptor).toList();
+    this.families = IntStream.range(0, ColumnFamilies.COUNT).mapToObj(this::createDescriptor).toList();
   }
 
   @Override
@@ -60,6 +80,7 @@ final class RocksOptions implements AutoCloseable {
         .setCreateMissingColumnFamilies(true)
         // Without RocksDB's WAL, only this keeps the column families at the same write.
         .setAtomicFlush(true)
+        .setDbWriteBufferSize(settings.memtableBytes())
         .setMaxBackgroundJobs(2)
         .setBytesPerSync(1 << 20)
         .setMaxLogFileSize(4 << 20)
@@ -67,39 +88,59 @@ final class RocksOptions implements AutoCloseable {
         .setStatsDumpPeriodSec(0);
   }
 
-  private ColumnFamilyDescriptor createDescriptor(ColumnFamily family) {
-    BlockBasedTableConfig table =
-        new BlockBasedTableConfig()
-            .setBlockCache(blockCache)
-            .setCacheIndexAndFilterBlocks(true)
-            .setPinL0FilterAndIndexBlocksInCache(true);
-    if (family != ColumnFamily.INDEXES) {
-      table.setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)));
-    }
-    long memtableBytes = settings.memtableBytes() / (family == ColumnFamily.RECORDS ? 1 : 2);
+  private ColumnFamilyDescriptor createDescriptor(int family) {
     ColumnFamilyOptions options =
-        own(new ColumnFamilyOptions())
-            .setWriteBufferSize(memtableBytes)
-            .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILES)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setTableFormatConfig(table);
-    if (family == ColumnFamily.RECORDS) {
-      // Most reads miss the memtable, and a miss in its skip list costs about 3 microseconds.
-      options
-          .setMergeOperator(own(new StringAppendOperator("")))
-          .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
-          .setMemtableWholeKeyFiltering(true);
-    }
-    if (family == ColumnFamily.INDEXES) {
-      // Leveled compaction rewrote this whole family for every few megabytes of changes. It is
-      // small, so the extra space of universal compaction costs little.
-      options
-          .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setCompactionOptionsUniversal(
-              own(new CompactionOptionsUniversal())
-                  .setMaxSizeAmplificationPercent(INDEX_SPACE_OVERHEAD_PERCENT));
-    }
-    return new ColumnFamilyDescriptor(family.getStoredName().getBytes(UTF_8), options);
+        family == ColumnFamilies.INDEXES ? createIndexOptions() : createRunOptions(family);
+    return new ColumnFamilyDescriptor(ColumnFamilies.getName(family).getBytes(UTF_8), options);
+  }
+
+  private ColumnFamilyOptions createRunOptions(int family) {
+    return createCommonOptions()
+        .setTableFormatConfig(
+            createTableConfig().setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY))))
+        // Joins the parts of a PatchChain.
+        .setMergeOperator(own(new StringAppendOperator("")))
+        // Most reads miss the memtable, and a miss in its skip list costs about 3 microseconds.
+        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
+        .setMemtableWholeKeyFiltering(true)
+        // The families are flushed together. Different triggers keep them from compacting together.
+        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILES + family)
+        .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
+        .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO);
+  }
+
+  /**
+   * Leveled compaction rewrote this whole family for every few megabytes of changes. It is small,
+   * so the extra space of universal compaction costs little.
+   */
+  private ColumnFamilyOptions createIndexOptions() {
+    return createCommonOptions()
+        .setTableFormatConfig(createTableConfig())
+        .setLevel0FileNumCompactionTrigger(INDEX_SORTED_RUNS)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setCompactionOptionsUniversal(
+            own(new CompactionOptionsUniversal())
+                .setMinMergeWidth(INDEX_MIN_MERGE_WIDTH)
+                .setSizeRatio(INDEX_SIZE_RATIO_PERCENT)
+                .setMaxSizeAmplificationPercent(INDEX_SPACE_OVERHEAD_PERCENT));
+  }
+
+  private ColumnFamilyOptions createCommonOptions() {
+    return own(new ColumnFamilyOptions())
+        .setWriteBufferSize(settings.memtableBytes())
+        .setArenaBlockSize(settings.memtableBytes() / ARENA_BLOCKS_PER_MEMTABLE)
+        .setLevel0SlowdownWritesTrigger(LEVEL0_SLOWDOWN_FILES)
+        .setLevel0StopWritesTrigger(LEVEL0_STOP_FILES)
+        .setTargetFileSizeBase(FILE_BYTES)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION);
+  }
+
+  /**
+   * Each file's index and filter stay in memory outside the cache. In the cache, an evicted one
+   * would be read again by every {@link #uncachedRead}.
+   */
+  private BlockBasedTableConfig createTableConfig() {
+    return new BlockBasedTableConfig().setBlockCache(blockCache).setBlockSize(BLOCK_BYTES);
   }
 
   private <T extends AbstractNativeReference> T own(T object) {

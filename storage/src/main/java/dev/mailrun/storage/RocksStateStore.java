@@ -3,6 +3,7 @@ package dev.mailrun.storage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -102,10 +103,12 @@ public final class RocksStateStore implements StateStore {
         () -> {
           try (var nativeBatch = new org.rocksdb.WriteBatch()) {
             for (Table table : StoreKeys.SLOTTED_TABLES) {
-              nativeBatch.deleteRange(
-                  getFamily(table),
-                  StoreKeys.encodeSlotStart(table, slots.firstSlot()),
-                  StoreKeys.encodeSlotStart(table, slots.endSlot()));
+              for (ColumnFamilyHandle family : getFamilies(table, slots)) {
+                nativeBatch.deleteRange(
+                    family,
+                    StoreKeys.encodeSlotStart(table, slots.firstSlot()),
+                    StoreKeys.encodeSlotStart(table, slots.endSlot()));
+              }
             }
             database.write(options.write, nativeBatch);
           }
@@ -119,7 +122,9 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return guard.call(() -> Optional.ofNullable(readValue(options.read, table, key))).orElse(null);
+    // The engine caches busy runs, so a block that holds a cold record is not needed again.
+    ReadOptions readOptions = table == Table.RUNS ? options.uncachedRead : options.read;
+    return guard.call(() -> Optional.ofNullable(readValue(readOptions, table, key))).orElse(null);
   }
 
   @Override
@@ -151,29 +156,44 @@ public final class RocksStateStore implements StateStore {
 
   private byte @Nullable [] readValue(ReadOptions readOptions, Table table, byte[] key)
       throws RocksDBException {
-    byte[] stored = database.get(getFamily(table), readOptions, StoreKeys.encodeKey(table, key));
+    ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
+    byte[] stored = database.get(family, readOptions, StoreKeys.encodeKey(table, key));
     return stored == null ? null : PatchChain.decodeValue(table, stored);
   }
 
-  private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey) {
-    return new RocksCursor(guard, database, getFamily(table), readOptions, table, endKey);
+  private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey)
+      throws RocksDBException {
+    List<ColumnFamilyHandle> scanned = getFamilies(table, new byte[0], endKey);
+    return new RocksCursor(guard, database, scanned, readOptions, table, endKey);
   }
 
   private long estimateTableBytes(Table table, SlotRange slots) {
+    long sizeBytes = 0;
     try (Slice start = new Slice(StoreKeys.encodeSlotStart(table, slots.firstSlot()));
         Slice end = new Slice(StoreKeys.encodeSlotStart(table, slots.endSlot()))) {
-      return database
-          .getApproximateSizes(
-              getFamily(table),
-              List.of(new Range(start, end)),
-              SizeApproximationFlag.INCLUDE_FILES,
-              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      for (ColumnFamilyHandle family : getFamilies(table, slots)) {
+        sizeBytes +=
+            database
+                .getApproximateSizes(
+                    family,
+                    List.of(new Range(start, end)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      }
     }
+    return sizeBytes;
   }
 
-  @SuppressWarnings("EnumOrdinal") // Indexes a list in memory only.
-  private ColumnFamilyHandle getFamily(Table table) {
-    return families.get(ColumnFamily.forTable(table).ordinal());
+  private List<ColumnFamilyHandle> getFamilies(Table table, SlotRange slots) {
+    return getFamilies(
+        table,
+        Slots.encodeKeyPrefix(slots.firstSlot()),
+        Slots.encodeKeyPrefix(Math.max(slots.firstSlot(), slots.endSlot() - 1)));
+  }
+
+  private List<ColumnFamilyHandle> getFamilies(Table table, byte[] firstKey, byte[] lastKey) {
+    return families.subList(
+        ColumnFamilies.findFamily(table, firstKey), ColumnFamilies.findFamily(table, lastKey) + 1);
   }
 
   private final class RocksSnapshot implements Snapshot {

@@ -1,11 +1,11 @@
 package dev.mailrun.storage;
 
 /**
- * The memory budget of {@link RocksStateStore}, outside the Java heap. Its total is the cache plus
- * about four times {@code memtableBytes}.
+ * The memory budget of {@link RocksStateStore}, outside the Java heap. Its total is the cache, up to
+ * twice {@code memtableBytes}, and under 1% of the stored bytes for the files' indexes and filters.
  *
- * @param blockCacheBytes the cache of data, index and filter blocks
- * @param memtableBytes the size at which buffered writes are flushed to a file
+ * @param blockCacheBytes the cache of data blocks
+ * @param memtableBytes the size at which buffered writes are flushed to files
  */
 public record StoreSettings(long blockCacheBytes, long memtableBytes) {
   public static final StoreSettings DEFAULT = new StoreSettings(256L << 20, 128L << 20);

@@ -72,9 +72,9 @@ class DataDirectoryTest {
   @Test
   void newerFormatIsRefused() {
     try (DataDirectory directory = DataDirectory.open(disk)) {
-      directory.write("format", ByteString.fromHex("00000003"));
+      directory.write("format", ByteString.fromHex("00000004"));
     }
-    assertThatThrownBy(() -> DataDirectory.open(disk)).hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> DataDirectory.open(disk)).hasMessageContaining("format version 4");
   }
 
   @Test

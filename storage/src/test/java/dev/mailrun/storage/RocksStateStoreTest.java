@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mailrun.engine.store.KeyValueReader.Cursor;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Slots;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -26,6 +27,10 @@ class RocksStateStoreTest extends StateStoreContract {
   private static final StoreSettings SMALL_SETTINGS = new StoreSettings(8 << 20, 1 << 20);
   private static final byte[] COUNTER_KEY = encodeKey(0);
   private static final byte[] END_KEY = {0x40, 0};
+
+  /** In the first, a middle and the last column family of the runs. */
+  private static final List<byte[]> COUNTER_KEYS =
+      List.of(COUNTER_KEY, Slots.encodeKeyPrefix(8000), Slots.encodeKeyPrefix(16_383));
 
   @TempDir Path directory;
 
@@ -138,7 +143,7 @@ class RocksStateStoreTest extends StateStoreContract {
   private static WriteBatch createCounterBatch(int counter) {
     WriteBatch batch = new WriteBatch();
     for (Table table : Table.values()) {
-      batch.put(table, COUNTER_KEY, encodeKey(counter));
+      COUNTER_KEYS.forEach(key -> batch.put(table, key, encodeKey(counter)));
     }
     return batch;
   }
@@ -147,7 +152,7 @@ class RocksStateStoreTest extends StateStoreContract {
   private static int readCounter(StateStore store) {
     byte[] counter = store.get(Table.REPLICAS, COUNTER_KEY);
     for (Table table : Table.values()) {
-      assertThat(store.get(table, COUNTER_KEY)).as("%s", table).isEqualTo(counter);
+      assertThat(store.getAll(table, COUNTER_KEYS)).as("%s", table).containsOnly(counter);
     }
     return ByteBuffer.wrap(counter).getInt();
   }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 abstract class StateStoreContract {
   private static final HexFormat HEX = HexFormat.of();
   private static final List<Table> TABLES = List.of(Table.values());
-  private static final int[] SLOTS = {0, 1, 127, 128, 255, 256, 16_383, 16_384};
+  private static final int[] SLOTS = {0, 1, 127, 128, 255, 256, 2047, 2048, 9000, 16_383, 16_384};
 
   final SplittableRandom random = new SplittableRandom(1);
 

@@ -76,7 +76,7 @@ final class ServerOptions {
       names = "--memtable",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
-      description = "RocksDB's write buffer; up to four exist, outside the heap.")
+      description = "RocksDB's write buffer; up to two exist, outside the heap.")
   private long memtableBytes = StoreSettings.DEFAULT.memtableBytes();
 
   @Option(
