@@ -21,7 +21,7 @@ record IndexEntries(
     RunStatus status,
     long startedAt,
     long deadLetterCount,
-    long deadline,
+    long timerTime,
     long dispatchTime,
     long outboxTime,
     long purgeTime) {
@@ -44,7 +44,7 @@ record IndexEntries(
         run.isVisible() ? run.getStatus() : RUN_STATUS_UNSPECIFIED,
         run.record.getStartedAt(),
         run.record.getDeadLetterCount(),
-        Waits.getDeadline(run),
+        TimerEntry.getDueTime(run),
         run.hasHandlerWork() ? run.record.getDispatchAt() : ABSENT,
         Outbox.hasMessage(run) ? run.record.getOutboxSince() : ABSENT,
         Retention.getPurgeTime(run));
@@ -52,7 +52,7 @@ record IndexEntries(
 
   long getDueTime(Table index) {
     return switch (index) {
-      case TIMERS -> deadline;
+      case TIMERS -> timerTime;
       case RUNNABLE -> status == RUN_STATUS_PARKED ? ABSENT : dispatchTime;
       case PARKED -> status == RUN_STATUS_PARKED ? dispatchTime : ABSENT;
       case OUTBOX -> outboxTime;

@@ -265,7 +265,8 @@ public final class PartitionEngine {
       listener.onTimeout(latenessMillis);
     }
     CommandResult result = executeCommand(run, command);
-    if (modifiesRun(command, result) || deadlineMoved || latenessMillis >= 0) {
+    boolean entryExpired = command.hasExpire() && TimerEntry.isEarly(run);
+    if (modifiesRun(command, result) || deadlineMoved || entryExpired || latenessMillis >= 0) {
       commitChange(handle, run);
     }
     return result;
@@ -301,6 +302,7 @@ public final class PartitionEngine {
 
   private void commitChange(RunHandle handle, @Nullable Run run) {
     if (run != null) {
+      TimerEntry.updateSchedule(run, context.now());
       Outbox.updateSchedule(run, context.now());
       Retention.updateSchedule(run, context);
     }

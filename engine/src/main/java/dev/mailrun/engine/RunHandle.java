@@ -113,6 +113,12 @@ public final class RunHandle {
     return getIndexEntries().getDueTime(index);
   }
 
+  /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. TIMERS may be due sooner. */
+  public long getDeadline() {
+    Run decoded = getRun();
+    return decoded == null ? Long.MAX_VALUE : Waits.getDeadline(decoded);
+  }
+
   IndexEntries getIndexEntries() {
     if (indexEntries == null) {
       indexEntries = IndexEntries.derive(getRun());

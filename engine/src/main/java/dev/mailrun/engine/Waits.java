@@ -59,6 +59,7 @@ final class Waits {
 
   /** Records the outcome of the open wait, and makes the run runnable. */
   static void resolveOpenWait(Run run, WaitResolution resolution, List<Long> sequences, long now) {
+    TimerEntry.retain(run, run.record.getOpenWait());
     WaitEntry.Builder wait = run.record.getOpenWait().toBuilder();
     run.record.clearOpenWait().setDispatchAt(now);
     recordOutcome(run, wait, resolution, sequences, now);

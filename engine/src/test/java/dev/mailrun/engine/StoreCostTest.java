@@ -32,7 +32,7 @@ class StoreCostTest {
   private final TestRun run = partition.startRun("shipment-12345678");
 
   @Test
-  void sendAndCommitCostOneReadOneRecordAndOneTimerChange() {
+  void sendAndCommitCostOneReadAndOneWrite() {
     run.openWait(createWait("payment").setTimeoutMs(3_600_000));
     evictAll();
 
@@ -45,7 +45,7 @@ class StoreCostTest {
 
     assertThat(partition.writeCheckpoint().getMutations())
         .extracting(WriteBatch.Mutation::table)
-        .containsExactlyInAnyOrder(Table.RUNS, Table.TIMERS, Table.TIMERS);
+        .containsExactly(Table.RUNS);
     assertThat(partition.store.readCount).isEqualTo(1);
   }
 

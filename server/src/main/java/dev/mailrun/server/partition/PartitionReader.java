@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.RunHandle;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -124,7 +123,7 @@ public final class PartitionReader {
   }
 
   private boolean isOverdue(RunHandle run) {
-    return run.getDueTime(Table.TIMERS) <= leadership.getEngine().getLogTime();
+    return run.getDeadline() <= leadership.getEngine().getLogTime();
   }
 
   /** The log has decided the wait. Recording that first gives all readers the same entry. */

@@ -40,12 +40,13 @@ final class TimerService extends DueIndexService {
 
   @Override
   void handle(RunHandle run, Completion onDone) {
-    long deadline = run.getDueTime(Table.TIMERS);
+    long deadline = run.getDeadline();
+    boolean overdue = deadline <= leadership.getTime();
     leadership.submit(
         createExpiry(run.getRunId()),
         result -> {
           boolean applied = !Results.isRetryable(result);
-          if (applied) {
+          if (applied && overdue) {
             recordLateness(deadline);
           }
           onDone.complete(applied);

@@ -1,0 +1,50 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.WaitEntry;
+
+/**
+ * The time of a run's TIMERS entry, which is never after the deadline of its open wait.
+ *
+ * <p>Moving the entry takes two of the three store writes of a send. So when an event ends a wait
+ * early, the entry stays for the next wait if it covers most of that wait's duration. If it falls
+ * due before the deadline, the leader's ExpireWait only moves it (journal/storage-layout.md).
+ */
+final class TimerEntry {
+  /** An entry that is due sooner would cost a command while the handler is still running. */
+  private static final long MIN_REMAINING_MILLIS = 250;
+
+  private TimerEntry() {}
+
+  /** Returns the time of the entry, or {@link Long#MAX_VALUE}. */
+  static long getDueTime(Run run) {
+    return isEarly(run) ? run.record.getEarlyTimerAt() : Waits.getDeadline(run);
+  }
+
+  static boolean isEarly(Run run) {
+    return run.record.getEarlyTimerAt() != 0;
+  }
+
+  /**
+   * Keeps the entry of a wait that is ending. That of an absolute deadline is not kept, because a
+   * million runs may share it, and would then delay real timeouts.
+   */
+  static void retain(Run run, WaitEntry wait) {
+    if (!isEarly(run) && wait.hasTimeoutMs()) {
+      run.record.setEarlyTimerAt(wait.getDeadline());
+    }
+  }
+
+  /** Drops an early entry that is unlikely to outlast the run's current or next wait. */
+  static void updateSchedule(Run run, long now) {
+    if (isEarly(run) && !isWorthKeeping(run, run.record.getEarlyTimerAt() - now, now)) {
+      run.record.clearEarlyTimerAt();
+    }
+  }
+
+  private static boolean isWorthKeeping(Run run, long remainingMillis, long now) {
+    long waitMillis = Waits.getDeadline(run) - now;
+    boolean coversWait =
+        remainingMillis < waitMillis && remainingMillis >= waitMillis - waitMillis / 4;
+    return remainingMillis >= MIN_REMAINING_MILLIS && (run.hasHandlerWork() || coversWait);
+  }
+}
