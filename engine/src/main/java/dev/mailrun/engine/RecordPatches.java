@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * write the earlier events and history entries again (journal/run-record.md).
  */
 final class RecordPatches {
+  /** A patch costs each later read another block, until a compaction joins it to its base. */
+  private static final int MIN_SAVED_BYTES = 256;
+
   private RecordPatches() {}
 
   /**
@@ -21,11 +24,12 @@ final class RecordPatches {
    */
   static byte @Nullable [] createPatch(byte[] stored, byte[] current) {
     int growthBytes = current.length - stored.length;
-    if (growthBytes <= 0) {
+    if (growthBytes <= 0 || stored.length < MIN_SAVED_BYTES) {
       return null;
     }
     byte[] patch = compareFields(stored, current);
-    return patch.length <= growthBytes + growthBytes / 2 && patch.length < current.length
+    return patch.length <= growthBytes + growthBytes / 2
+            && patch.length <= current.length - MIN_SAVED_BYTES
         ? patch
         : null;
   }

@@ -7,8 +7,9 @@ import dev.mailrun.protocol.Slots;
  * Assigns each key to one of RocksDB's column families, which are numbered from 0.
  *
  * <p>Family 0 holds the indexes: small, mostly short-lived keys that are scanned. Each other family
- * holds the records, items and payloads of an eighth of the slots. A compaction then needs an eighth
- * of the time and of the temporary space, so each family can merge many more flushes at once.
+ * holds the records, items and payloads of an eighth of the slots. A compaction then needs an
+ * eighth of the time and of the temporary space, so each family can merge many more flushes at
+ * once.
  */
 final class ColumnFamilies {
   static final int INDEXES = 0;

@@ -66,7 +66,8 @@ final class RocksOptions implements AutoCloseable {
     this.database = createDatabaseOptions();
     // On two cores, a compaction at normal priority doubles the p99 latency of the event loop.
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    this.families = IntStream.range(0, ColumnFamilies.COUNT).mapToObj(this::createDescriptor).toList();
+    this.families =
+        IntStream.range(0, ColumnFamilies.COUNT).mapToObj(this::createDescriptor).toList();
   }
 
   @Override

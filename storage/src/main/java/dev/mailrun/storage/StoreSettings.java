@@ -1,8 +1,9 @@
 package dev.mailrun.storage;
 
 /**
- * The memory budget of {@link RocksStateStore}, outside the Java heap. Its total is the cache, up to
- * twice {@code memtableBytes}, and under 1% of the stored bytes for the files' indexes and filters.
+ * The memory budget of {@link RocksStateStore}, outside the Java heap. Its total is the cache, up
+ * to twice {@code memtableBytes}, and under 1% of the stored bytes for the files' indexes and
+ * filters.
  *
  * @param blockCacheBytes the cache of data blocks
  * @param memtableBytes the size at which buffered writes are flushed to files
