@@ -3,6 +3,8 @@ package dev.mailrun.engine;
 import dev.mailrun.engine.store.KeyValueReader;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the items that an operation needs outside a run's record, off the engine's thread. It finds
@@ -16,7 +18,7 @@ public final class ItemPrefetch {
   private final byte[] encodedRecord;
   private final Consumer<Run> operation;
   private final int storedCheckpointCount;
-  private Map<ItemKey, byte[]> values = Map.of();
+  private Map<ItemKey, byte @Nullable []> values = Map.of();
 
   ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
     this.handle = handle;
@@ -42,8 +44,22 @@ public final class ItemPrefetch {
    * store reads. The run must have stayed pinned since the prefetch was created.
    */
   public void runWithItems(Runnable action) {
+    exposeItems();
+    action.run();
+    handle.setPrefetchedItems(Map.of());
+  }
+
+  /** Like {@link #runWithItems}, for an operation with a result. */
+  public <T> T callWithItems(Supplier<T> operation) {
+    exposeItems();
+    T result = operation.get();
+    handle.setPrefetchedItems(Map.of());
+    return result;
+  }
+
+  private void exposeItems() {
     // A checkpoint that was stored meanwhile may have changed an item after it was read.
     boolean current = handle.getStoredCheckpointCount() == storedCheckpointCount;
-    handle.runWithItems(current ? values : Map.of(), action);
+    handle.setPrefetchedItems(current ? values : Map.of());
   }
 }

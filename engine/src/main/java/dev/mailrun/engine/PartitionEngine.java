@@ -185,6 +185,11 @@ public final class PartitionEngine {
     return handle.createPrefetch(copy -> RunQueries.answerQuery(copy, query));
   }
 
+  /** Returns a prefetch for {@link #apply}, or null if the command needs no store read. */
+  public @Nullable ItemPrefetch createCommandPrefetch(RunHandle handle, Command command) {
+    return restore.isInProgress() ? null : CommandItems.createPrefetch(handle, command);
+  }
+
   /** Returns the first message in the run's outbox, or null if it is empty. */
   public @Nullable Delivery getNextDelivery(RunHandle handle) {
     Run run = handle.getRun();

@@ -9,24 +9,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the values that an {@link ItemPrefetch} reads. A page needs consecutive events and history
  * entries, so after the first few it reads them in ranges, at a fraction of the cost of point
- * reads. Tasks and queries read only numbered items.
+ * reads. Only the first {@link #POINT_READ_COUNT} items may be named instead of numbered.
  */
 final class RecordingReader implements KeyValueReader {
-  private static final int POINT_READ_COUNT = 8;
+  static final int POINT_READ_COUNT = 8;
   private static final int RANGE_ITEM_COUNT = 128;
 
   /** Bounds the unused values that scattered reads can cause. */
   private static final int MAX_RANGE_READ_COUNT = 64;
 
   private final KeyValueReader store;
-  private final Map<ItemKey, byte[]> values = new HashMap<>();
+  private final Map<ItemKey, byte @Nullable []> values = new HashMap<>();
   private int rangeReadCount;
 
   RecordingReader(KeyValueReader store) {
     this.store = store;
   }
 
-  Map<ItemKey, byte[]> getValues() {
+  /** Returns the values that were read, with null for a key that is absent. */
+  Map<ItemKey, byte @Nullable []> getValues() {
     return values;
   }
 
@@ -39,7 +40,7 @@ final class RecordingReader implements KeyValueReader {
           && rangeReadCount < MAX_RANGE_READ_COUNT) {
         readRange(table, key);
       } else {
-        values.computeIfAbsent(itemKey, unused -> store.get(table, key));
+        values.put(itemKey, store.get(table, key));
       }
     }
     return values.get(itemKey);

@@ -100,8 +100,8 @@ final class RunCache {
     return Run.createEmpty(handle.getRunId(), openItems(handle), limits);
   }
 
-  void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {
-    writeBuffer.runWithItems(values, action);
+  void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {
+    writeBuffer.setPrefetchedItems(values);
   }
 
   void addDirty(RunHandle handle) {

@@ -214,8 +214,8 @@ public final class RunHandle {
         : null;
   }
 
-  void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {
-    cache.runWithItems(values, action);
+  void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {
+    cache.setPrefetchedItems(values);
   }
 
   void dropDecodedState() {

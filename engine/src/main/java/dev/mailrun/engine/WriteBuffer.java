@@ -17,7 +17,7 @@ final class WriteBuffer {
   private final KeyValueReader store;
   private Map<ItemKey, WriteBatch.Mutation> dirty = new LinkedHashMap<>();
   private Map<ItemKey, WriteBatch.Mutation> inFlight = new LinkedHashMap<>();
-  private Map<ItemKey, byte[]> prefetched = Map.of();
+  private Map<ItemKey, byte @Nullable []> prefetched = Map.of();
   private long dirtyBytes;
 
   WriteBuffer(KeyValueReader store) {
@@ -33,15 +33,12 @@ final class WriteBuffer {
     if (mutation != null) {
       return mutation.value();
     }
-    byte[] value = prefetched.get(bufferKey);
-    return value != null ? value : store.get(table, key);
+    return prefetched.containsKey(bufferKey) ? prefetched.get(bufferKey) : store.get(table, key);
   }
 
-  /** Runs {@code action} with {@code values} in place of the store reads of their keys. */
-  void runWithItems(Map<ItemKey, byte[]> values, Runnable action) {
+  /** Uses {@code values} in place of the store reads of their keys, until the next call. */
+  void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {
     prefetched = values;
-    action.run();
-    prefetched = Map.of();
   }
 
   /** Buffers a put, or a delete if {@code value} is null. */

@@ -6,16 +6,20 @@ import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ItemPrefetchTest {
@@ -57,7 +61,7 @@ class ItemPrefetchTest {
     assertThat(partition.store.readCount).isGreaterThan(EVENT_COUNT);
     partition.store.readCount = 0;
 
-    Task task = callWithItems(prefetch, () -> partition.engine.buildTask(handle, 0, 0).build());
+    Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 0).build());
 
     assertThat(task).isEqualTo(expected);
     assertThat(partition.store.readCount).isZero();
@@ -74,7 +78,7 @@ class ItemPrefetchTest {
     ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 300);
     prefetch.readItems(partition.store);
 
-    Task task = callWithItems(prefetch, () -> partition.engine.buildTask(handle, 0, 300).build());
+    Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 300).build());
 
     assertThat(task).isEqualTo(expected);
     assertThat(task.getHistoryCount()).isEqualTo(700);
@@ -94,7 +98,8 @@ class ItemPrefetchTest {
     }
 
     assertThat(
-            callWithItems(prefetch, () -> partition.engine.query(handle, LIST_EVENTS))
+            prefetch
+                .callWithItems(() -> partition.engine.query(handle, LIST_EVENTS))
                 .getEventsList())
         .hasSize(EVENT_COUNT)
         .extracting(MailboxEvent::getState)
@@ -110,9 +115,67 @@ class ItemPrefetchTest {
     prefetch.readItems(partition.store);
 
     assertThat(
-            callWithItems(prefetch, () -> partition.engine.query(handle, LIST_EVENTS))
+            prefetch
+                .callWithItems(() -> partition.engine.query(handle, LIST_EVENTS))
                 .getEventsList())
         .hasSize(EVENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"new, RESULT_CODE_ACCEPTED", "r90, RESULT_CODE_DUPLICATE"})
+  void prefetchedSendNeedsNoStoreRead(String referenceId, ResultCode expectedCode) {
+    sendLargeEvents();
+
+    CommandResult result =
+        applyWithPrefetch(Command.newBuilder().setSend(createSend("a", referenceId)));
+
+    assertThat(result.getCode()).isEqualTo(expectedCode);
+    assertThat(partition.store.readCount).isZero();
+  }
+
+  @Test
+  void prefetchedBatchWaitNeedsNoStoreRead() {
+    sendLargeEvents();
+    var wait = HistoryEntry.newBuilder().setWait(createWait("a").setMaxEvents(EVENT_COUNT));
+    var commit =
+        CommitTask.newBuilder().setInstanceId(run.describe().getInstanceId()).addEntries(wait);
+
+    CommandResult result = applyWithPrefetch(Command.newBuilder().setCommit(commit));
+
+    assertThat(result.getResolvedEntry().getWait().getEventsList()).hasSize(EVENT_COUNT);
+    assertThat(partition.store.readCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceIdThatWasAbsentAtThePrefetchIsStillDeduplicated(boolean stored) {
+    sendLargeEvents();
+    RunHandle handle = evictAndPin();
+    Command send = Command.newBuilder().setSend(createSend("a", "new")).build();
+    ItemPrefetch prefetch = loadAndPrefetch(handle, send);
+    run.send("a", "new");
+    if (stored) {
+      partition.writeCheckpoint();
+    }
+
+    assertThat(prefetch.callWithItems(() -> partition.engine.apply(handle, send)).getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_DUPLICATE);
+  }
+
+  /** Leaves in the store's read count only the reads of the command itself. */
+  private CommandResult applyWithPrefetch(Command.Builder builder) {
+    RunHandle handle = evictAndPin();
+    Command command = builder.build();
+    ItemPrefetch prefetch = loadAndPrefetch(handle, command);
+    partition.store.readCount = 0;
+    return prefetch.callWithItems(() -> partition.engine.apply(handle, command));
+  }
+
+  private ItemPrefetch loadAndPrefetch(RunHandle handle, Command command) {
+    handle.completeLoad(partition.store.get(Table.RUNS, handle.getKey()));
+    ItemPrefetch prefetch = partition.engine.createCommandPrefetch(handle, command);
+    prefetch.readItems(partition.store);
+    return prefetch;
   }
 
   private void sendLargeEvents() {
@@ -131,11 +194,5 @@ class ItemPrefetchTest {
     partition.restart(SlotRange.ALL);
     partition.store.readCount = 0;
     return partition.engine.pinRun(run.runId());
-  }
-
-  private static <T> T callWithItems(ItemPrefetch prefetch, Supplier<T> operation) {
-    List<T> results = new ArrayList<>();
-    prefetch.runWithItems(() -> results.add(operation.get()));
-    return results.getFirst();
   }
 }

@@ -145,7 +145,8 @@ public final class Leadership {
     if (prefetch == null) {
       action.run();
     } else {
-      owner.getLoader().prefetchItems(prefetch, action);
+      owner.getLoader().prefetchItems(prefetch);
+      owner.getLoader().afterLoads(() -> prefetch.runWithItems(action));
       owner.requestLoads();
     }
   }

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.RunListener;
@@ -31,16 +32,6 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   private @Nullable Leadership leadership;
   private long commandCount;
   private boolean closed;
-
-  /** A parsed entry whose runs are pinned, in the order of its commands. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record AnnouncedEntry(long index, CommandBatch batch, RunHandle[] runs) {
-    void unpinRuns() {
-      for (RunHandle run : runs) {
-        run.unpin();
-      }
-    }
-  }
 
   Partition(Partitions owner, Replica replica, ByteString metadata) {
     this.owner = owner;
@@ -77,8 +68,8 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
 
   @Override
   public void onAppend(long index, long term, ByteString data) {
-    while (!announced.isEmpty() && announced.getLast().index() >= index) {
-      announced.removeLast().unpinRuns();
+    while (!announced.isEmpty() && announced.getLast().index >= index) {
+      announced.removeLast().discard();
     }
     CommandBatch batch =
         leadership != null && leadership.getTerm() == term
@@ -87,32 +78,27 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     if (batch == null) {
       batch = parseBatch(data);
     }
-    var runs = new RunHandle[batch.getCommandsCount()];
-    for (int position = 0; position < runs.length; position++) {
-      runs[position] = engine.pinRun(batch.getCommands(position).getRunId());
-      loader.prefetch(runs[position]);
-    }
-    announced.add(new AnnouncedEntry(index, batch, runs));
+    var entry = new AnnouncedEntry(index, batch, engine, loader);
+    entry.startLoading();
+    announced.add(entry);
     owner.requestLoads();
   }
 
   @Override
   public boolean apply(long index, long term, ByteString data) {
     // An entry that Raft replaced with one of its own is never announced again.
-    while (announced.getFirst().index() < index) {
-      announced.removeFirst().unpinRuns();
+    while (announced.getFirst().index < index) {
+      announced.removeFirst().discard();
     }
     AnnouncedEntry entry = announced.getFirst();
-    if (entry.index() != index) {
+    if (entry.index != index) {
       throw new IllegalStateException(
-          "Entry " + index + " is applied, but entry " + entry.index() + " was announced next");
+          "Entry " + index + " is applied, but entry " + entry.index + " was announced next");
     }
-    for (RunHandle run : entry.runs()) {
-      if (!run.isLoaded()) {
-        loader.afterLoads(this::resumeApply);
-        owner.requestLoads();
-        return false;
-      }
+    if (!entry.isLoaded()) {
+      loader.afterLoads(this::resumeApply);
+      owner.requestLoads();
+      return false;
     }
     announced.removeFirst();
     if (leadership != null && leadership.getTerm() != term) {
@@ -124,17 +110,22 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   }
 
   private void applyCommands(AnnouncedEntry entry) {
-    commandCount += entry.runs().length;
-    owner.countCommands(entry.runs().length);
-    engine.beginBatch(entry.batch());
-    Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index());
-    for (int position = 0; position < entry.runs().length; position++) {
-      RunHandle run = entry.runs()[position];
-      Command command = entry.batch().getCommands(position);
+    int entrySize = entry.batch.getCommandsCount();
+    commandCount += entrySize;
+    owner.countCommands(entrySize);
+    engine.beginBatch(entry.batch);
+    Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
+    for (int position = 0; position < entrySize; position++) {
+      RunHandle run = entry.getRun(position);
+      Command command = entry.batch.getCommands(position);
       if (leadership != null) {
         leadership.setRecordingTimeout(command.hasExpire());
       }
-      CommandResult result = engine.apply(run, command);
+      ItemPrefetch prefetch = entry.getItemPrefetch(position);
+      CommandResult result =
+          prefetch == null
+              ? engine.apply(run, command)
+              : prefetch.callWithItems(() -> engine.apply(run, command));
       if (proposal != null) {
         proposal.callbacks().get(position).accept(result);
       }

@@ -29,13 +29,12 @@ final class RunLoader {
     }
   }
 
-  /** Reads the items of {@code prefetch}, then runs {@code action} with them. */
-  void prefetchItems(ItemPrefetch prefetch, Runnable action) {
+  /** Starts to read the items of {@code prefetch}. The caller then calls {@link #afterLoads}. */
+  void prefetchItems(ItemPrefetch prefetch) {
     itemPrefetches.add(prefetch);
-    callbacks.add(() -> prefetch.runWithItems(action));
   }
 
-  /** Runs {@code callback} once every run that was prefetched so far is loaded. */
+  /** Runs {@code callback} once every run and item that was prefetched so far is loaded. */
   void afterLoads(Runnable callback) {
     callbacks.add(callback);
   }

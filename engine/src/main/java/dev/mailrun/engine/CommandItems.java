@@ -1,0 +1,89 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.format.NameQueue;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.WaitEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prefetches the items outside a run's record that a send or a wait reads. It follows the command's
+ * reads instead of executing it, because the store may be at another checkpoint than the record,
+ * and the code of a command relies on their consistency.
+ */
+final class CommandItems {
+  /** A list spills when an item does not fit, and no item takes two thirds of the list's space. */
+  private static final int MIN_SPILLED_RECORD_BYTES = InlineLimits.DEFAULT.listBytes() / 3;
+
+  private CommandItems() {}
+
+  /** Returns null if {@code command} is not expected to read the store. The run is loaded. */
+  static @Nullable ItemPrefetch createPrefetch(RunHandle handle, Command command) {
+    if (command.hasSend()) {
+      return createSendPrefetch(handle, command.getSend());
+    }
+    CommitTask commit = command.getCommit();
+    int entryCount = commit.getEntriesCount();
+    return entryCount > 0 && commit.getEntries(entryCount - 1).hasWait()
+        ? createWaitPrefetch(handle, commit.getEntries(entryCount - 1).getWait())
+        : null;
+  }
+
+  private static @Nullable ItemPrefetch createSendPrefetch(RunHandle handle, SendEvent send) {
+    // A short record is not decoded before its command is applied.
+    Run run = handle.getEncodedSize() < MIN_SPILLED_RECORD_BYTES ? null : handle.getRun();
+    return run != null && run.mailbox.hasSpilled()
+        ? handle.createPrefetch(copy -> readSendItems(copy.mailbox, send))
+        : null;
+  }
+
+  private static @Nullable ItemPrefetch createWaitPrefetch(RunHandle handle, WaitEntry wait) {
+    Run run = handle.getRun();
+    // Each wait moves the head of a queue, so the last encoding would lead to events already read.
+    return run != null && run.record.getUnreadCount() > 0 && run.hasExternalItems()
+        ? new ItemPrefetch(handle, run.encode(), copy -> readWaitItems(copy.mailbox, wait))
+        : null;
+  }
+
+  /** Reads the reference ID, and the original event or else the tail of the name's queue. */
+  private static void readSendItems(Mailbox mailbox, SendEvent send) {
+    long sequence = mailbox.findSequence(send.getReferenceId());
+    if (sequence == 0) {
+      NameQueue queue = mailbox.getQueue(send.getName());
+      sequence = queue.getUnreadCount() == 0 ? 0 : queue.getTailSequence();
+    }
+    if (hasEvent(mailbox, sequence)) {
+      mailbox.getEvent(sequence);
+    }
+  }
+
+  /** Reads the heads of the queues of the first names, within the limits of one outcome. */
+  private static void readWaitItems(Mailbox mailbox, WaitEntry wait) {
+    List<NameQueue> queues = new ArrayList<>();
+    int nameCount = Math.min(wait.getNamesCount(), RecordingReader.POINT_READ_COUNT);
+    for (int index = 0; index < nameCount; index++) {
+      queues.add(mailbox.getQueue(wait.getNames(index)));
+    }
+    int maxEventCount = Math.clamp(wait.getMaxEvents(), 1, Limits.MAX_OUTCOME_EVENTS);
+    long remainingBytes = Limits.PAGE_BYTES;
+    for (NameQueue queue : queues) {
+      long eventCount = Math.min(maxEventCount, queue.getUnreadCount());
+      long sequence = queue.getHeadSequence();
+      for (; eventCount > 0 && remainingBytes > 0 && hasEvent(mailbox, sequence); eventCount--) {
+        StoredEvent event = mailbox.getEvent(sequence);
+        remainingBytes -=
+            mailbox.toMailboxEvent(sequence, event, true).getPayload().getData().size();
+        sequence = event.getNextSequence();
+      }
+    }
+  }
+
+  private static boolean hasEvent(Mailbox mailbox, long sequence) {
+    return sequence > 0 && sequence <= mailbox.getEventCount();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.engine.ItemPrefetch;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.protocol.CommandBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log entry between its append and its application. It pins the runs of its commands, and loads
+ * their records and then their items off the loop, while the entry is being replicated.
+ */
+final class AnnouncedEntry {
+  final long index;
+  final CommandBatch batch;
+  private final PartitionEngine engine;
+  private final RunLoader loader;
+  private final RunHandle[] runs;
+  private final @Nullable ItemPrefetch[] itemPrefetches;
+  private boolean loaded;
+  private boolean discarded;
+
+  AnnouncedEntry(long index, CommandBatch batch, PartitionEngine engine, RunLoader loader) {
+    this.index = index;
+    this.batch = batch;
+    this.engine = engine;
+    this.loader = loader;
+    runs = new RunHandle[batch.getCommandsCount()];
+    itemPrefetches = new ItemPrefetch[runs.length];
+  }
+
+  void startLoading() {
+    boolean recordsLoaded = true;
+    for (int position = 0; position < runs.length; position++) {
+      runs[position] = engine.pinRun(batch.getCommands(position).getRunId());
+      loader.prefetch(runs[position]);
+      recordsLoaded &= runs[position].isLoaded();
+    }
+    if (recordsLoaded) {
+      loadItems();
+    } else {
+      loader.afterLoads(this::loadItems);
+    }
+  }
+
+  private void loadItems() {
+    if (discarded) {
+      return;
+    }
+    loaded = true;
+    for (int position = 0; position < runs.length; position++) {
+      ItemPrefetch prefetch =
+          engine.createCommandPrefetch(runs[position], batch.getCommands(position));
+      if (prefetch != null) {
+        itemPrefetches[position] = prefetch;
+        loader.prefetchItems(prefetch);
+        loaded = false;
+      }
+    }
+    if (!loaded) {
+      loader.afterLoads(() -> loaded = true);
+    }
+  }
+
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  /** Returns the run of the command at {@code position}, which the caller unpins once applied. */
+  RunHandle getRun(int position) {
+    return runs[position];
+  }
+
+  @Nullable ItemPrefetch getItemPrefetch(int position) {
+    return itemPrefetches[position];
+  }
+
+  /** Unpins the runs of an entry that will not be applied. */
+  void discard() {
+    discarded = true;
+    for (RunHandle run : runs) {
+      run.unpin();
+    }
+  }
+}
