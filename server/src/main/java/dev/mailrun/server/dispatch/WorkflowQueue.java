@@ -61,10 +61,13 @@ final class WorkflowQueue {
 
   void poll() {
     long now = leadership.getTime();
-    int quota = leadership.getPacer().getQuota();
-    dispatchDueRuns(backlog, now, quota / BACKLOG_PRIORITY_DIVISOR, false, null);
+    int quota = leadership.getBackgroundQuota();
+    dispatchDueRuns(backlog, now, Math.ceilDiv(quota, BACKLOG_PRIORITY_DIVISOR), false, null);
     dispatchLiveRuns();
     dispatchDueRuns(backlog, now, quota, true, null);
+    if (backlog.hasDueRun(now) && pool.findWorker(true, null) != null) {
+      leadership.getPacer().markQuotaExhausted();
+    }
     dispatchDueRuns(parked, now, PARKED_PER_TURN, true, null);
     if (sweep != null) {
       dispatchDueRuns(sweep.queue(), END_OF_TIME, SWEPT_PER_TURN, true, sweep.buildId());

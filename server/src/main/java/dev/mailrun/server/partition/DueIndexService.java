@@ -63,6 +63,9 @@ abstract class DueIndexService implements Leadership.Service {
         leadership.loadRun(runId, this::handleIfDue);
       }
     }
+    if (queue.hasDueRun(now)) {
+      leadership.getPacer().markQuotaExhausted();
+    }
     queue.refill(now);
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * committed can mislead a later term. The next leader rebuilds it from the due indexes.
  */
 public final class Leadership {
+  /** More than starts a checkpoint, and well below what pauses the application of live commands. */
+  private static final long MAX_BACKGROUND_DIRTY_BYTES = 6 << 20;
+
   private final Partitions owner;
   private final Replica replica;
   private final PartitionEngine engine;
@@ -75,6 +78,12 @@ public final class Leadership {
 
   public Pacer getPacer() {
     return owner.getPacer();
+  }
+
+  /** Returns the pacer's quota for this turn, or much less while the store falls behind. */
+  public int getBackgroundQuota() {
+    int quota = getPacer().getQuota();
+    return engine.getDirtyBytes() < MAX_BACKGROUND_DIRTY_BYTES ? quota : quota / 8;
   }
 
   /** Returns whether runs are becoming runnable faster than this node commits their tasks. */

@@ -14,7 +14,7 @@ final class RetentionService extends DueIndexService {
 
   @Override
   int getRunsPerTurn() {
-    return leadership.getPacer().getQuota() / 2;
+    return leadership.getBackgroundQuota() / 2;
   }
 
   @Override
