@@ -2,6 +2,7 @@ package dev.mailrun.sdk.worker;
 
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.Names;
+import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.internal.worker.WorkerCore;
 import dev.mailrun.sdk.internal.worker.WorkerSettings;
@@ -160,6 +161,7 @@ public final class Worker implements AutoCloseable {
       if (workflows.isEmpty()) {
         throw new IllegalStateException("register at least one workflow before start");
       }
+      loadJsonCodec();
       // Parsed messages and decoded payloads take several times their size on the wire.
       long maxTaskBytes = Runtime.getRuntime().maxMemory() / 8;
       return new Worker(
@@ -173,5 +175,12 @@ public final class Worker implements AutoCloseable {
               maxTaskBytes,
               maxCachedHandlers));
     }
+
+    /** Loads Jackson's classes before the worker grants credits, so that no task waits for that. */
+    private static void loadJsonCodec() {
+      var unused = PayloadCodec.decode(PayloadCodec.encode(new Sample("", 0)), Sample.class);
+    }
+
+    private record Sample(String text, long number) {}
   }
 }

@@ -8,9 +8,6 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.Query;
-import dev.mailrun.protocol.QueryResult;
-import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -32,16 +29,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One task from its delivery to its end. It alternates between running the handler and sending the
- * handler's decision to the node, with at most one request in flight. All methods but those of
+ * handler's decision to the node, with at most one command in flight. All methods but those of
  * {@link TaskOwner} run on the loop.
  */
 final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ActiveTask.class);
-  private static final int MAX_PAGE_ENTRIES = 4096;
 
   private final TaskHost host;
   private final NodeSession session;
   private final Task task;
+  private final HistoryPager pager;
   private volatile boolean owned = true;
   private boolean handlerRunning;
   private boolean announced;
@@ -66,6 +63,7 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
     this.host = host;
     this.session = session;
     this.task = task;
+    this.pager = new HistoryPager(host, session, task);
     this.historyLength = task.getHistoryLength();
     this.historyPrefix = task.getFirstPosition() == 0 ? task.getHistoryList() : List.of();
   }
@@ -134,7 +132,7 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
     if (!owned) {
       releaseResources();
     } else if (next.commands().isEmpty()) {
-      requestPage(next.resumePosition());
+      pager.readPage(next.resumePosition(), historyLength, this::onPage);
     } else {
       sendCommands(next.commands());
     }
@@ -143,9 +141,7 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
   @Override
   public void onResponse(Response response) {
     session.onRequestAnswered();
-    if (unansweredCommands.isEmpty()) {
-      onPage(response.getQueryResult());
-    } else if (unansweredCommands.getFirst().hasCommit()) {
+    if (unansweredCommands.getFirst().hasCommit()) {
       onCommitResult(unansweredCommands.getFirst().getCommit(), response.getResult());
     } else {
       end();
@@ -168,31 +164,19 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
 
   private void releaseResources() {
     host.releaseMemory(task);
+    pager.close();
     if (blockedHandler != null) {
       blockedHandler.execution().abandon();
     }
   }
 
-  private void requestPage(int fromPosition) {
-    var read =
-        ReadHistory.newBuilder()
-            .setFromPosition(fromPosition)
-            .setLimit(Math.min(MAX_PAGE_ENTRIES, historyLength - fromPosition))
-            .setIncludePayloads(true);
-    var query = Query.newBuilder().setRunId(task.getRunId()).setReadHistory(read);
-    unansweredCommands = List.of();
-    session.sendRequest(this, Request.newBuilder().setQuery(query));
-  }
-
-  private void onPage(QueryResult page) {
-    if (page.getHistoryCount() == 0
-        || page.getRun().getInstanceId() != task.getInstanceId()
-        || page.getRun().getGeneration() != task.getGeneration()) {
+  private void onPage(List<HistoryEntry> entries) {
+    if (entries.isEmpty()) {
       session.releaseTask(getToken());
       end();
       return;
     }
-    addCommittedEntries(requireNonNull(decision).resumePosition(), page.getHistoryList());
+    addCommittedEntries(requireNonNull(decision).resumePosition(), entries);
     host.getScheduler().submit(this);
   }
 

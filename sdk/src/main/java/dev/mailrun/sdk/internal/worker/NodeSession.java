@@ -111,10 +111,10 @@ final class NodeSession implements NodeConnection.Listener {
     this.retiring = retiring;
   }
 
-  void sendRequest(ActiveTask task, Request.Builder request) {
+  void sendRequest(NodeConnection.ResponseHandler handler, Request.Builder request) {
     hasNewRequests = true;
     openRequestCount++;
-    connection.send(request, task);
+    connection.send(request, handler);
   }
 
   void onRequestAnswered() {

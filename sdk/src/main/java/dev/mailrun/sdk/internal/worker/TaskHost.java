@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * budget. It also carries decisions from handler threads to the loop, with one wake-up per turn.
  */
 final class TaskHost {
+  private static final int MAX_READ_AHEAD_PAGES = 8;
+
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final HandlerEnvironment environment;
@@ -30,6 +32,7 @@ final class TaskHost {
   private final Queue<ActiveTask> decidedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private long taskBytes;
+  private int readAheadCount;
 
   TaskHost(
       EventLoop loop,
@@ -74,6 +77,19 @@ final class TaskHost {
 
   void releaseMemory(Task task) {
     taskBytes -= task.getSerializedSize();
+  }
+
+  /** Reserves memory for a page of history that no handler waits for yet, or returns false. */
+  boolean reserveReadAhead() {
+    if (readAheadCount == MAX_READ_AHEAD_PAGES) {
+      return false;
+    }
+    readAheadCount++;
+    return true;
+  }
+
+  void releaseReadAhead() {
+    readAheadCount--;
   }
 
   HandlerExecution startExecution(Task task, HistorySlice history, ActiveTask owner) {
