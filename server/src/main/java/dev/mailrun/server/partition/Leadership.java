@@ -5,6 +5,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ public final class Leadership {
   /** Returns the pacer's quota for this turn, or much less while the store falls behind. */
   public int getBackgroundQuota() {
     int quota = getPacer().getQuota();
-    return engine.getDirtyBytes() < MAX_BACKGROUND_DIRTY_BYTES ? quota : quota / 8;
+    return engine.getDirtyBytes() < MAX_BACKGROUND_DIRTY_BYTES ? quota : Math.ceilDiv(quota, 8);
   }
 
   /** Returns whether runs are becoming runnable faster than this node commits their tasks. */
@@ -171,10 +172,20 @@ public final class Leadership {
     Proposer.Proposal proposal = proposer.takeProposal(index);
     if (proposal != null) {
       long nowNanos = getContext().loop().getNanoTime();
-      getPacer().recordEntry(proposal.callbacks().size(), proposal.proposedNanos(), nowNanos);
       getContext().metrics().recordCommit(nowNanos - proposal.proposedNanos());
+      getPacer()
+          .recordEntry(countLiveCommands(proposal.batch()), proposal.proposedNanos(), nowNanos);
     }
     return proposal;
+  }
+
+  private static int countLiveCommands(CommandBatch batch) {
+    int liveCount = 0;
+    for (int position = 0; position < batch.getCommandsCount(); position++) {
+      Command command = batch.getCommands(position);
+      liveCount += command.hasSend() || command.hasStart() ? 1 : 0;
+    }
+    return liveCount;
   }
 
   void onDue(Table index, RunHandle run, long dueTime) {

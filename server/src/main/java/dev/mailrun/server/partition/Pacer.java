@@ -8,43 +8,41 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * uses the capacity that live traffic leaves.
  *
  * <p>Live commands share log entries with that work, so the signal is the time from proposing an
- * entry to applying it. Only the fastest entry of a period counts: a queue delays every entry,
- * while a collection or a slow fsync delays some, and less work would not have prevented it. The
- * reference is measured, so a slow disk or network does not count as a queue either. See
- * journal/pacing-and-admission.md.
+ * entry to applying it. The quota grows while that latency is close to the baseline, and shrinks
+ * otherwise. The baseline is the latency without a backlog, or at the lowest quota, so a slow disk
+ * or network does not count against background work. See journal/pacing-and-admission.md.
  */
 public final class Pacer {
-  static final int MIN_QUOTA = 16;
+  static final int MIN_QUOTA = 4;
+  static final int INITIAL_QUOTA = 16;
   static final int MAX_QUOTA = 96;
-  private static final int QUOTA_INCREMENT = 2;
+  private static final double GROWTH_FACTOR = 1.08;
+  private static final double SHRINK_FACTOR = 0.8;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(25);
-  private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(Long.getLong("q", 6));
-  private static final long REFERENCE_PERIOD_NANOS = SECONDS.toNanos(5);
+  private static final long MAX_ADDED_LATENCY_NANOS = MILLISECONDS.toNanos(10);
+  private static final long BASELINE_TIME_CONSTANT_NANOS = SECONDS.toNanos(2);
 
   /** The latency that the linger of a busy node causes, and that a quiet node does not show. */
-  private static final long MIN_REFERENCE_NANOS = MILLISECONDS.toNanos(6);
+  private static final double MIN_BASELINE_NANOS = (double) MILLISECONDS.toNanos(6);
 
-  /** Under overload, the quota is at least the mean size of an entry divided by this. */
-  private static final int OVERLOAD_SHARE_DIVISOR = 4;
+  /** The quota per send or start, which lets ordinary timeouts keep up under any overload. */
+  private static final double GUARANTEED_SHARE = 0.5;
 
-  private int quota = MIN_QUOTA;
+  private double quota = INITIAL_QUOTA;
+  private double baselineNanos = MIN_BASELINE_NANOS;
   private boolean quotaExhausted;
   private long periodStartNanos;
-  private long referenceStartNanos;
+  private long latencySumNanos;
   private int entryCount;
-  private int commandCount;
-  private long periodMinLatencyNanos = Long.MAX_VALUE;
-  private long recentMinLatencyNanos = Long.MAX_VALUE;
-  private long previousMinLatencyNanos = Long.MAX_VALUE;
+  private int liveCommandCount;
 
   Pacer(long nowNanos) {
     periodStartNanos = nowNanos;
-    referenceStartNanos = nowNanos;
   }
 
   /** Returns the number of runs that one kind of background work may start per turn. */
   public int getQuota() {
-    return quota;
+    return (int) Math.round(quota);
   }
 
   /** Notes that due work waits for quota. Only then does it grow, so a storm starts slowly. */
@@ -52,39 +50,38 @@ public final class Pacer {
     quotaExhausted = true;
   }
 
-  /** Records an entry of {@code size} commands that is applied at {@code nowNanos}. */
-  void recordEntry(int size, long proposedNanos, long nowNanos) {
-    periodMinLatencyNanos = Math.min(periodMinLatencyNanos, nowNanos - proposedNanos);
-    commandCount += size;
+  /** Records an entry with {@code liveCount} sends and starts that is applied now. */
+  void recordEntry(int liveCount, long proposedNanos, long nowNanos) {
+    latencySumNanos += nowNanos - proposedNanos;
+    liveCommandCount += liveCount;
     entryCount++;
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-      adjustQuota(periodMinLatencyNanos - updateReference(nowNanos) > MAX_QUEUEING_NANOS);
-      startPeriod(nowNanos);
+      endPeriod(nowNanos - periodStartNanos);
+      periodStartNanos = nowNanos;
     }
   }
 
-  /** Returns the lowest latency of the last one to two reference periods. */
-  private long updateReference(long nowNanos) {
-    if (nowNanos - referenceStartNanos >= REFERENCE_PERIOD_NANOS) {
-      referenceStartNanos = nowNanos;
-      previousMinLatencyNanos = recentMinLatencyNanos;
-      recentMinLatencyNanos = Long.MAX_VALUE;
+  private void endPeriod(long elapsedNanos) {
+    double latencyNanos = (double) latencySumNanos / entryCount;
+    double lowestQuota =
+        Math.clamp(GUARANTEED_SHARE * liveCommandCount / entryCount, MIN_QUOTA, MAX_QUOTA);
+    quota = Math.clamp(computeQuota(latencyNanos), lowestQuota, MAX_QUOTA);
+    if (!quotaExhausted || quota <= lowestQuota || latencyNanos < baselineNanos) {
+      double weight = Math.min(1, (double) elapsedNanos / BASELINE_TIME_CONSTANT_NANOS);
+      baselineNanos += weight * (Math.max(latencyNanos, MIN_BASELINE_NANOS) - baselineNanos);
     }
-    recentMinLatencyNanos = Math.min(recentMinLatencyNanos, periodMinLatencyNanos);
-    return Math.max(MIN_REFERENCE_NANOS, Math.min(recentMinLatencyNanos, previousMinLatencyNanos));
-  }
-
-  private void adjustQuota(boolean isQueueing) {
-    int guaranteedShare = commandCount / entryCount / OVERLOAD_SHARE_DIVISOR;
-    int adjusted = quotaExhausted && !isQueueing ? quota + QUOTA_INCREMENT : quota * 7 / 8;
-    quota = Math.clamp(Math.max(adjusted, guaranteedShare), MIN_QUOTA, MAX_QUOTA);
-  }
-
-  private void startPeriod(long nowNanos) {
-    periodStartNanos = nowNanos;
-    periodMinLatencyNanos = Long.MAX_VALUE;
     quotaExhausted = false;
-    commandCount = 0;
+    latencySumNanos = 0;
+    liveCommandCount = 0;
     entryCount = 0;
+  }
+
+  private double computeQuota(double latencyNanos) {
+    if (latencyNanos - baselineNanos > MAX_ADDED_LATENCY_NANOS) {
+      return quota * SHRINK_FACTOR;
+    }
+    return quotaExhausted
+        ? quota * GROWTH_FACTOR
+        : Math.clamp(INITIAL_QUOTA, quota * SHRINK_FACTOR, quota * GROWTH_FACTOR);
   }
 }

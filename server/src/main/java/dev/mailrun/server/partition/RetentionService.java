@@ -14,7 +14,7 @@ final class RetentionService extends DueIndexService {
 
   @Override
   int getRunsPerTurn() {
-    return leadership.getBackgroundQuota() / 2;
+    return Math.ceilDiv(leadership.getBackgroundQuota(), 2);
   }
 
   @Override

@@ -12,58 +12,61 @@ class PacerTest {
 
   @Test
   void quotaShrinksWhileEntriesQueueAndGrowsAfterwards() {
-    applyEntries(2_000, 3, 10);
+    applyEntries(1_000, 3, 1);
     assertThat(pacer.getQuota()).isEqualTo(Pacer.MAX_QUOTA);
 
-    applyEntries(1_000, 60, 10);
+    applyEntries(1_000, 60, 1);
     assertThat(pacer.getQuota()).isEqualTo(Pacer.MIN_QUOTA);
 
-    applyEntries(2_000, 3, 10);
+    applyEntries(2_000, 3, 1);
     assertThat(pacer.getQuota()).isEqualTo(Pacer.MAX_QUOTA);
   }
 
   @Test
-  void unusedQuotaReturnsToTheMinimum() {
-    applyEntries(2_000, 3, 10);
+  void unusedQuotaReturnsToItsInitialValue() {
+    applyEntries(1_000, 3, 1);
     hasBacklog = false;
-    applyEntries(1_000, 3, 10);
+    applyEntries(1_000, 3, 1);
 
-    assertThat(pacer.getQuota()).isEqualTo(Pacer.MIN_QUOTA);
+    assertThat(pacer.getQuota()).isEqualTo(Pacer.INITIAL_QUOTA);
   }
 
   @Test
-  void pausesThatDelaySomeEntriesDoNotShrinkTheQuota() {
-    for (int count = 0; count < 100; count++) {
-      applyEntries(5, 3, 10);
-      applyEntries(15, 80, 10);
+  void latencyThatTheLowestQuotaDoesNotCureBecomesTheBaseline() {
+    applyEntries(1_000, 3, 1);
+    applyEntries(12_000, 80, 1);
+
+    assertThat(pacer.getQuota()).isEqualTo(Pacer.MAX_QUOTA);
+  }
+
+  @Test
+  void longStormKeepsAddingAboutTenMillisecondsToTheBaseline() {
+    hasBacklog = false;
+    applyEntries(20_000, 30, 1);
+    hasBacklog = true;
+
+    // Each unit of quota adds half a millisecond.
+    for (int count = 0; count < 12_000; count++) {
+      applyEntries(5, 30 + pacer.getQuota() / 2, 1);
+      assertThat(pacer.getQuota()).isBetween(15, 25);
     }
-
-    assertThat(pacer.getQuota()).isEqualTo(Pacer.MAX_QUOTA);
-  }
-
-  @Test
-  void lastingLatencyBecomesTheReference() {
-    applyEntries(2_000, 3, 10);
-    applyEntries(12_000, 80, 10);
-
-    assertThat(pacer.getQuota()).isEqualTo(Pacer.MAX_QUOTA);
   }
 
   @Test
   void backgroundWorkKeepsAShareUnderOverload() {
-    applyEntries(2_000, 3, 10);
-    applyEntries(2_000, 300, 160);
+    applyEntries(1_000, 3, 1);
+    applyEntries(2_000, 300, 80);
 
     assertThat(pacer.getQuota()).isEqualTo(40);
   }
 
-  private void applyEntries(long durationMillis, long latencyMillis, int entrySize) {
+  private void applyEntries(long durationMillis, long latencyMillis, int liveCount) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
       nowNanos += MILLISECONDS.toNanos(5);
       if (hasBacklog) {
         pacer.markQuotaExhausted();
       }
-      pacer.recordEntry(entrySize, nowNanos - MILLISECONDS.toNanos(latencyMillis), nowNanos);
+      pacer.recordEntry(liveCount, nowNanos - MILLISECONDS.toNanos(latencyMillis), nowNanos);
     }
   }
 }
