@@ -2,36 +2,51 @@ package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.Varints;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.replication.proto.EncodedRows;
 import dev.mailrun.replication.proto.Rows;
+import dev.mailrun.replication.proto.Rows.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.zip.CRC32C;
 
-/** The wire form of the rows in a snapshot chunk or a checkpoint. It never carries REPLICAS. */
+/**
+ * The wire form of the rows in a snapshot chunk or a checkpoint, which is a serialized {@link
+ * Rows}. It never carries REPLICAS. The fields are written and read directly, because message
+ * objects took a seventh of the store thread's time.
+ */
 final class RowCodec {
+  private static final byte[] NO_KEY = {};
+
   private RowCodec() {}
 
   static EncodedRows encode(WriteBatch batch) {
-    Rows.Builder rows = Rows.newBuilder();
-    for (WriteBatch.Mutation mutation : batch.getMutations()) {
+    int sizeBytes = 0;
+    for (Mutation mutation : batch.getMutations()) {
       if (mutation.table() != Table.REPLICAS) {
-        Rows.Row.Builder row =
-            Rows.Row.newBuilder()
-                .setTableFormatId(mutation.table().getFormatId())
-                .setIsPatch(mutation.isPatch())
-                .setKey(UnsafeByteOperations.unsafeWrap(mutation.key()));
-        byte[] value = mutation.value();
-        if (value != null) {
-          row.setValue(UnsafeByteOperations.unsafeWrap(value));
-        }
-        rows.addRows(row.build());
+        sizeBytes += CodedOutputStream.computeTagSize(Rows.ROWS_FIELD_NUMBER);
+        sizeBytes += Varints.getPrefixedSize(computeRowSize(mutation));
       }
     }
-    ByteString data = rows.build().toByteString();
+    byte[] bytes = new byte[sizeBytes];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      for (Mutation mutation : batch.getMutations()) {
+        if (mutation.table() != Table.REPLICAS) {
+          writeRow(mutation, output);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("rows exceed their computed size of " + sizeBytes, e);
+    }
+    output.checkNoSpaceLeft();
+    ByteString data = UnsafeByteOperations.unsafeWrap(bytes);
     return EncodedRows.newBuilder().setData(data).setChecksum(computeChecksum(data)).build();
   }
 
@@ -43,16 +58,11 @@ final class RowCodec {
   static WriteBatch decode(EncodedRows rows) {
     WriteBatch batch = new WriteBatch();
     CodedInputStream input = rows.getData().newCodedInput();
-    input.enableAliasing(true);
     try {
-      for (Rows.Row row : Rows.parseFrom(input).getRowsList()) {
-        if (row.getIsPatch()) {
-          batch.patch(row.getKey().toByteArray(), row.getValue().toByteArray());
-        } else if (row.hasValue()) {
-          batch.put(findTable(row), row.getKey().toByteArray(), row.getValue().toByteArray());
-        } else {
-          batch.delete(findTable(row), row.getKey().toByteArray());
-        }
+      while (input.readTag() != 0) {
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        readRow(input, batch);
+        input.popLimit(outerLimit);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("rows with a valid checksum are malformed", e);
@@ -60,13 +70,63 @@ final class RowCodec {
     return batch;
   }
 
-  private static Table findTable(Rows.Row row) {
+  private static int computeRowSize(Mutation mutation) {
+    byte[] value = mutation.value();
+    return CodedOutputStream.computeInt32Size(
+            Row.TABLE_FORMAT_ID_FIELD_NUMBER, mutation.table().getFormatId())
+        + CodedOutputStream.computeByteArraySize(Row.KEY_FIELD_NUMBER, mutation.key())
+        + (value == null
+            ? 0
+            : CodedOutputStream.computeByteArraySize(Row.VALUE_FIELD_NUMBER, value))
+        + (mutation.isPatch()
+            ? CodedOutputStream.computeBoolSize(Row.IS_PATCH_FIELD_NUMBER, true)
+            : 0);
+  }
+
+  private static void writeRow(Mutation mutation, CodedOutputStream output) throws IOException {
+    output.writeTag(Rows.ROWS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    output.writeUInt32NoTag(computeRowSize(mutation));
+    output.writeInt32(Row.TABLE_FORMAT_ID_FIELD_NUMBER, mutation.table().getFormatId());
+    output.writeByteArray(Row.KEY_FIELD_NUMBER, mutation.key());
+    byte[] value = mutation.value();
+    if (value != null) {
+      output.writeByteArray(Row.VALUE_FIELD_NUMBER, value);
+    }
+    if (mutation.isPatch()) {
+      output.writeBool(Row.IS_PATCH_FIELD_NUMBER, true);
+    }
+  }
+
+  private static void readRow(CodedInputStream input, WriteBatch batch) throws IOException {
+    int formatId = 0;
+    byte[] key = NO_KEY;
+    byte[] value = null;
+    boolean isPatch = false;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case Row.TABLE_FORMAT_ID_FIELD_NUMBER -> formatId = input.readInt32();
+        case Row.KEY_FIELD_NUMBER -> key = input.readByteArray();
+        case Row.VALUE_FIELD_NUMBER -> value = input.readByteArray();
+        case Row.IS_PATCH_FIELD_NUMBER -> isPatch = input.readBool();
+        default -> throw new IllegalStateException("a row has unsupported tag " + tag);
+      }
+    }
+    if (value == null) {
+      batch.delete(findTable(formatId), key);
+    } else if (isPatch) {
+      batch.patch(key, value);
+    } else {
+      batch.put(findTable(formatId), key, value);
+    }
+  }
+
+  private static Table findTable(int formatId) {
     for (Table table : SnapshotReader.TABLES) {
-      if (table.getFormatId() == row.getTableFormatId()) {
+      if (table.getFormatId() == formatId) {
         return table;
       }
     }
-    throw new IllegalStateException("a row has unsupported table " + row.getTableFormatId());
+    throw new IllegalStateException("a row has unsupported table " + formatId);
   }
 
   private static int computeChecksum(ByteString data) {
