@@ -21,13 +21,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Measures CPU time per shipment send and its commit, on RocksDB with cold runs, for
- * journal/engine-cpu.md. A completed run is replaced by a new one. Arguments: a new directory, the
- * live run count, the send count and the payload bytes.
+ * Measures CPU time and disk use per shipment send and its commit, on RocksDB with cold runs. A
+ * completed run is replaced by a new one. Flushes and log time follow a node that stores 8,500
+ * sends a second, and compaction finishes before the next sends. See journal/rocksdb-tuning.md.
+ *
+ * <p>Arguments: a new directory, the live run count, the send count, the payload bytes, and the
+ * percentage of a payload that is compressible.
  */
 final class RunRecordBenchmark implements RunListener {
   private static final List<String> EVENT_NAMES = List.of("payment", "customs", "delivered");
-  private static final int COMMANDS_PER_CHECKPOINT = 4_000;
+  private static final int COMMANDS_PER_CHECKPOINT = 2_000;
+  private static final int COMMANDS_PER_FLUSH = 90_000;
+  private static final int COMMANDS_PER_MILLISECOND = 22;
+  private static final int PAYLOAD_FIELD_BYTES = 40;
 
   /** Keeps a run from its send to its commit, but not until its next send. */
   private static final long CACHE_BYTES = 1 << 20;
@@ -37,7 +43,9 @@ final class RunRecordBenchmark implements RunListener {
 
   private final RocksStateStore store;
   private final PartitionEngine engine;
-  private final int payloadBytes;
+  private final Path directory;
+  private final byte[] payloadTemplate;
+  private final int compressibleFieldBytes;
   private final SplittableRandom random = new SplittableRandom(1);
   private final int[] runNumbers;
   private final int[] eventCounts;
@@ -53,12 +61,17 @@ final class RunRecordBenchmark implements RunListener {
     long engineAllocatedBytes;
     long readNanos;
     long writeNanos;
+    long maxDiskBytes;
   }
 
-  private RunRecordBenchmark(RocksStateStore store, int liveRunCount, int payloadBytes) {
+  private RunRecordBenchmark(RocksStateStore store, String[] arguments) {
+    int liveRunCount = Integer.parseInt(arguments[1]);
     this.store = store;
     this.engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, CACHE_BYTES, this);
-    this.payloadBytes = payloadBytes;
+    this.directory = Path.of(arguments[0]);
+    this.payloadTemplate = new byte[Integer.parseInt(arguments[3])];
+    this.compressibleFieldBytes = PAYLOAD_FIELD_BYTES * Integer.parseInt(arguments[4]) / 100;
+    random.nextBytes(payloadTemplate);
     this.runNumbers = new int[liveRunCount];
     this.eventCounts = new int[liveRunCount];
   }
@@ -66,8 +79,7 @@ final class RunRecordBenchmark implements RunListener {
   public static void main(String[] arguments) {
     Path directory = Path.of(arguments[0]);
     try (var store = RocksStateStore.open(directory, StoreSettings.DEFAULT)) {
-      new RunRecordBenchmark(store, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]))
-          .measureSends(Integer.parseInt(arguments[2]));
+      new RunRecordBenchmark(store, arguments).measureSends(Integer.parseInt(arguments[2]));
     }
     RocksStateStore.destroy(directory);
   }
@@ -85,28 +97,28 @@ final class RunRecordBenchmark implements RunListener {
         sendEvent(index);
       }
     }
-    store.flush();
     totals = new Totals();
-    long startProcessNanos = getProcessCpuNanos();
-    long startThreadNanos = getThreadCpuNanos();
+    StoreUsage start = StoreUsage.read();
     for (int count = 0; count < sendCount; count++) {
       sendEvent(random.nextInt(runNumbers.length));
     }
-    store.flush();
-    long threadNanos = getThreadCpuNanos() - startThreadNanos;
+    StoreUsage end = StoreUsage.read();
     double divisor = sendCount * 1000.0;
     System.out.printf(
-        "engine_us=%.1f read_us=%.1f write_us=%.1f background_us=%.1f keys=%.2f bytes=%d"
-            + " engine_allocated_bytes=%d task_bytes=%d store_mib=%d%n",
+        "engine_us=%.1f read_us=%.1f write_us=%.1f flush_us=%.1f compaction_us=%.1f keys=%.2f"
+            + " batch_bytes=%d disk_bytes=%d engine_allocated_bytes=%d task_bytes=%d"
+            + " peak_disk_mib=%d%n",
         totals.engineNanos / divisor,
         totals.readNanos / divisor,
         totals.writeNanos / divisor,
-        (getProcessCpuNanos() - startProcessNanos - threadNanos) / divisor,
+        (end.flushNanos() - start.flushNanos()) / divisor,
+        (end.compactionNanos() - start.compactionNanos()) / divisor,
         (double) totals.mutationCount / sendCount,
         totals.writtenBytes / sendCount,
+        (end.writtenBytes() - start.writtenBytes()) / sendCount,
         totals.engineAllocatedBytes / sendCount,
         totals.taskBytes / sendCount,
-        store.estimateSizeBytes(SlotRange.ALL) >> 20);
+        totals.maxDiskBytes >> 20);
   }
 
   private void startRun(int index) {
@@ -122,8 +134,6 @@ final class RunRecordBenchmark implements RunListener {
   }
 
   private void sendEvent(int index) {
-    byte[] data = new byte[payloadBytes];
-    random.nextBytes(data);
     String referenceId = "evt_" + Long.toHexString(random.nextLong());
     var send =
         SendEvent.newBuilder()
@@ -131,13 +141,24 @@ final class RunRecordBenchmark implements RunListener {
             .setReferenceId(referenceId)
             .setPayload(
                 Payload.newBuilder()
-                    .setData(ByteString.copyFrom(data))
+                    .setData(createPayloadData())
                     .setContentType("application/octet-stream"));
     applyWithTask(
         index, Command.newBuilder().setSend(send), createCommit(eventCounts[index], referenceId));
     if (eventCounts[index] == EVENT_NAMES.size()) {
       startRun(index);
     }
+  }
+
+  /** Each field starts with bytes that all payloads share, and ends with random ones. */
+  private ByteString createPayloadData() {
+    byte[] data = new byte[payloadTemplate.length];
+    random.nextBytes(data);
+    for (int offset = 0; offset < data.length; offset += PAYLOAD_FIELD_BYTES) {
+      int length = Math.min(compressibleFieldBytes, data.length - offset);
+      System.arraycopy(payloadTemplate, offset, data, offset, length);
+    }
+    return ByteString.copyFrom(data);
   }
 
   /** Returns a step and the next wait or the completion. */
@@ -170,11 +191,11 @@ final class RunRecordBenchmark implements RunListener {
     String runId = "shipment-" + runNumbers[index];
     Command firstCommand = command.setRunId(runId).build();
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    long startNanos = System.nanoTime();
+    long startNanos = getThreadCpuNanos();
     RunHandle run = engine.pinRun(runId);
-    long readStartNanos = System.nanoTime();
+    long readStartNanos = getThreadCpuNanos();
     run.completeLoad(store.get(Table.RUNS, run.getKey()));
-    long readNanos = System.nanoTime() - readStartNanos;
+    long readNanos = getThreadCpuNanos() - readStartNanos;
     apply(run, firstCommand);
     Task task = engine.buildTask(run, 0, 0).build();
     totals.taskBytes += task.toByteArray().length;
@@ -182,10 +203,14 @@ final class RunRecordBenchmark implements RunListener {
     apply(run, Command.newBuilder().setRunId(runId).setCommit(commit).build());
     run.unpin();
     totals.readNanos += readNanos;
-    totals.engineNanos += System.nanoTime() - startNanos - readNanos;
+    totals.engineNanos += getThreadCpuNanos() - startNanos - readNanos;
     totals.engineAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
     if (commandCount % COMMANDS_PER_CHECKPOINT == 0) {
       writeCheckpoint();
+    }
+    if (commandCount % COMMANDS_PER_FLUSH == 0) {
+      store.flush();
+      totals.maxDiskBytes = Math.max(totals.maxDiskBytes, StoreUsage.waitForCompactions(directory));
     }
   }
 
@@ -202,9 +227,9 @@ final class RunRecordBenchmark implements RunListener {
   private void writeCheckpoint() {
     var batch = new WriteBatch();
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    long startNanos = System.nanoTime();
+    long startNanos = getThreadCpuNanos();
     engine.drainWrites(batch);
-    totals.engineNanos += System.nanoTime() - startNanos;
+    totals.engineNanos += getThreadCpuNanos() - startNanos;
     totals.engineAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
     long writeStartNanos = getThreadCpuNanos();
     batch.sort();
@@ -216,7 +241,7 @@ final class RunRecordBenchmark implements RunListener {
   }
 
   private long getTime() {
-    return 1_800_000_000_000L + commandCount / 100;
+    return 1_800_000_000_000L + commandCount / COMMANDS_PER_MILLISECOND;
   }
 
   private static Payload createJson(String json) {
@@ -225,9 +250,5 @@ final class RunRecordBenchmark implements RunListener {
 
   private static long getThreadCpuNanos() {
     return THREADS.getCurrentThreadCpuTime();
-  }
-
-  private static long getProcessCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 }
