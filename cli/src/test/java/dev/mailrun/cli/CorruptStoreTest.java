@@ -2,7 +2,14 @@ package dev.mailrun.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.cli.dev.ChildProcess;
+import dev.mailrun.engine.store.ValuePatch;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.RocksStateStore;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +86,30 @@ class CorruptStoreTest {
   }
 
   @Test
+  void haltsOnAPatchOfAnotherRecord(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
+      TestHttp http = cluster.getHttp(0);
+      ChildProcess node = cluster.getNode(0);
+      http.startWaits("run", "{'name': 'a'}");
+      assertThat(http.send("run", "a", "first", "{}").status()).isIn(200, 202);
+      Path store = stopFirstNode(cluster).resolve("store");
+      writeMismatchedPatch(store, "run");
+
+      node.restart();
+      var exitStatus = node.onExit();
+      TestCluster.waitUntil(
+          "the node halts",
+          () -> {
+            assertPayloadIsUnavailable(http);
+            return exitStatus.isDone();
+          });
+
+      assertThat(exitStatus.get()).isEqualTo(70);
+      assertThat(store.resolve("CORRUPT")).content().contains("does not match");
+    }
+  }
+
+  @Test
   void haltsWhenOnlyAReadFindsACorruptBlock(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
       TestHttp http = cluster.getHttp(0);
@@ -126,6 +157,20 @@ class CorruptStoreTest {
     cluster.getNode(0).requestStop();
     cluster.getNode(0).awaitStop(TestCluster.TIMEOUT);
     return cluster.getLayout().getDataDirectory(0);
+  }
+
+  private static void writeMismatchedPatch(Path directory, String runId) {
+    byte[] key =
+        ByteString.copyFrom(Slots.encodeKeyPrefix(Slots.computeSlot(runId)))
+            .concat(ByteString.copyFromUtf8(runId))
+            .toByteArray();
+    var patch = new ValuePatch.Builder(new byte[16]);
+    patch.addCopy(0, 0, 16);
+    var batch = new WriteBatch();
+    batch.patch(key, patch.build());
+    try (StateStore store = RocksStateStore.open(directory, StoreSettings.DEFAULT)) {
+      store.write(batch);
+    }
   }
 
   private static String createLargePayload() {

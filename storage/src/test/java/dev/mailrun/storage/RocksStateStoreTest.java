@@ -3,7 +3,9 @@ package dev.mailrun.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.KeyValueReader.Cursor;
+import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
@@ -47,6 +49,23 @@ class RocksStateStoreTest extends StateStoreContract {
       // Full memtables caused flushes after the explicit one, and the last writes are lost.
       assertThat(readCounter(store))
           .isStrictlyBetween(CrashingWriter.FLUSHED_COUNT, CrashingWriter.WRITE_COUNT);
+    }
+  }
+
+  /** A family that is empty when a flush starts may receive a write before the flush switches. */
+  @Test
+  void killDuringFlushesLeavesEveryPatchUpToOneWrite() throws IOException {
+    ChildProcess.start(FlushingWriter.class, directory).close();
+    try (StateStore store = openStore()) {
+      int writeCount = ByteBuffer.wrap(store.get(Table.REPLICAS, COUNTER_KEY)).getInt();
+      var expected = new SortedMapStore();
+      for (int counter = 1; counter <= writeCount; counter++) {
+        expected.write(FlushingWriter.createBatch(counter, expected));
+      }
+      try (Cursor cursor = store.openCursor(Table.RUNS, END_KEY)) {
+        assertThat(readAllValues(cursor))
+            .containsExactlyElementsOf(expected.getEntries(Table.RUNS).values());
+      }
     }
   }
 
@@ -187,6 +206,44 @@ class RocksStateStoreTest extends StateStoreContract {
 
   private static byte[] encodeKey(int number) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  /** Appends to the records of one column family after another, while a thread flushes. */
+  static final class FlushingWriter {
+    private static final int WRITES_PER_SLOT = 50;
+    private static final int MAX_WRITE_COUNT = 200_000;
+    private static final int FLUSH_COUNT = 45;
+
+    public static void main(String[] args) throws IOException {
+      StateStore store = RocksStateStore.open(Path.of(args[0]), SMALL_SETTINGS);
+      store.write(createBatch(1, store));
+      Thread.ofPlatform().daemon().start(() -> writeBatches(store));
+      for (int count = 0; count < FLUSH_COUNT; count++) {
+        store.flush();
+      }
+      ChildProcess.signalReady();
+      store.flush();
+      ChildProcess.waitForParentExit();
+    }
+
+    static WriteBatch createBatch(int counter, KeyValueReader store) {
+      byte[] key = Slots.encodeKeyPrefix((1 + counter / WRITES_PER_SLOT * 2064) % Slots.COUNT);
+      byte[] base = store.get(Table.RUNS, key);
+      WriteBatch batch = new WriteBatch();
+      batch.put(Table.REPLICAS, COUNTER_KEY, encodeKey(counter));
+      if (base == null) {
+        batch.put(Table.RUNS, key, encodeKey(counter));
+      } else {
+        batch.patch(key, createAppendingPatch(base, encodeKey(counter)));
+      }
+      return batch;
+    }
+
+    private static void writeBatches(StateStore store) {
+      for (int counter = 2; counter <= MAX_WRITE_COUNT; counter++) {
+        store.write(createBatch(counter, store));
+      }
+    }
   }
 
   /** Writes a counter to every table, and enough to RUNS that only its memtable fills up. */
