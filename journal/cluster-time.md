@@ -117,7 +117,7 @@ zero and take no bytes.
 The first 5,000 seeds showed that one machine suffices for a lag: it was suspended while its wall
 clock drifted by 55 ms, and its only peer had restarted and took its time. Trusting the restarted
 peer instead would be early whenever that peer's wall clock is the wrong one. The possible lag covers
-the case, so the simulator now counts it as an overlap.
+the case, so the simulator now allows a lag there too.
 
 Waits that were open before the suspension are still late until the catch-up. Firing them sooner
 would be early after a wrong step, so P7 keeps its assumption and P6 loses it.

@@ -45,9 +45,9 @@ Seed numbers are omitted, since any change to the code or the fault kinds gives 
 
 The guess was that replication would fail first, but five of the ten bugs were in cluster time. The
 last three appeared only when a new fault kind redrew all seeds, after a run of 100,000 without a bug
-in the system. One clean run of that size therefore does not show that none is left. The last two
-fixes were checked on their seeds and have no test of their own. An attempt at one for the shutdown
-also passed without the fix.
+in the system. One clean run of that size therefore does not show that none is left. Each clock fix
+now has a unit test that fails without it. The fix of the shutdown was checked only on its seed: an
+attempt at a test also passed without the fix.
 
 ## Failures that were the simulator's own
 
@@ -56,7 +56,8 @@ Each changed a check or the fault budget after a failure, so each is listed with
 - **Two suspended machines at once** gave deadlines that were seconds early. The budget had counted
   only wall clock errors as a wrong clock. Two nodes that wake together see exactly what they see
   after a step of both wall clocks, which must be ignored. A suspension now counts as the one wrong
-  clock until its node has confirmed the time. This remains a limit of the product, in docs/time.md.
+  clock until its node has confirmed the time. The review rejected that, and the product
+  was fixed later (journal/cluster-time.md).
 - **All nodes restarted, one stayed down, and one of the other two had a wrong clock.** No majority of
   clocks agrees, so time rightly does not resume. The healthy phase now corrects the clocks in that
   case. It explained all eight that were traced of 16 seeds in 100,000 that made no progress.
@@ -117,11 +118,45 @@ follower's early acknowledgement from seed 300 to seed 7.
 Each run of 100,002 covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
 5 to 6 minutes on three machines of 8 cores.
 
+## Widening the budget
+
+The review below left two exclusions wider than the undetectable faults, and the simulator had no
+retention, forced recovery, long steps, zones or large clusters.
+
+- **Data loss on a majority** is allowed when the leaders' state shows a synced copy of every
+  committed entry on an undamaged node. Reading the surviving disks would be exact, but would repeat
+  the recovery code inside its own test. About one seed in ten has such a loss.
+- **A rollback with one witness** is built, not detected. The witness is cut off from the others, so
+  it lacks their entries. Then the victim is cut off too, and is rolled back 0.3 s later, when the
+  witness knows its position. Half of the witnesses lose power at that moment. Letting rollbacks
+  strike freely and excusing those that no node noticed was rejected: it would also excuse a broken
+  detection.
+- **Long steps.** A handler cannot block on one thread, so what it posts after a step is held back.
+  The step's effect comes first and its commit seconds later, as in production.
+- **Stages of a split or move** last about a millisecond, so random crashes rarely hit one. The
+  schedule polls for a drawn stage, and `SimulationTest` demands a crash in each of the 11.
+- **Forced recovery** promises nothing in general. The scenario destroys two replicas only while the
+  third has every entry, so that the ordinary checks apply.
+
+| Rate | Symptom | Cause | Fix |
+|---|---|---|---|
+| 2 in the first 30 `lost-majority` seeds | Every run of a recovered partition was lost | Inspecting a dead node takes 4 s. Meanwhile an earlier `recover` and a pending split finished. Against the new map the survivor's old answer looked outdated, so the second command created an empty partition | The command is refused if the partition changed during the inspection |
+| 1 in 3,000 | A wait changed its outcome | Two nodes were restored from before a move, and the removed third replica had not learned of its removal. That is undetectable fault 3, reached for the first time | The budget excludes it |
+| 1 in 12,000 | A storm without faults took 1,032 commands, against a bound of 800 | The check summed the commands that nodes executed, and followers execute around a split. The log had 324 | It now sums proposed commands over all processes, in seeds with faults too |
+
+The two disk combinations found no bug. Planted bugs show that the new parts can fail:
+
+| Planted bug | Scenario, first failing seed | Caught as |
+|---|---|---|
+| A catch-up does not move deadlines | `mixed`, 442 | P6 |
+| Dead letters do not keep a run | `retention`, within 3 | P3 |
+| A purge leaves the input and spilled events | `retention`, within 3 | Keys remain |
+| A rollback that a peer reports is ignored | `race`, 17 | P4 |
+
 ## Not covered
 
-Retention expiry, forced recovery, backup and restore, clusters above seven nodes, and handlers on
-blocking threads with their cache. A step takes no simulated time, so a worker loses its task only
-between tasks or while its commit is in flight.
+Backup and restore, clusters above 26 nodes, a second state machine version, and handlers on blocking
+threads with their cache.
 
 ## Independent review
 
@@ -143,10 +178,14 @@ predates the first commit, so only its replacement could be read.
 The budget also kept every corrupt file apart from all other faults, although only damage together
 with a power loss is undetectable. A new fault kind corrupts a file after a kill and overlaps freely,
 and clock and worker faults may now overlap a rollback. With these changes 2,000 seeds passed, and
-then 400 storm seeds with the stricter bound. Two exclusions remain wider than the undetectable
-faults, because the simulator tracks neither the copies of a command nor the witnesses of a rollback.
-docs/testing.md lists them.
+then 400 storm seeds with the stricter bound. Two exclusions remained wider than the undetectable
+faults, until the section above.
 
 To measure the first row, a temporary build allowed frequent overlapping suspensions and no wrong wall
 clock. Three of roughly the first 300 seeds broke P6, with deadlines 0.08 to 4.6 s early. Without the
 checks of P6 and P7, all of 400 seeds passed, so no other promise was seen to break.
+
+A second review covered the restored suspensions. It accepted the tolerance for seeds in which
+cluster time may lag, and the exclusion of a suspension that a backward step cancels. It rejected
+that tolerance for one machine with both a suspension and a wrong wall clock, which had passed without
+it. That case now gets the tolerance only if a peer has restarted.

@@ -128,9 +128,9 @@ public final class Node {
     return client;
   }
 
-  /** Returns the number of commands that all replicas have applied since the node started. */
-  public long getAppliedCommandCount() {
-    return partitions.getCommandCount();
+  /** Returns the number of commands that this node has proposed since it started. */
+  public long getProposedCommandCount() {
+    return partitions.getProposedCommandCount();
   }
 
   /** Starts this node's part in a backup. The previous session must be closed. */

@@ -6,7 +6,6 @@ import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
-import java.util.stream.LongStream;
 
 /** Random workloads under random faults. One seed in eight has no fault and strict time limits. */
 final class RandomScenarios {
@@ -73,16 +72,12 @@ final class RandomScenarios {
     simulation.createWorkloads().planStorm(runCount, STORM_DEADLINE_MILLIS);
     if (drawFaultFree(simulation)) {
       simulation.scheduler.runFor(DURATION);
-      simulation.addFinalCheck(
-          () -> checkCommandCount(getCommandCounts(simulation).sum(), runCount));
     } else {
       simulation.faults.planRandomFaults(DURATION);
       simulation.scheduler.runFor(Duration.ofMillis(STORM_DEADLINE_MILLIS - 100));
       Latency diskLatency = Latency.ofMillis(5, simulation.random.nextBoolean() ? 50 : 2_000);
       simulation.cluster.getNodes().forEach(node -> node.setSlowDiskLatency(diskLatency));
       simulation.scheduler.runFor(Duration.ofMillis(100).plus(diskLatency.draw(simulation.random)));
-      // The power loss resets the leader's count.
-      checkLogLength(simulation, runCount);
       simulation
           .cluster
           .findLeader("run-0")
@@ -94,16 +89,11 @@ final class RandomScenarios {
     simulation.addFinalCheck(() -> checkLogLength(simulation, runCount));
   }
 
-  /** After a fault several nodes may apply one command, so each node's count is checked alone. */
   private static void checkLogLength(Simulation simulation, int runCount) {
-    getCommandCounts(simulation).forEach(count -> checkCommandCount(count, runCount));
-  }
-
-  private static LongStream getCommandCounts(Simulation simulation) {
-    return simulation.cluster.getNodes().stream().mapToLong(SimulatedNode::getAppliedCommandCount);
-  }
-
-  private static void checkCommandCount(long commandCount, int runCount) {
+    long commandCount =
+        simulation.cluster.getNodes().stream()
+            .mapToLong(SimulatedNode::getProposedCommandCount)
+            .sum();
     if (commandCount > (long) MAX_COMMANDS_PER_STORM_RUN * runCount) {
       throw new Violation("storm", runCount + " runs took " + commandCount + " commands");
     }

@@ -206,13 +206,13 @@ class MajorityClockTest {
   void delayedReplyDoesNotConfirmWrongClockAtColdStart() {
     var cluster = new ClockSimulation(3, 1);
     cluster.getNode(0).stepWallClock(ofSeconds(3));
-    cluster.getNode(1).sendDelayNanos = ofMillis(2_500).toNanos();
+    cluster.getNode(0).sendDelayNanos = ofMillis(2_500).toNanos();
     cluster.getNode(0).start();
     cluster.getNode(1).start();
     cluster.advance(ofSeconds(4));
     assertThat(cluster.getNode(0).clock.getInterval()).isNull();
 
-    cluster.getNode(1).sendDelayNanos = 0;
+    cluster.getNode(0).sendDelayNanos = 0;
     cluster.assertSafeFor(ofSeconds(5));
   }
 

@@ -77,6 +77,8 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
             : null;
     if (batch == null) {
       batch = parseBatch(data);
+    } else {
+      owner.countProposedCommands(batch.getCommandsCount());
     }
     var entry = new AnnouncedEntry(index, batch, engine, loader);
     entry.startLoading();

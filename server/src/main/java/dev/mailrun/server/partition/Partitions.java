@@ -27,6 +27,7 @@ public final class Partitions implements StateMachine.Factory {
 
   private final DeliveryGate deliveryGate = new DeliveryGate();
   private long commandCount;
+  private long proposedCommandCount;
 
   public Partitions(PartitionContext context, long cacheBytes) {
     this.context = context;
@@ -61,6 +62,11 @@ public final class Partitions implements StateMachine.Factory {
   /** Returns the number of commands that this node has applied since it started. */
   public long getCommandCount() {
     return commandCount;
+  }
+
+  /** Returns the number of commands that this node has proposed since it started. */
+  public long getProposedCommandCount() {
+    return proposedCommandCount;
   }
 
   /** Returns the number of commands applied since the partition was last opened. */
@@ -129,6 +135,10 @@ public final class Partitions implements StateMachine.Factory {
 
   void countCommands(int count) {
     commandCount += count;
+  }
+
+  void countProposedCommands(int count) {
+    proposedCommandCount += count;
   }
 
   /** Followers rarely execute commands, so the leaders share the whole cache. */

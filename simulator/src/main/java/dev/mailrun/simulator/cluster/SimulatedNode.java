@@ -46,6 +46,7 @@ public final class SimulatedNode {
   private long startNanos;
   private int lastNodeId;
   private int startCount;
+  private long earlierCommandCount;
 
   SimulatedNode(
       Scheduler scheduler,
@@ -106,8 +107,9 @@ public final class SimulatedNode {
     return node == null ? List.of() : node.getClusterMember().listReplicas();
   }
 
-  public long getAppliedCommandCount() {
-    return node == null ? 0 : node.getAppliedCommandCount();
+  /** Returns the commands that all processes on this machine have proposed. */
+  public long getProposedCommandCount() {
+    return earlierCommandCount + (node == null ? 0 : node.getProposedCommandCount());
   }
 
   public int getStartCount() {
@@ -250,6 +252,7 @@ public final class SimulatedNode {
       }
     }
     lastNodeId = getLastNodeId();
+    earlierCommandCount = getProposedCommandCount();
     process = null;
     node = null;
     powerLossPending = false;

@@ -299,7 +299,7 @@ public final class FaultSchedule {
    */
   public void heal(boolean keepOneNodeDown) {
     healed = true;
-    boolean hasDataLoss = faults.hasDataLoss();
+    boolean hasDataLoss = faults.hasDataLoss() || faults.hasDestroyedNode();
     endActions.forEach(Runnable::run);
     endActions.clear();
     restartNodes();
