@@ -25,6 +25,9 @@ final class HttpListener implements Closeable {
   /** Bounds the input that a connection holds outside the buffer budget. */
   private static final int MAX_READ_BYTES = 16 << 10;
 
+  /** A replaced allocator defaults to one read, and a busy loop polls only once a millisecond. */
+  private static final int MAX_READS_PER_POLL = 16;
+
   private final NettyEventLoop loop;
   private final HttpServer server;
   private final Channel channel;
@@ -75,7 +78,8 @@ final class HttpListener implements Closeable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES))
+                new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_POLL))
             .childHandler(initializer)
             .register();
     if (result.isSuccess()) {

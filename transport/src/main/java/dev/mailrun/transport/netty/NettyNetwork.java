@@ -51,6 +51,9 @@ public final class NettyNetwork implements Network {
   private static final int MAX_RESOLVER_THREADS = 64;
   private static final int MAX_READ_BYTES = 256 << 10;
 
+  /** Takes a checkpoint's frame in one poll. A replaced allocator defaults to one read. */
+  private static final int MAX_READS_PER_POLL = 8;
+
   private final NettyEventLoop loop;
   private final @Nullable SslContext clientContext;
   private final @Nullable SslContext serverContext;
@@ -174,7 +177,9 @@ public final class NettyNetwork implements Network {
             .config()
             .setTcpNoDelay(true)
             .setKeepAlive(true)
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16384, MAX_READ_BYTES))
+            .setRecvByteBufAllocator(
+                new AdaptiveRecvByteBufAllocator(4096, 16384, MAX_READ_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_POLL))
             .setWriteBufferWaterMark(new WriteBufferWaterMark(highWaterMark / 2, highWaterMark));
         loop.runGuarded(() -> pipelineBuilder.accept(channel));
       }
