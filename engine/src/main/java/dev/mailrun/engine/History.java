@@ -55,7 +55,7 @@ final class History {
   /** Appends an entry whose outcome holds the events with {@code eventSequences}. */
   void append(HistoryEntry.Builder entry, List<Long> eventSequences, long now) {
     HistoryEntry recorded = entry.setRecordedAt(now).build();
-    entries.add(toStoredEntry(recorded).addAllEventSequences(eventSequences).build());
+    entries.add(toStoredEntry(recorded).addAllEventSequences(eventSequences).build(), 0);
     record.setHistoryBytes(record.getHistoryBytes() + recorded.getSerializedSize());
     record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
   }

@@ -1,13 +1,17 @@
 package dev.mailrun.engine;
 
 /**
- * How much of a run lives in its record. The values affect only the layout of new data. See
- * journal/run-record.md for the measurements behind the defaults.
+ * How much of a run lives in its record. Replicas patch each other's records, so the values are
+ * part of the state machine version. See journal/run-record.md for the measurements behind the
+ * defaults.
  *
- * @param valueBytes the largest payload or history entry that is not stored in PAYLOADS
- * @param listBytes the total size of the inline events, and of the inline history entries
+ * @param valueBytes the largest payload or history entry that is never stored in PAYLOADS
+ * @param largePayloadBytes the total size of a run's larger payloads that are inline too. One
+ *     payload may take half of it.
+ * @param listBytes the total size of the inline events, without large payloads, and of the inline
+ *     history entries
  * @param nameCount the number of inline name queues
  */
-record InlineLimits(int valueBytes, int listBytes, int nameCount) {
-  static final InlineLimits DEFAULT = new InlineLimits(512, 3072, 8);
+record InlineLimits(int valueBytes, int largePayloadBytes, int listBytes, int nameCount) {
+  static final InlineLimits DEFAULT = new InlineLimits(512, 8192, 3072, 8);
 }

@@ -49,8 +49,9 @@ final class ItemList {
     }
   }
 
-  void add(MessageLite item) {
-    int inlineBytes = list.getInlineBytes() + item.getSerializedSize();
+  /** Adds an item, of which {@code exemptBytes} do not count toward the inline limit. */
+  void add(MessageLite item, int exemptBytes) {
+    int inlineBytes = list.getInlineBytes() + item.getSerializedSize() - exemptBytes;
     if (getSpilledCount() == 0 && inlineBytes <= maxInlineBytes) {
       list.addInlineItems(item.toByteString()).setInlineBytes(inlineBytes);
     } else {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
@@ -172,14 +173,16 @@ final class Mailbox {
   }
 
   private long append(SendEvent send, EventState state, long now) {
+    StoredPayload payload = payloads.store(send.getPayload());
     events.add(
         StoredEvent.newBuilder()
             .setReferenceId(send.getReferenceId())
             .setName(send.getName())
             .setAcceptedAt(now)
-            .setPayload(payloads.store(send.getPayload()))
+            .setPayload(payload)
             .setState(state)
-            .build());
+            .build(),
+        payloads.getLargeInlineBytes(payload));
     long sequence = events.size();
     if (events.getSpilledCount() > 0) {
       items.put(RunItems.Kind.REFERENCE, send.getReferenceId(), RunItems.encodeNumber(sequence));

@@ -8,18 +8,21 @@ import dev.mailrun.protocol.Payload;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
-/** Stores each payload of a run once: inline if it is small, and otherwise in PAYLOADS. */
+/**
+ * Stores each payload of a run once: inline if it is small or one of the run's first few of some
+ * kilobytes, and otherwise in PAYLOADS.
+ */
 final class PayloadStore {
   private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
 
   private final RunRecord.Builder record;
   private final RunItems items;
-  private final int maxInlineBytes;
+  private final InlineLimits limits;
 
-  PayloadStore(RunRecord.Builder record, RunItems items, int maxInlineBytes) {
+  PayloadStore(RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.record = record;
     this.items = items;
-    this.maxInlineBytes = maxInlineBytes;
+    this.limits = limits;
   }
 
   StoredPayload store(Payload payload) {
@@ -28,7 +31,7 @@ final class PayloadStore {
         payload.getContentType().equals(BINARY_CONTENT_TYPE)
             ? StoredPayload.newBuilder().setBinary(true)
             : StoredPayload.newBuilder().setContentType(payload.getContentType());
-    if (fitsInline(data.size())) {
+    if (fitsInline(data.size()) || reserveLargeInlineBytes(data.size())) {
       return stored.setData(data).build();
     }
     byte[] bytes = data.toByteArray();
@@ -80,7 +83,23 @@ final class PayloadStore {
   }
 
   boolean fitsInline(int sizeBytes) {
-    return sizeBytes <= maxInlineBytes;
+    return sizeBytes <= limits.valueBytes();
+  }
+
+  /**
+   * Returns the size of the data of {@code stored} if it is inline though large, and otherwise 0.
+   */
+  int getLargeInlineBytes(StoredPayload stored) {
+    return fitsInline(stored.getData().size()) ? 0 : stored.getData().size();
+  }
+
+  private boolean reserveLargeInlineBytes(int sizeBytes) {
+    int totalBytes = record.getLargePayloadBytes() + sizeBytes;
+    if (sizeBytes > limits.largePayloadBytes() / 2 || totalBytes > limits.largePayloadBytes()) {
+      return false;
+    }
+    record.setLargePayloadBytes(totalBytes);
+    return true;
   }
 
   long storeExternal(byte[] value) {

@@ -23,7 +23,7 @@ final class Run {
   private Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
     this.record = record;
-    this.payloads = new PayloadStore(record, items, limits.valueBytes());
+    this.payloads = new PayloadStore(record, items, limits);
     this.mailbox = new Mailbox(record, items, payloads, limits);
     this.history = new History(record, items, payloads, mailbox, limits);
   }

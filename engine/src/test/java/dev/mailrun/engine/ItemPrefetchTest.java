@@ -43,7 +43,7 @@ class ItemPrefetchTest {
   void bufferedPayloadNeedsNoPrefetch() {
     run.openWait(createWait("a"));
     RunHandle handle = evictAndPin();
-    run.send(createSend("a", "r0").setPayload(createPayload("x".repeat(1500))));
+    run.send(createSend("a", "r0").setPayload(createPayload("x".repeat(5000))));
 
     assertThat(partition.engine.createTaskPrefetch(handle, 0, 0)).isNull();
     partition.writeCheckpoint();
@@ -180,7 +180,7 @@ class ItemPrefetchTest {
 
   private void sendLargeEvents() {
     for (int index = 0; index < EVENT_COUNT; index++) {
-      run.send(createSend("a", "r" + index).setPayload(createPayload("x".repeat(1500) + index)));
+      run.send(createSend("a", "r" + index).setPayload(createPayload("x".repeat(5000) + index)));
     }
   }
 

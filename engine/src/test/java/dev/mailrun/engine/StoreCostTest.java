@@ -62,6 +62,19 @@ class StoreCostTest {
   }
 
   @Test
+  void onlyTheFirstPayloadsOfSomeKilobytesAreInline() {
+    List<Integer> externalCounts = new ArrayList<>();
+    for (int sizeBytes : List.of(4097, 4096, 2000, 2097, 2096, 513, 512)) {
+      run.send(createSend("a", "r" + sizeBytes).setPayload(createPayload("x".repeat(sizeBytes))));
+      partition.writeCheckpoint();
+      externalCounts.add(partition.store.getKeyCount(Table.PAYLOADS));
+    }
+
+    assertThat(externalCounts).containsExactly(1, 1, 1, 2, 2, 3, 3);
+    assertThat(partition.store.getKeyCount(Table.OVERFLOW)).isZero();
+  }
+
+  @Test
   void changeThatBarelyGrowsTheRecordReplacesItsPatches() {
     run.commit(createCommit().setStatusValue(createPayload("a".repeat(300))));
     evictAll();
