@@ -203,7 +203,7 @@ public final class PartitionEngine {
 
   /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
   public ByteString drainWrites(WriteBatch batch) {
-    cache.drainWrites(batch);
+    cache.drainWrites(batch, context.now());
     return PartitionMetadata.newBuilder()
         .setLogTime(context.now())
         .setPolicy(context.policy())

@@ -5,33 +5,43 @@ import com.google.protobuf.WireFormat;
 import dev.mailrun.engine.store.ValuePatch;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes a run record that has grown as a patch of its stored version, so that a send does not
- * write the earlier events and history entries again (journal/run-record.md).
+ * Describes a changed run record as a patch of its stored version, so that a send does not write
+ * the earlier events and history entries again (journal/run-record.md).
+ *
+ * <p>The store keeps every patch since the last whole record, and the engine does not know their
+ * number. Two kinds are safe without it: a patch of at most 1.5 times the record's growth, and a
+ * patch of at most an eighth of the record if a pseudorandom eighth of these are written whole.
  */
 final class RecordPatches {
   /** A patch costs each later read another block, until a compaction joins it to its base. */
   private static final int MIN_SAVED_BYTES = 256;
 
+  private static final int WHOLE_RECORD_PERIOD_BITS = 3;
+
   private RecordPatches() {}
 
   /**
-   * Returns the patch from {@code stored} to {@code current}, or null if the whole record should be
-   * written. The store keeps every patch since the last whole record, so a patch may be at most 1.5
-   * times the growth. That bounds the stored bytes to 1.5 times the record, without any count.
+   * Returns the patch from {@code stored} to {@code current}, or null to write the whole record.
    */
-  static byte @Nullable [] createPatch(byte[] stored, byte[] current) {
-    int growthBytes = current.length - stored.length;
-    if (growthBytes <= 0 || stored.length < MIN_SAVED_BYTES) {
+  static byte @Nullable [] createPatch(byte[] key, byte[] stored, byte[] current, long logTime) {
+    if (Math.min(stored.length, current.length) < MIN_SAVED_BYTES) {
       return null;
     }
     byte[] patch = compareFields(stored, current);
-    return patch.length <= growthBytes + growthBytes / 2
-            && patch.length <= current.length - MIN_SAVED_BYTES
-        ? patch
-        : null;
+    int growthBytes = current.length - stored.length;
+    boolean appends = patch.length <= growthBytes + growthBytes / 2;
+    boolean isSmall = patch.length <= current.length >> WHOLE_RECORD_PERIOD_BITS;
+    boolean bounded = appends || (isSmall && !isWholeRecordDue(key, logTime));
+    return bounded && patch.length <= current.length - MIN_SAVED_BYTES ? patch : null;
+  }
+
+  private static boolean isWholeRecordDue(byte[] key, long logTime) {
+    long hash = new SplittableRandom(logTime ^ Arrays.hashCode(key)).nextLong();
+    return hash >>> (Long.SIZE - WHOLE_RECORD_PERIOD_BITS) == 0;
   }
 
   /** Copies the unchanged start of each top-level field, which covers the old items of a list. */

@@ -115,12 +115,12 @@ final class RunCache {
     return dirtyBytes + writeBuffer.getDirtyBytes();
   }
 
-  void drainWrites(WriteBatch batch) {
+  void drainWrites(WriteBatch batch, long logTime) {
     if (inFlightHandles != null) {
       throw new IllegalStateException("drainWrites was called again before onWritesStored");
     }
     for (RunHandle handle : dirtyHandles) {
-      handle.drainWrites(batch);
+      handle.drainWrites(batch, logTime);
     }
     writeBuffer.drainWrites(batch);
     inFlightHandles = dirtyHandles;

@@ -166,21 +166,24 @@ public final class RunHandle {
   }
 
   /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
-  void drainWrites(WriteBatch batch) {
+  void drainWrites(WriteBatch batch, long logTime) {
     getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
     encodeRun();
-    writeRecord(batch);
+    writeRecord(batch, logTime);
     storedRecord = null;
     storedIndexEntries = null;
     indexEntries = null;
   }
 
-  private void writeRecord(WriteBatch batch) {
+  private void writeRecord(WriteBatch batch, long logTime) {
     if (encoded == null) {
       batch.delete(Table.RUNS, key);
       return;
     }
-    byte[] patch = storedRecord == null ? null : RecordPatches.createPatch(storedRecord, encoded);
+    byte[] patch =
+        storedRecord == null
+            ? null
+            : RecordPatches.createPatch(key, storedRecord, encoded, logTime);
     if (patch == null) {
       batch.put(Table.RUNS, key, encoded);
     } else {

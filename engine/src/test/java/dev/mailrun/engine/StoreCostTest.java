@@ -62,6 +62,22 @@ class StoreCostTest {
   }
 
   @Test
+  void recordOfALongRunIsWrittenWholeAboutEveryEighthTime() {
+    int wholeCount = 0;
+    for (int index = -100; index < 800; index++) {
+      partition.now += 400;
+      run.send("scan", "r" + index);
+      run.commit(createCommit(createStep("log", "y".repeat(100))));
+      boolean patched =
+          partition.writeCheckpoint().getMutations().stream()
+              .anyMatch(WriteBatch.Mutation::isPatch);
+      wholeCount += index >= 0 && !patched ? 1 : 0;
+    }
+
+    assertThat(wholeCount).isBetween(70, 130);
+  }
+
+  @Test
   void onlyTheFirstPayloadsOfSomeKilobytesAreInline() {
     List<Integer> externalCounts = new ArrayList<>();
     for (int sizeBytes : List.of(4097, 4096, 2000, 2097, 2096, 513, 512)) {
