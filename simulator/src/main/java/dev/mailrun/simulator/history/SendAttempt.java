@@ -25,8 +25,10 @@ public final class SendAttempt {
 
   /** Returns the payload of every send with this name and reference ID. */
   public static String createPayload(String name, String referenceId) {
-    // One payload in eight is too large to be stored inside the run's record.
-    int paddingLength = (referenceId.hashCode() & 7) == 0 ? 1_500 : 0;
+    // One payload in eight is too large to be stored inside the run's record. One in 32 is inside
+    // only while the run has few of its size.
+    int sizeClass = referenceId.hashCode() & 31;
+    int paddingLength = sizeClass % 8 == 0 ? 4_100 : sizeClass == 1 ? 3_000 : 0;
     return name + "/" + referenceId + ".".repeat(paddingLength);
   }
 
