@@ -94,7 +94,7 @@ final class RandomScenarios {
         simulation.cluster.getNodes().stream()
             .mapToLong(SimulatedNode::getProposedCommandCount)
             .sum();
-    if (commandCount > (long) MAX_COMMANDS_PER_STORM_RUN * runCount) {
+    if (commandCount < runCount || commandCount > (long) MAX_COMMANDS_PER_STORM_RUN * runCount) {
       throw new Violation("storm", runCount + " runs took " + commandCount + " commands");
     }
   }

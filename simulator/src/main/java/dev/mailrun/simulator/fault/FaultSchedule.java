@@ -56,6 +56,7 @@ public final class FaultSchedule {
   private final List<Runnable> endActions = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private final WitnessBudget witnessBudget;
+  private boolean majorityDestroyed;
   private boolean healed;
 
   public FaultSchedule(
@@ -220,6 +221,7 @@ public final class FaultSchedule {
     }
     scheduler.trace("FAULT", FaultKind.DESTROY_NODE, nodes);
     nodes.forEach(faults::destroyWithoutBudget);
+    majorityDestroyed = true;
     return true;
   }
 
@@ -299,7 +301,7 @@ public final class FaultSchedule {
    */
   public void heal(boolean keepOneNodeDown) {
     healed = true;
-    boolean hasDataLoss = faults.hasDataLoss() || faults.hasDestroyedNode();
+    boolean hasDataLoss = faults.hasDataLoss() || majorityDestroyed;
     endActions.forEach(Runnable::run);
     endActions.clear();
     restartNodes();
