@@ -94,7 +94,7 @@ final class WorkflowQueue {
         leadership.getContext().turns().requestTurn();
         return;
       }
-      loadAndAssign(live.removeFirst(), null);
+      loadAndAssign(live.removeFirst(), null, live::addFirst);
     }
   }
 
@@ -105,7 +105,7 @@ final class WorkflowQueue {
         leadership.getContext().turns().requestTurn();
         break;
       }
-      loadAndAssign(queue.removeFirst(), buildId == null ? null : sweep);
+      loadAndAssign(queue.removeFirst(), buildId, runId -> queue.retry(runId, 0));
     }
     queue.refill(now);
   }
@@ -121,7 +121,15 @@ final class WorkflowQueue {
     return true;
   }
 
-  private void loadAndAssign(String runId, @Nullable ParkedSweep source) {
+  /**
+   * Loads a run and sends its task.
+   *
+   * @param sweptBuildId the build that must get the task, even before its retry time, or null
+   * @param requeue returns the run to its queue if the credits run out while it loads. A live run
+   *     must stay in the live queue, which admission control counts.
+   */
+  private void loadAndAssign(
+      String runId, @Nullable String sweptBuildId, Consumer<String> requeue) {
     if (dispatcher.isAssigned(runId)) {
       return;
     }
@@ -132,24 +140,24 @@ final class WorkflowQueue {
           if (loadingCount-- == MAX_LOADING) {
             leadership.getContext().turns().requestTurn();
           }
-          if (!leadership.isActive() || !assignIfDue(run, source)) {
+          if (!leadership.isActive() || !assignIfDue(run, sweptBuildId, requeue)) {
             run.unpin();
           }
         });
   }
 
   /** Returns whether an assignment has taken over the pin of {@code run}. */
-  private boolean assignIfDue(RunHandle run, @Nullable ParkedSweep source) {
+  private boolean assignIfDue(
+      RunHandle run, @Nullable String sweptBuildId, Consumer<String> requeue) {
     long dueTime = Math.min(run.getDueTime(Table.RUNNABLE), run.getDueTime(Table.PARKED));
-    if (dueTime > (source == null ? leadership.getTime() : END_OF_TIME)
+    if (dueTime > (sweptBuildId == null ? leadership.getTime() : END_OF_TIME)
         || !run.getWorkflow().equals(pool.workflow)
         || dispatcher.isAssigned(run.getRunId())) {
       return false;
     }
-    WorkerSession worker = pool.findWorker(false, source == null ? null : source.buildId());
+    WorkerSession worker = pool.findWorker(false, sweptBuildId);
     if (worker == null) {
-      // The credits ran out while the run was loading.
-      (source == null ? backlog : source.queue()).retry(run.getRunId(), 0);
+      requeue.accept(run.getRunId());
       return false;
     }
     return dispatcher.assign(run, pool, worker);

@@ -142,6 +142,23 @@ class DispatcherTest {
   }
 
   @Test
+  void runThatLoadsWhileTheCreditsRunOutStillCountsAsDelayed() {
+    var worker = new TestWorker(harness, "build", 0);
+    int runCount = 2_000; // More than the cache holds.
+    for (int index = 0; index < runCount; index++) {
+      harness.submit(createStart("run-" + index));
+    }
+    harness.advanceMillis(1_000);
+
+    harness.setCommitDelayMillis(500);
+    harness.dispatcher.addCredits(worker.session, 10);
+    worker.takeTasksAfter(50).forEach(task -> worker.commit(createCompletion(task)));
+    runTurns(50);
+
+    assertThat(harness.dispatcher.getDelayedRunCount()).isEqualTo(runCount - 10);
+  }
+
+  @Test
   void workerThatKeepsUpGetsConsecutiveTasksUntilItsSliceEnds() {
     List<Integer> workerIndexes = dispatchOneTaskEvery5Millis(200, true);
 
