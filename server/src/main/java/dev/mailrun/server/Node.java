@@ -49,7 +49,6 @@ public final class Node {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final TurnScheduler turns;
-  private final AdmissionControl admission = new AdmissionControl();
   private final Partitions partitions;
   private final ClusterMember member;
   private final ClientService clientService;
@@ -75,7 +74,8 @@ public final class Node {
     clientService =
         new ClientService(
             context,
-            new RequestHandler(partitions, dispatcher, admission, () -> mapVersion),
+            new RequestHandler(
+                partitions, dispatcher, new AdmissionControl(context), () -> mapVersion),
             dispatcher,
             environment.networks().authorizer(),
             member::getMap);

@@ -3,6 +3,9 @@ package dev.mailrun.server.rpc;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.server.partition.NodeResults;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.TurnScheduler.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,15 +13,24 @@ import org.jspecify.annotations.Nullable;
  * timeouts and purges do not pass through it: they drain the system, and have bounds of their own.
  */
 public final class AdmissionControl {
-  static final int MAX_COMMANDS = 4_096;
   private static final long MAX_COMMAND_BYTES = 32 << 20;
   private static final int MAX_READS = 4_096;
   private static final int MAX_WAITING_READS = 65_536;
 
+  private final CommandLimit commandLimit;
   private int commandCount;
   private long commandBytes;
   private int readCount;
   private int waitingReadCount;
+
+  public AdmissionControl(PartitionContext context) {
+    EventLoop loop = context.loop();
+    commandLimit = new CommandLimit(loop.getNanoTime());
+    context.turns().addStage(Phase.SEND, () -> commandLimit.recordTurn(loop.getNanoTime()));
+    context
+        .metrics()
+        .addGauge("mailrun.admission.limit", "Commands admitted at once", commandLimit::getLimit);
+  }
 
   /**
    * Returns the refusal, or null if the caller must later call {@link #releaseCommand}.
@@ -27,7 +39,9 @@ public final class AdmissionControl {
    *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
    */
   @Nullable CommandResult admitCommand(Request request, int delayedRunCount) {
-    if (commandCount + delayedRunCount >= MAX_COMMANDS || commandBytes >= MAX_COMMAND_BYTES) {
+    if (commandCount + delayedRunCount >= commandLimit.getLimit()
+        || commandBytes >= MAX_COMMAND_BYTES) {
+      commandLimit.recordRefusal();
       return NodeResults.OVERLOADED;
     }
     commandCount++;
@@ -35,7 +49,8 @@ public final class AdmissionControl {
     return null;
   }
 
-  void releaseCommand(Request request) {
+  void releaseCommand(Request request, long latencyNanos) {
+    commandLimit.recordAnswer(latencyNanos);
     commandCount--;
     commandBytes -= request.getSerializedSize();
   }

@@ -78,30 +78,31 @@ public final class RequestHandler {
             ? NodeResults.DISK_FULL
             : admission.admitCommand(request, dispatcher.getDelayedRunCount());
     if (refusal != null) {
-      recordSend(command, refusal, arrivalNanos);
+      recordSend(command, refusal, 0);
       return refusal;
     }
     boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
-      admission.releaseCommand(request);
+      admission.releaseCommand(request, 0);
       return NodeResults.DELIVERIES_BLOCKED;
     }
     leadership.submit(
         command,
         result -> {
-          admission.releaseCommand(request);
+          long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
+          admission.releaseCommand(request, latencyNanos);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }
-          recordSend(command, result, arrivalNanos);
+          recordSend(command, result, latencyNanos);
           respond(session, request, result);
         });
     return null;
   }
 
-  private void recordSend(Command command, CommandResult result, long arrivalNanos) {
+  private void recordSend(Command command, CommandResult result, long latencyNanos) {
     if (command.hasSend()) {
-      context.metrics().recordSend(result.getCode(), context.loop().getNanoTime() - arrivalNanos);
+      context.metrics().recordSend(result.getCode(), latencyNanos);
     }
   }
 

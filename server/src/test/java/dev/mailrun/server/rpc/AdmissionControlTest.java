@@ -5,24 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
-  private final AdmissionControl admission = new AdmissionControl();
+  private final AdmissionControl admission =
+      new AdmissionControl(new LeaderHarness().partitions.getContext());
   private final Request send =
       Request.newBuilder().setCommand(TestCommands.createSend("run")).build();
 
   @Test
   void delayedRunsAndCommandsShareOneLimit() {
-    int delayedRunCount = AdmissionControl.MAX_COMMANDS - 1;
+    int delayedRunCount = CommandLimit.MAX_LIMIT - 1;
 
     assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
     assertThat(admission.admitCommand(send, delayedRunCount))
         .extracting(CommandResult::getCode)
         .isEqualTo(RESULT_CODE_OVERLOADED);
 
-    admission.releaseCommand(send);
+    admission.releaseCommand(send, 0);
     assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
   }
 }

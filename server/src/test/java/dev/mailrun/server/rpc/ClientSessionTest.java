@@ -34,7 +34,10 @@ class ClientSessionTest {
       new ClientService(
               harness.partitions.getContext(),
               new RequestHandler(
-                  harness.partitions, harness.dispatcher, new AdmissionControl(), () -> 0),
+                  harness.partitions,
+                  harness.dispatcher,
+                  new AdmissionControl(harness.partitions.getContext()),
+                  () -> 0),
               harness.dispatcher,
               Authorizer.OPEN,
               ClusterMap::getDefaultInstance)

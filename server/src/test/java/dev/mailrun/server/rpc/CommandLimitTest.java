@@ -1,0 +1,58 @@
+package dev.mailrun.server.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+
+class CommandLimitTest {
+  private static final int LONG_TURN_MILLIS = 10;
+  private static final int SHORT_TURN_MILLIS = 3;
+
+  private final CommandLimit limit = new CommandLimit(0);
+  private long nowMillis;
+
+  @Test
+  void lastingOverloadShrinksTheLimitToTheTargetLatencyUntilItEnds() {
+    // A node that answers 16 commands a millisecond reaches 50 ms at a limit of 800.
+    runTurns(3_000, LONG_TURN_MILLIS, true, () -> limit.getLimit() / 16);
+    assertThat(limit.getLimit()).isBetween(640, 920);
+
+    runTurns(400, LONG_TURN_MILLIS, false, () -> 10);
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+  }
+
+  @Test
+  void shortBurstKeepsTheLimit() {
+    runTurns(300, LONG_TURN_MILLIS, true, () -> 300);
+
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+  }
+
+  @Test
+  void slowDiskKeepsTheLimit() {
+    runTurns(3_000, SHORT_TURN_MILLIS, true, () -> 500);
+
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+  }
+
+  @Test
+  void latencyThatNoLimitCuresLeavesTheMinimum() {
+    runTurns(5_000, LONG_TURN_MILLIS, true, () -> 500);
+
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MIN_LIMIT);
+  }
+
+  private void runTurns(
+      int durationMillis, int turnMillis, boolean refuses, IntSupplier latencyMillis) {
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+      nowMillis += turnMillis;
+      if (refuses) {
+        limit.recordRefusal();
+      }
+      limit.recordAnswer(MILLISECONDS.toNanos(latencyMillis.getAsInt()));
+      limit.recordTurn(MILLISECONDS.toNanos(nowMillis));
+    }
+  }
+}
