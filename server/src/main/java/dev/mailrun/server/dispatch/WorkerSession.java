@@ -44,8 +44,9 @@ public final class WorkerSession {
     return size;
   }
 
+  /** A revocation that crossed tasks leaves a negative count, as it does on the worker. */
   void addCredits(int count) {
-    credits = Math.clamp((long) credits + count, 0, MAX_CREDITS);
+    credits = Math.clamp((long) credits + count, -MAX_CREDITS, MAX_CREDITS);
     peakCredits = Math.max(peakCredits, credits);
   }
 

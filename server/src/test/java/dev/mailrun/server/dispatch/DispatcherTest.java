@@ -42,6 +42,21 @@ class DispatcherTest {
   }
 
   @Test
+  void revocationThatCrossedATaskCountsAgainstLaterCredits() {
+    harness.submit(createStart("first"));
+    var worker = new TestWorker(harness, "build", 1);
+    assertThat(worker.takeTasksAfter(50)).hasSize(1);
+    harness.submit(createStart("second"));
+
+    harness.dispatcher.addCredits(worker.session, -1);
+    harness.dispatcher.addCredits(worker.session, 1);
+    assertThat(worker.takeTasksAfter(50)).isEmpty();
+
+    harness.dispatcher.addCredits(worker.session, 1);
+    assertThat(worker.takeTasksAfter(50)).hasSize(1);
+  }
+
+  @Test
   void taskOfAnEarlierTermCannotCommit() {
     harness.submit(createStart("run"));
     var worker = new TestWorker(harness, "build", 10);

@@ -94,8 +94,9 @@ final class NodeSession implements NodeConnection.Listener {
     return demand;
   }
 
+  /** Tasks that are still held keep counting, or a slow step could fill a window of one. */
   void decayDemand() {
-    demand /= 2;
+    demand = Math.max(demand / 2, tasks.size());
   }
 
   /** Sets how many executing tasks and unused credits the session may have together. */
@@ -189,8 +190,9 @@ final class NodeSession implements NodeConnection.Listener {
       return;
     }
     lastTaskNanos = context.connections().loop().getNanoTime();
-    // Tasks may have crossed a revocation of credits. The node also stops at 0.
-    unusedCredits = Math.max(0, unusedCredits - deliveredTasks.size());
+    // Tasks that crossed a revocation make this negative. Stopping at 0, here or on the node, would
+    // let the two counts differ for good.
+    unusedCredits -= deliveredTasks.size();
     demand += deliveredTasks.size();
     for (Task task : deliveredTasks) {
       if (!retiring && context.host().admit(task)) {

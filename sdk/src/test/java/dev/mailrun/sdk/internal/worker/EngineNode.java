@@ -198,7 +198,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
       var answer = NodeFrame.newBuilder();
       frame.getRequestsList().forEach(request -> answer.addResponses(execute(request)));
       frame.getReleasedTasksList().forEach(runIdsByToken::remove);
-      credits = Math.max(0, credits + frame.getCredits());
+      credits += frame.getCredits();
       assignTasks(answer);
       deliver(answer.build());
     }

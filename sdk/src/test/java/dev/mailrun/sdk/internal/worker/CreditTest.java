@@ -1,0 +1,144 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.ManualEventLoop;
+import dev.mailrun.transport.Network;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** One worker serves so many nodes that each has a window of a few tasks, which keeps changing. */
+class CreditTest {
+  private static final String WORKFLOW = "test";
+  private static final int NODE_COUNT = 200;
+
+  /** The worker reads its sockets this rarely, as it does when its loop is busy. */
+  private static final long READ_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final Random random = new Random(1);
+  private final List<FakeNode> nodes = new ArrayList<>();
+
+  @Test
+  void nodesKeepGettingCreditsAfterRevocationsCrossedTasks() {
+    startWorker(HandlerEnvironment.createInline(loop::getNanoTime, random), List.of());
+
+    for (int round = 0; round < 2_000; round++) {
+      loop.advance(READ_INTERVAL_NANOS);
+      boolean isStorm = random.nextInt(50) == 0;
+      for (FakeNode node : nodes) {
+        node.addTasks(isStorm || random.nextInt(100) == 0 ? random.nextInt(8) : 0);
+      }
+      // Each new node makes the worker assign all windows again.
+      if (nodes.size() < NODE_COUNT || isStorm) {
+        nodes.getFirst().deliver(NodeFrame.newBuilder().addAttachAddresses("node" + round + ":1"));
+      }
+    }
+    loop.advance(MILLISECONDS.toNanos(2_000));
+
+    assertThat(nodes).hasSizeGreaterThanOrEqualTo(NODE_COUNT);
+    assertThat(nodes).allMatch(node -> node.waitingTaskCount == 0 && node.credits > 0);
+  }
+
+  @Test
+  void slowHandlersDoNotUseUpTheWindowOfTheirNode() {
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(execution -> {}, false, () -> 0, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    var referrals = NodeFrame.newBuilder();
+    for (int index = 1; index < NODE_COUNT; index++) {
+      referrals.addAttachAddresses("node" + index + ":1");
+    }
+    nodes.getFirst().deliver(referrals);
+    loop.advance(MILLISECONDS.toNanos(1_000));
+
+    nodes.getLast().addTasks(20);
+    loop.advance(MILLISECONDS.toNanos(10_000));
+
+    assertThat(nodes.getLast().waitingTaskCount).isZero();
+    assertThat(nodes.getLast().credits).isPositive();
+  }
+
+  private void startWorker(HandlerEnvironment environment, List<WorkflowDefinition<?>> workflows) {
+    var settings = WorkerSettings.of(List.of("node0:1"), "worker", "build");
+    new WorkerCore(loop, new FakeNetwork(), environment, settings, workflows).start(() -> {});
+  }
+
+  private final class FakeNetwork implements Network {
+    @Override
+    public Connection connect(String address, ConnectionHandler handler) {
+      nodes.add(new FakeNode(handler));
+      return nodes.getLast();
+    }
+
+    @Override
+    public Closeable listen(String address, Supplier<ConnectionHandler> handlers) {
+      throw new UnsupportedOperationException("a worker does not listen");
+    }
+  }
+
+  /** A worker that lacks {@link #WORKFLOW} releases each task at once. */
+  private final class FakeNode implements Connection {
+    final ConnectionHandler handler;
+    int credits;
+    int waitingTaskCount;
+
+    FakeNode(ConnectionHandler handler) {
+      this.handler = handler;
+    }
+
+    void addTasks(int count) {
+      for (waitingTaskCount += count; waitingTaskCount > 0 && credits > 0; waitingTaskCount--) {
+        credits--;
+        deliver(NodeFrame.newBuilder().addTasks(Task.newBuilder().setWorkflow(WORKFLOW)));
+      }
+    }
+
+    void deliver(NodeFrame.Builder frame) {
+      loop.schedule(
+          READ_INTERVAL_NANOS - loop.getNanoTime() % READ_INTERVAL_NANOS,
+          () -> {
+            try {
+              handler.onFrame(this, frame.build().toByteArray());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    }
+
+    @Override
+    public void send(MessageLite frame) {
+      credits += ((ClientFrame) frame).getCredits();
+      deliver(NodeFrame.newBuilder());
+      addTasks(0);
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean enabled) {}
+
+    @Override
+    public void close() {}
+  }
+}
