@@ -131,8 +131,9 @@ retention, forced recovery, long steps, zones or large clusters.
   witness knows its position. Half of the witnesses lose power at that moment. Letting rollbacks
   strike freely and excusing those that no node noticed was rejected: it would also excuse a broken
   detection.
-- **Long steps.** A handler cannot block on one thread, so what it posts after a step is held back.
-  The step's effect comes first and its commit seconds later, as in production.
+- **Long steps.** A handler cannot block on one thread, so it holds its task for seconds and executes
+  at the end. The first version held back what the handler posted to the loop. A planted bug showed
+  that this delayed nothing, because the worker collects decisions in every turn.
 - **Stages of a split or move** last about a millisecond, so random crashes rarely hit one. The
   schedule polls for a drawn stage, and `SimulationTest` demands a crash in each of the 11.
 - **Forced recovery** promises nothing in general. The scenario destroys two replicas only while the

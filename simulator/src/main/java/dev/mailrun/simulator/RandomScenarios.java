@@ -55,7 +55,7 @@ final class RandomScenarios {
     simulation.heal();
   }
 
-  /** Each workflow has its own workers, which attach to only some nodes. A zone may fail. */
+  /** Each workflow has its own workers, and a zone may fail. */
   static void runLargeCluster(Simulation simulation) {
     Workloads workloads = simulation.createWorkloads();
     workloads.planMixed(12);

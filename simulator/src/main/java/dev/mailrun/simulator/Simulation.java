@@ -54,11 +54,8 @@ final class Simulation {
     scheduler.trace(shape);
     cluster =
         new SimulatedCluster(
-            scheduler,
-            shape,
-            ScriptedWorkflow.createDefinitions(history),
-            history::getStepExecutionCount,
-            random.split());
+            scheduler, shape, ScriptedWorkflow.createDefinitions(history), random.split());
+
     clients = new Clients(scheduler, cluster, random.split());
     faults = new FaultSchedule(scheduler, cluster, clients, random.split());
   }

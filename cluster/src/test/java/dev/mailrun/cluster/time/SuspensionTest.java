@@ -76,7 +76,8 @@ class SuspensionTest {
     var cluster = new ClockSimulation(3, seed).startAll();
     for (int step = 0; step < 20; step++) {
       cluster.maxLatencyNanos = cluster.random.nextLong(100_000, 20_000_000);
-      cluster.getNode(step % 3).suspend(ofMillis(cluster.random.nextLong(3, 3_000)));
+      // A suspension shorter than a round trip can remain as a possible lag.
+      cluster.getNode(step % 3).suspend(ofMillis(cluster.random.nextLong(50, 3_000)));
       cluster.assertSafeFor(ofMillis(cluster.random.nextLong(150, 700)));
     }
   }
@@ -109,7 +110,7 @@ class SuspensionTest {
         default ->
             cluster.suspend(
                 cluster.nodes.stream().filter(_ -> cluster.random.nextInt(3) > 0).toList(),
-                ofMillis(2 + (1L << cluster.random.nextInt(1, 14))));
+                ofMillis(2 + (1L << cluster.random.nextInt(0, 14))));
       }
       cluster.assertLagCoveredFor(ofMillis(cluster.random.nextLong(10, 5_000)));
     }

@@ -44,7 +44,7 @@ public record ClusterShape(
         random, random.nextInt(5, MAX_SMALL_NODE_COUNT + 1), 3, PartitionEngine.DEFAULT_POLICY);
   }
 
-  /** Draws 9 to 24 nodes, so that each worker attaches to only some of them. */
+  /** Draws 9 to 24 nodes. Above 16, each worker attaches to only some of them. */
   public static ClusterShape drawLarge(RandomGenerator random) {
     int replicationFactor = random.nextInt(4) == 0 ? 5 : 3;
     return draw(

@@ -26,7 +26,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of one simulation: nodes, spare nodes, workers and SDK clients. */
@@ -47,7 +46,6 @@ public final class SimulatedCluster {
       Scheduler scheduler,
       ClusterShape shape,
       List<WorkflowDefinition<?>> workflows,
-      LongSupplier stepExecutionCount,
       SplittableRandom random) {
     this.scheduler = scheduler;
     this.shape = shape;
@@ -67,8 +65,7 @@ public final class SimulatedCluster {
     for (int i = 1; i <= shape.workerCount(); i++) {
       List<WorkflowDefinition<?>> hosted =
           shape.specializedWorkers() ? List.of(workflows.get(i % workflows.size())) : workflows;
-      workers.add(
-          new SimulatedWorker(network.addMachine("worker" + i), seeds, hosted, stepExecutionCount));
+      workers.add(new SimulatedWorker(network.addMachine("worker" + i), seeds, hosted));
     }
     for (int i = 1; i <= CLIENT_COUNT; i++) {
       clients.add(createClient(network.addMachine("client" + i), seeds));

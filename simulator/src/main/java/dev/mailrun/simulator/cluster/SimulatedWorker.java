@@ -7,9 +7,9 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production worker and replay code. */
@@ -17,16 +17,11 @@ public final class SimulatedWorker {
   private final Machine machine;
   private final WorkerSettings settings;
   private final List<WorkflowDefinition<?>> workflows;
-  private final LongSupplier stepExecutionCount;
+  private final List<Runnable> blockedHandlers = new ArrayList<>();
   private @Nullable SimulatedProcess process;
-  private @Nullable StepDelayingLoop workerLoop;
+  private int blockCount;
 
-  SimulatedWorker(
-      Machine machine,
-      List<String> seeds,
-      List<WorkflowDefinition<?>> workflows,
-      LongSupplier stepExecutionCount) {
-    this.stepExecutionCount = stepExecutionCount;
+  SimulatedWorker(Machine machine, List<String> seeds, List<WorkflowDefinition<?>> workflows) {
     this.machine = machine;
     this.settings = WorkerSettings.of(seeds, machine.toString(), "build-1");
     this.workflows = workflows;
@@ -52,23 +47,37 @@ public final class SimulatedWorker {
               throw new Violation("crash", machine + " stopped", failure);
             });
     process = loop;
-    workerLoop = new StepDelayingLoop(loop, stepExecutionCount);
+    SplittableRandom random = loop.createRandom();
     var environment =
         new HandlerEnvironment(
-            workerLoop::runHandler,
+            handler -> runHandler(loop, handler, random),
             false,
             () -> 0,
             machine.getClock()::getWallMillis,
-            loop.createRandom());
-    var worker = new WorkerCore(workerLoop, loop, environment, settings, workflows);
+            random.split());
+    var worker = new WorkerCore(loop, loop, environment, settings, workflows);
     loop.execute(() -> worker.start(() -> {}));
   }
 
-  /** Makes the steps of the current process last until the returned action runs. */
-  public Runnable blockSteps() {
-    StepDelayingLoop loop = Objects.requireNonNull(workerLoop, "the worker was never started");
-    loop.blockSteps();
-    return loop::unblockSteps;
+  /**
+   * Makes half of the handlers that start from now on last until the returned action runs. A
+   * simulated handler cannot block, so it holds its task for that time and executes at the end.
+   */
+  public Runnable blockHandlers() {
+    blockCount++;
+    return () -> {
+      blockCount--;
+      blockedHandlers.forEach(Runnable::run);
+      blockedHandlers.clear();
+    };
+  }
+
+  private void runHandler(SimulatedProcess loop, Runnable handler, SplittableRandom random) {
+    if (blockCount > 0 && random.nextBoolean()) {
+      blockedHandlers.add(() -> loop.execute(handler));
+    } else {
+      handler.run();
+    }
   }
 
   public void kill() {

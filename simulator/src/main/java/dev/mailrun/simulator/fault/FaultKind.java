@@ -42,8 +42,8 @@ public enum FaultKind {
   CLOCK_DRIFT,
   KILL_WORKER,
   PAUSE_WORKER,
-  /** The steps on one worker last until the fault ends. */
-  BLOCK_STEPS,
+  /** Handlers on one worker last until the fault ends, as with long steps. */
+  BLOCK_HANDLERS,
   WORKER_CLOCK_JUMP,
   ADD_NODE,
   DRAIN_NODE,
@@ -61,7 +61,7 @@ public enum FaultKind {
 
   Scope getScope() {
     return switch (this) {
-      case CLOCK_JUMP, CLOCK_DRIFT, KILL_WORKER, PAUSE_WORKER, BLOCK_STEPS, WORKER_CLOCK_JUMP ->
+      case CLOCK_JUMP, CLOCK_DRIFT, KILL_WORKER, PAUSE_WORKER, BLOCK_HANDLERS, WORKER_CLOCK_JUMP ->
           Scope.NO_WITNESS;
       case CLUSTER_POWER_LOSS,
           ZONE_POWER_LOSS,

@@ -132,7 +132,7 @@ final class Faults {
       case CLOCK_DRIFT -> breakClock(node, Duration.ZERO, random.nextDouble(-0.1, 0.1));
       case KILL_WORKER -> killWorker(draw(cluster.getWorkers()));
       case PAUSE_WORKER -> pause(draw(cluster.getWorkers()).getProcess());
-      case BLOCK_STEPS -> draw(cluster.getWorkers()).blockSteps();
+      case BLOCK_HANDLERS -> draw(cluster.getWorkers()).blockHandlers();
       case SINGLE_WITNESS_ROLLBACK -> throw new IllegalArgumentException(kind + " needs a witness");
       case WORKER_CLOCK_JUMP -> {
         draw(cluster.getWorkers()).getMachine().getClock().setWallError(drawClockJump(), 0);

@@ -40,10 +40,6 @@ public final class History {
     return ++stepExecutionCount;
   }
 
-  public long getStepExecutionCount() {
-    return stepExecutionCount;
-  }
-
   public long countOutcomes(Class<? extends Outcome> type) {
     return runs.values().stream()
         .flatMap(run -> run.operations.stream())
