@@ -132,7 +132,10 @@ final class Controller {
     }
     reports.tick();
     loads.tick(getTopology(), reports.indexLeaderReports());
-    slowNodes.tick(reports.indexCommitLatencies());
+    // While the cluster grows, the loaded nodes and the cold ones are slow only for the moment.
+    boolean reconfiguring =
+        machine.getMap().getPartitionsList().stream().anyMatch(Topology::isMovingOrSplitting);
+    slowNodes.tick(reconfiguring ? Map.of() : reports.indexCommitLatencies());
     failureDetector.tick(machine.getMap());
     if (!machine.isProposalPending() && !planning && isWarmedUp()) {
       if (canPropose()) {

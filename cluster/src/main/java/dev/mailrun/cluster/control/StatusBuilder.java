@@ -62,8 +62,7 @@ public final class StatusBuilder {
 
   private static boolean isAtRest(PartitionStatus group) {
     return group.getHealth() == PartitionHealth.PARTITION_HEALTH_HEALTHY
-        && !Topology.isMoving(group.getInfo())
-        && group.getInfo().getParentId() == 0
+        && !Topology.isMovingOrSplitting(group.getInfo())
         && group.getLeaderNodeId() == group.getInfo().getReplicaNodeIds(0);
   }
 

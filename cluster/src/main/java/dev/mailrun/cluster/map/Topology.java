@@ -124,6 +124,10 @@ public final class Topology {
     return List.copyOf(nodeIds);
   }
 
+  public static boolean isMovingOrSplitting(PartitionInfo group) {
+    return isMoving(group) || group.getParentId() != 0;
+  }
+
   public static boolean isMoving(PartitionInfo group) {
     return group.getTargetNodeIdsCount() > 0;
   }
