@@ -20,9 +20,6 @@ final class Applier implements Replica {
   /** Application pauses at this multiple of the checkpoint size. */
   private static final int MAX_DIRTY_CHECKPOINTS = 4;
 
-  /** Reads for announced entries share one queue, in which a follower must not delay a leader. */
-  private static final int FOLLOWER_WINDOW_DIVISOR = 16;
-
   /** A forced configuration raises the term by this many bits' worth; see {@link RaftNode}. */
   private static final int FORCED_TERM_BITS = 20;
 
@@ -48,6 +45,7 @@ final class Applier implements Replica {
   private boolean waitingForData;
   private boolean proposalRefused;
   private boolean closed;
+  private boolean deferred;
 
   /** The checkpoint in flight is the leader's, so the state machine is out of date. */
   private boolean reloadPending;
@@ -174,8 +172,7 @@ final class Applier implements Replica {
   void announceEntries() {
     EntryCache cache = group.log.cache;
     long lastIndex = Math.min(getExecutionLimit(), Math.min(cache.getLastIndex(), splitIndex - 1));
-    long windowBytes =
-        settings.announceBytes() / (followsCheckpoints() ? FOLLOWER_WINDOW_DIVISOR : 1);
+    long windowBytes = getAnnounceWindowBytes();
     while (announcedIndex < lastIndex
         && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex) < windowBytes) {
       Entry entry = cache.getEntry(++announcedIndex);
@@ -183,6 +180,14 @@ final class Applier implements Replica {
         machine.onAppend(entry.index(), entry.term(), entry.data());
       }
     }
+  }
+
+  /** Reads for announced entries share one queue, in which a follower must not delay a leader. */
+  private long getAnnounceWindowBytes() {
+    if (!followsCheckpoints() || context.replaying) {
+      return settings.announceBytes();
+    }
+    return settings.announceBytes() / (isLagging() ? 4 : 16);
   }
 
   private boolean isNextEntryReady() {
@@ -196,13 +201,18 @@ final class Applier implements Replica {
   }
 
   private long getExecutionLimit() {
-    if (closed || reloadPending) {
+    if (closed || reloadPending || (deferred && followsCheckpoints())) {
       return 0;
     }
     return followsCheckpoints() ? inbox.getExecutionLimit() : Long.MAX_VALUE;
   }
 
-  private boolean followsCheckpoints() {
+  /** A deferred follower stores checkpoints, but executes nothing. */
+  void setDeferred(boolean deferred) {
+    this.deferred = deferred;
+  }
+
+  boolean followsCheckpoints() {
     int leaderId = getLeaderNodeId();
     return machine instanceof StateMachine.Reloadable
         && leaderId != 0

@@ -78,7 +78,7 @@ final class LogTruncator {
     for (Group group : context.groups.values()) {
       position = Math.min(position, getRequiredPosition(group, endPosition));
       if (hasSpareSpace) {
-        position = Math.min(position, getAbsentVoterPosition(group, endPosition));
+        position = Math.min(position, getSlowestVoterPosition(group, endPosition));
       }
     }
     if (position - context.wal.getStartPosition() < settings.files().segmentBytes()) {
@@ -105,18 +105,18 @@ final class LogTruncator {
   }
 
   /**
-   * Returns the position from which a voter that is down would continue, since entries are far
+   * Returns the position from which the slowest voter continues, even if it is down, since entries are far
    * cheaper than a snapshot. One that never answered this leader is probably its predecessor, whose
    * log may end a little before this term.
    */
-  private long getAbsentVoterPosition(Group group, long endPosition) {
+  private long getSlowestVoterPosition(Group group, long endPosition) {
     RaftNode leader = group.getLeader();
     long position = endPosition;
     if (leader == null) {
       return position;
     }
     for (int voterId : leader.getMembership().voters()) {
-      if (voterId != context.nodeId && !leader.isFollowerResponsive(voterId)) {
+      if (voterId != context.nodeId) {
         long matchIndex = leader.getMatchIndex(voterId);
         long nextIndex = matchIndex > 0 ? matchIndex + 1 : leader.getLeaderFirstIndex();
         position = Math.min(position, getRetainablePosition(group.log, nextIndex, endPosition));
