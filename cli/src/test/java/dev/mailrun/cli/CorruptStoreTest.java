@@ -70,7 +70,7 @@ class CorruptStoreTest {
       TestCluster.waitUntil(
           "the node halts",
           () -> {
-            assertPayloadIsUnavailable(http);
+            assertPayloadIsUnavailable(http, 1);
             return exitStatus.isDone();
           });
       assertThat(exitStatus.get()).isEqualTo(70);
@@ -100,7 +100,7 @@ class CorruptStoreTest {
       TestCluster.waitUntil(
           "the node halts",
           () -> {
-            assertPayloadIsUnavailable(http);
+            assertPayloadIsUnavailable(http, 1);
             return exitStatus.isDone();
           });
 
@@ -115,7 +115,10 @@ class CorruptStoreTest {
       TestHttp http = cluster.getHttp(0);
       ChildProcess node = cluster.getNode(0);
       http.startWaits("run", "{'name': 'a'}");
-      assertThat(http.send("run", "a", "large", createLargePayload()).status()).isIn(200, 202);
+      // The first and the last payload may share a block with the run's record.
+      for (String referenceId : List.of("first", "middle", "last")) {
+        assertThat(http.send("run", "a", referenceId, createLargePayload()).status()).isIn(200, 202);
+      }
       Path store = stopFirstNode(cluster).resolve("store");
       // The restart empties the block cache. Compactions then finish on intact files.
       node.restart();
@@ -125,7 +128,7 @@ class CorruptStoreTest {
       corruptLargestTableFile(store);
       assertThat(http.describeRun("run").path("status").asText()).isEqualTo("running");
       var exitStatus = node.onExit();
-      assertPayloadIsUnavailable(http);
+      assertPayloadIsUnavailable(http, 2);
 
       assertThat(exitStatus.get()).isEqualTo(70);
       assertThat(store.resolve("CORRUPT")).content().contains("checksum");
@@ -143,9 +146,9 @@ class CorruptStoreTest {
         });
   }
 
-  private static void assertPayloadIsUnavailable(TestHttp http) throws InterruptedException {
+  private static void assertPayloadIsUnavailable(TestHttp http, int sequence) throws InterruptedException {
     try {
-      assertThat(http.request("GET", "/v1/runs/run/events/1/payload", new byte[0]).status())
+      assertThat(http.request("GET", "/v1/runs/run/events/" + sequence + "/payload", new byte[0]).status())
           .isEqualTo(503);
     } catch (IOException notListening) {
       // The node is still starting, or has halted.
