@@ -1,5 +1,7 @@
 package dev.mailrun.cluster.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.protocol.PartitionInfo;
@@ -21,6 +23,7 @@ final class LeaderPreference {
   /** Keeps a node that restarts repeatedly, or keeps losing the leadership, from taking it. */
   private static final int STABLE_TICKS = 3;
 
+  /** They count as stable ticks too. */
   private static final int PREPARATION_TICKS = 2;
   private static final int NO_GROUP = -1;
 
@@ -51,7 +54,7 @@ final class LeaderPreference {
       if (replica.role() == ReplicaStatus.Role.FOLLOWER && replica.leaderNodeId() != 0) {
         Progress progress = measureProgress(replica);
         next.put(replica.groupId(), progress);
-        if (progress.stableTickCount() == STABLE_TICKS
+        if (progress.stableTickCount() >= STABLE_TICKS - PREPARATION_TICKS
             && isPreferred(replica.groupId(), context.getNodeId())) {
           candidates.add(replica);
         }
@@ -69,7 +72,8 @@ final class LeaderPreference {
   /** Removes the prepared group from {@code candidates}, and asks for it if it was among them. */
   private void requestPreparedGroup(List<ReplicaStatus> candidates) {
     for (ReplicaStatus replica : candidates) {
-      if (replica.groupId() == preparedGroupId) {
+      Progress progress = requireNonNull(progressByGroupId.get(replica.groupId()));
+      if (replica.groupId() == preparedGroupId && progress.stableTickCount() == STABLE_TICKS) {
         channel.send(
             replica.leaderNodeId(),
             ControlMessage.newBuilder().setLeadershipRequestGroupId(preparedGroupId));
