@@ -117,7 +117,8 @@ class CorruptStoreTest {
       http.startWaits("run", "{'name': 'a'}");
       // The first and the last payload may share a block with the run's record.
       for (String referenceId : List.of("first", "middle", "last")) {
-        assertThat(http.send("run", "a", referenceId, createLargePayload()).status()).isIn(200, 202);
+        assertThat(http.send("run", "a", referenceId, createLargePayload()).status())
+            .isIn(200, 202);
       }
       Path store = stopFirstNode(cluster).resolve("store");
       // The restart empties the block cache. Compactions then finish on intact files.
@@ -146,9 +147,12 @@ class CorruptStoreTest {
         });
   }
 
-  private static void assertPayloadIsUnavailable(TestHttp http, int sequence) throws InterruptedException {
+  private static void assertPayloadIsUnavailable(TestHttp http, int sequence)
+      throws InterruptedException {
     try {
-      assertThat(http.request("GET", "/v1/runs/run/events/" + sequence + "/payload", new byte[0]).status())
+      assertThat(
+              http.request("GET", "/v1/runs/run/events/" + sequence + "/payload", new byte[0])
+                  .status())
           .isEqualTo(503);
     } catch (IOException notListening) {
       // The node is still starting, or has halted.

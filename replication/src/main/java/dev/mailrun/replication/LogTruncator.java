@@ -105,9 +105,9 @@ final class LogTruncator {
   }
 
   /**
-   * Returns the position from which the slowest voter continues, even if it is down, since entries are far
-   * cheaper than a snapshot. One that never answered this leader is probably its predecessor, whose
-   * log may end a little before this term.
+   * Returns the position from which the slowest voter continues, even if it is down, since entries
+   * are far cheaper than a snapshot. One that never answered this leader is probably its
+   * predecessor, whose log may end a little before this term.
    */
   private long getSlowestVoterPosition(Group group, long endPosition) {
     RaftNode leader = group.getLeader();

@@ -25,6 +25,7 @@ final class LeaderPreference {
 
   /** They count as stable ticks too. */
   private static final int PREPARATION_TICKS = 2;
+
   private static final int NO_GROUP = -1;
 
   /** A leader accepts no command during a transfer, so one that failed is not repeated soon. */

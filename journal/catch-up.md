@@ -1,0 +1,61 @@
+# Catching up without harming live traffic
+
+## Problem
+
+Three failures under load had one subject, a node that is far behind:
+
+1. A node that was down for 85 s was not ready 3 minutes later. Its peers had released the log, so
+   it needed a snapshot of every replica.
+2. A slow node stalled the partitions that it led for 18 s while it executed a backlog of the
+   partitions that it followed. It held 580 MB of byte arrays.
+3. After a zone failed, a node with the whole log but 30 s of unapplied entries won elections, and
+   served nothing for 13 to 35 s while the other survivor was current.
+
+## Changes
+
+| Change | Reason |
+|---|---|
+| The log is kept up to 1 GiB for a voter that is down or stalled, while 1.5 GiB of disk is free | At 10,000 sends/s a node, 256 MiB is about a minute, and the repair delay is two. Entries cost the leader one sequential read. A snapshot costs it a scan, and costs the receiver its state until the end. |
+| A follower reads ahead by 64 or 256 KiB of log, not 1 MiB | All cold reads share one queue. Eight followers put tens of thousands of reads ahead of a leader's one. |
+| A lagging follower copies its entries | An entry was a view of its frame, and so kept that frame's checkpoints alive. |
+| A node asks for no leadership while any replica lags or installs | It took each group back as soon as that group was current, and then had less CPU for the others. |
+| A new leader that cannot serve after 0.3 s hands over to a voter with under half its backlog | Raft compares logs, not applied indexes. Making a lagging replica unelectable is not enough, because it may have the only complete log. |
+
+The second and third were derived from profiles and the code; their gains were not measured alone.
+
+## Measurements
+
+Three nodes of two cores, each with all of 5M live runs, under 10,000 sends/s. That is one node's
+share of Zefra's load. The disk and the workers' cores were shared with builds. One run each.
+
+| Event | e84a1d4 | Ack p99 of the median second meanwhile |
+|---|---|---|
+| Down for 85 s, then ready | 60 s, with no snapshot | About 40 ms |
+| Empty disk, 1.5 GB to refill | 55 s | About 45 ms |
+
+No send was refused. The second after each kill had a p99 of 320 to 630 ms, for the failover.
+
+During the refill the receiver's two cores were full: compaction 65% of a core, flushes 29%, store
+writes 31%. More chunks in flight would therefore gain nothing, and I did not build them.
+
+## Not built
+
+- **Ingesting snapshots as table files** would remove most of that compaction. It is the next step if
+  a refill must be faster. It needs a second write path in both stores.
+- **Slowing the leader to its slowest follower** would end every lag, and would let one slow disk set
+  the throughput of all its partitions.
+- **Spilling a follower's backlog to disk**, so that it keeps acknowledging. Until it has caught up,
+  a follower takes entries only as fast as it applies them, so it cannot replace a second failed
+  replica at once.
+
+## A nearly full disk
+
+Only the leader's disk was checked. Followers with nearly full disks kept taking the sends of a
+leader that had space until they stopped, and waits stopped with them. Refusing whenever any replica
+is nearly full would let one node block sends that a majority can store. A partition now refuses new
+data if its leader is nearly full, or if it has no majority without nearly full replicas (8a78e72).
+
+With two followers on 1,800 MiB file systems and a third node on 4,000 MiB, 6 KB sends were all
+refused with `disk_full` from about 730 MiB free, and no node stopped in the following 45 s, which
+included a storm. A compaction briefly took the free space to 474 MiB. A store whose compactions need
+more than `min-free-disk` can still fill the disk and stop its node.
