@@ -4,7 +4,6 @@ import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.netty.HandshakeLimiter;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -72,10 +71,7 @@ final class HttpListener implements Closeable {
         };
     // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
     ChannelFuture result =
-        new ServerBootstrap()
-            .group(loop.getGroup())
-            .channel(loop.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
+        loop.createServerBootstrap()
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES)

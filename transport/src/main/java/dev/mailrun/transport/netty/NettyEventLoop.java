@@ -4,13 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.transport.EventLoop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -28,6 +30,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int MAX_ACCEPTS_PER_POLL = 128;
 
   private final CoalescingIoLoop loop;
   private final Consumer<Throwable> failureHandler;
@@ -50,8 +53,21 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
-  public Class<? extends ServerSocketChannel> getServerChannelClass() {
-    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /**
+   * Returns a bootstrap for a listening socket on this loop. By default, Netty's epoll transport
+   * accepts one connection per poll, so a busy loop would leave a burst in the kernel's queue for
+   * many seconds.
+   */
+  public ServerBootstrap createServerBootstrap() {
+    return new ServerBootstrap()
+        .group(loop)
+        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
   }
 
   public boolean isCurrentThread() {

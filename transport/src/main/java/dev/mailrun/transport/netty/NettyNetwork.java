@@ -7,12 +7,10 @@ import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.Network;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -143,10 +141,7 @@ public final class NettyNetwork implements Network {
         new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
     // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
     ChannelFuture result =
-        new ServerBootstrap()
-            .group(loop.getGroup())
-            .channel(loop.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
+        loop.createServerBootstrap()
             .childHandler(createInitializer(channel -> acceptChannel(channel, handlerFactory)))
             .register()
             .awaitUninterruptibly();

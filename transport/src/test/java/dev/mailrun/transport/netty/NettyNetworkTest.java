@@ -22,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,35 @@ class NettyNetworkTest {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
       assertThat(server.events.take()).isInstanceOf(ProtocolException.class);
     }
+  }
+
+  @Test
+  void acceptsABurstOfConnectionsInAFewPolls() throws Exception {
+    int connectionCount = 50;
+    var acceptedCount = new AtomicInteger();
+    network.listen(
+        "127.0.0.1:" + port,
+        () -> {
+          acceptedCount.incrementAndGet();
+          return new Recorder();
+        });
+    var countAfterPolls = new CompletableFuture<Integer>();
+    var connectAll =
+        new FutureTask<Void>(
+            () -> {
+              for (int index = 0; index < connectionCount; index++) {
+                new Socket(InetAddress.getLoopbackAddress(), port).close();
+              }
+              runAfterPolls(5, () -> countAfterPolls.complete(acceptedCount.get()));
+              return null;
+            });
+    loop.execute(connectAll);
+    connectAll.get();
+    assertThat(countAfterPolls.get()).isEqualTo(connectionCount);
+  }
+
+  private void runAfterPolls(int pollCount, Runnable task) {
+    loop.execute(pollCount == 0 ? task : () -> runAfterPolls(pollCount - 1, task));
   }
 
   @Test
