@@ -11,13 +11,13 @@ import java.util.Map;
  */
 final class SlowNodeTracker {
   static final int WINDOW_TICKS = 8;
-  static final int RECOVERY_TICKS = 600;
+  static final int RECOVERY_TICKS = 300;
 
   /** A node is slow if this many of its last {@link #WINDOW_TICKS} samples are. */
-  private static final int MIN_SLOW_SAMPLES = 5;
+  private static final int MIN_SLOW_SAMPLES = 6;
 
   private static final long MIN_SLOW_LATENCY_MICROS = 20_000;
-  private static final double MIN_RATIO_TO_MEDIAN = 2;
+  private static final double MIN_RATIO_TO_MEDIAN = 3;
 
   private final Map<Integer, History> historiesByNodeId = new HashMap<>();
 
