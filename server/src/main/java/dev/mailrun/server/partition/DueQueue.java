@@ -22,6 +22,13 @@ public final class DueQueue {
   private static final int HEAP_CAPACITY = 4_096;
   private static final int SCAN_ENTRIES = 2_048;
   private static final long LOOKAHEAD_MILLIS = 1_000;
+
+  /**
+   * A scan of the retention index reads this much further, so that one seek yields several entries
+   * of a slot. Other indexes often gain entries that near, and would be scanned twice.
+   */
+  private static final long RETENTION_EXTRA_LOOKAHEAD_MILLIS = 5_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private record DueRun(long dueTime, long order, String runId) implements Comparable<DueRun> {
@@ -118,7 +125,9 @@ public final class DueQueue {
       if (earliestStoredDueTime - LOOKAHEAD_MILLIS > now) {
         time.requestTurnAt(earliestStoredDueTime - LOOKAHEAD_MILLIS);
       } else if (heap.size() <= HEAP_CAPACITY / 2) {
-        startScan(Math.min(now, NEVER - 1 - LOOKAHEAD_MILLIS) + LOOKAHEAD_MILLIS);
+        long spanMillis =
+            LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
+        startScan(Math.min(now, NEVER - 1 - spanMillis) + spanMillis);
       } else if (earliestStoredDueTime > now) {
         time.requestTurnAt(earliestStoredDueTime);
       } else if (!hasDueRun(now)) {
