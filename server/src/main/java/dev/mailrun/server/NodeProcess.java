@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.server.http.HttpApi;
 import dev.mailrun.server.http.HttpSettings;
+import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.FileSystemDisk;
@@ -88,7 +89,7 @@ public final class NodeProcess implements AutoCloseable {
         createExecutor("mailrun-store"),
         createExecutor("mailrun-flush"),
         createExecutor("mailrun-files"),
-        createExecutor("mailrun-prefetch"),
+        createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
         createExecutor("mailrun-scan"));
   }
 
@@ -138,8 +139,13 @@ public final class NodeProcess implements AutoCloseable {
 
   /** The components that submit tasks bound how many they have outstanding. */
   private Executor createExecutor(String threadName) {
+    return createExecutor(threadName, 1);
+  }
+
+  private Executor createExecutor(String threadName, int threadCount) {
     Executor executor =
-        Executors.newSingleThreadExecutor(
+        Executors.newFixedThreadPool(
+            threadCount,
             Thread.ofPlatform()
                 .name(threadName)
                 .daemon()

@@ -98,7 +98,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
           "Entry " + index + " is applied, but entry " + entry.index + " was announced next");
     }
     if (!entry.isLoaded()) {
-      loader.afterLoads(this::resumeApply);
+      loader.afterNextBatch(this::resumeApply);
       owner.requestLoads();
       return false;
     }

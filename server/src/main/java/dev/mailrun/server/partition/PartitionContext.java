@@ -27,6 +27,8 @@ public record PartitionContext(
     Executor scanExecutor,
     Supplier<PartitionPolicy> policy,
     NodeMetrics metrics) {
+  /** How many tasks {@code prefetchExecutor} may get at once. */
+  public static final int PREFETCH_THREADS = 4;
 
   /** Runs {@code scan} on a snapshot off the loop, then {@code callback} on it. */
   public <T> void scanStore(Function<KeyValueReader, T> scan, Consumer<T> callback) {

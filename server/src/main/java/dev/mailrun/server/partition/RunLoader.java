@@ -10,13 +10,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads cold run records and their items off the loop, in one batch per turn for all partitions.
  * Batches complete in order, so a callback that is queued behind a load runs after it.
+ *
+ * <p>A large batch means that reads are falling behind, usually because they wait for the disk. It
+ * is divided among several threads.
  */
 final class RunLoader {
+  private static final int MIN_RUNS_PER_THREAD = 24;
+
   private final PartitionContext context;
   private List<RunHandle> runs = new ArrayList<>();
   private List<ItemPrefetch> itemPrefetches = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
-  private boolean readInFlight;
+  private @Nullable Batch currentBatch;
 
   RunLoader(PartitionContext context) {
     this.context = context;
@@ -39,42 +44,74 @@ final class RunLoader {
     callbacks.add(callback);
   }
 
+  /** Runs {@code callback} after the next batch that completes, which may not be the last. */
+  void afterNextBatch(Runnable callback) {
+    (currentBatch == null ? callbacks : currentBatch.batchCallbacks).add(callback);
+  }
+
   boolean hasQueuedWork() {
-    return !readInFlight && !(runs.isEmpty() && callbacks.isEmpty());
+    return currentBatch == null && !(runs.isEmpty() && callbacks.isEmpty());
   }
 
   void startRead() {
     if (!hasQueuedWork()) {
       return;
     }
-    List<RunHandle> batch = runs;
-    List<Runnable> batchCallbacks = callbacks;
-    List<ItemPrefetch> batchPrefetches = itemPrefetches;
+    var batch = new Batch(runs, itemPrefetches, callbacks);
     runs = new ArrayList<>();
     itemPrefetches = new ArrayList<>();
     callbacks = new ArrayList<>();
-    List<byte[]> keys = new ArrayList<>(batch.size());
-    for (RunHandle run : batch) {
-      keys.add(run.getKey());
-    }
-    readInFlight = true;
-    context
-        .prefetchExecutor()
-        .execute(
-            () -> {
-              List<byte @Nullable []> values = context.store().getAll(Table.RUNS, keys);
-              batchPrefetches.forEach(prefetch -> prefetch.readItems(context.store()));
-              context.loop().execute(() -> completeRead(batch, values, batchCallbacks));
-            });
+    currentBatch = batch;
+    batch.start();
   }
 
-  private void completeRead(
-      List<RunHandle> batch, List<byte @Nullable []> values, List<Runnable> batchCallbacks) {
-    readInFlight = false;
-    for (int index = 0; index < batch.size(); index++) {
-      batch.get(index).completeLoad(values.get(index));
+  private final class Batch {
+    private final List<RunHandle> batchRuns;
+    private final List<ItemPrefetch> batchPrefetches;
+    private final List<Runnable> batchCallbacks;
+    private int openPartCount;
+
+    Batch(List<RunHandle> runs, List<ItemPrefetch> prefetches, List<Runnable> callbacks) {
+      batchRuns = runs;
+      batchPrefetches = prefetches;
+      batchCallbacks = callbacks;
     }
-    batchCallbacks.forEach(Runnable::run);
-    startRead();
+
+    void start() {
+      int size = batchRuns.size();
+      int partCount = Math.clamp(size / MIN_RUNS_PER_THREAD, 1, PartitionContext.PREFETCH_THREADS);
+      openPartCount = partCount;
+      for (int part = 0; part < partCount; part++) {
+        readPart(
+            batchRuns.subList(part * size / partCount, (part + 1) * size / partCount),
+            part == 0 ? batchPrefetches : List.of());
+      }
+    }
+
+    private void readPart(List<RunHandle> partRuns, List<ItemPrefetch> prefetches) {
+      List<byte[]> keys = new ArrayList<>(partRuns.size());
+      for (RunHandle run : partRuns) {
+        keys.add(run.getKey());
+      }
+      context
+          .prefetchExecutor()
+          .execute(
+              () -> {
+                List<byte @Nullable []> values = context.store().getAll(Table.RUNS, keys);
+                prefetches.forEach(prefetch -> prefetch.readItems(context.store()));
+                context.loop().execute(() -> completePart(partRuns, values));
+              });
+    }
+
+    private void completePart(List<RunHandle> partRuns, List<byte @Nullable []> values) {
+      for (int index = 0; index < partRuns.size(); index++) {
+        partRuns.get(index).completeLoad(values.get(index));
+      }
+      if (--openPartCount == 0) {
+        currentBatch = null;
+        batchCallbacks.forEach(Runnable::run);
+        startRead();
+      }
+    }
   }
 }
