@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,23 @@ public final class RocksStateStore implements StateStore {
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     // The engine caches busy runs, so a block that holds a cold record is not needed again.
-    ReadOptions readOptions = table == Table.RUNS ? options.uncachedRead : options.read;
+    return get(table == Table.RUNS ? options.uncachedRead : options.read, table, key);
+  }
+
+  /** Keeps the block of a key whose successor has its slot, as in a scan of one deadline. */
+  @Override
+  public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] key = keys.get(index);
+      boolean isSequential =
+          index + 1 < keys.size() && Arrays.mismatch(key, keys.get(index + 1)) >= Short.BYTES;
+      values.add(isSequential ? get(options.read, table, key) : get(table, key));
+    }
+    return values;
+  }
+
+  private byte @Nullable [] get(ReadOptions readOptions, Table table, byte[] key) {
     return guard.call(() -> Optional.ofNullable(readValue(readOptions, table, key))).orElse(null);
   }
 
