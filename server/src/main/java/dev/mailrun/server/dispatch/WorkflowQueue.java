@@ -61,7 +61,7 @@ final class WorkflowQueue {
 
   void poll() {
     long now = leadership.getTime();
-    int quota = leadership.getBackgroundQuota();
+    int quota = leadership.getHandlerQuota();
     dispatchDueRuns(backlog, now, Math.ceilDiv(quota, BACKLOG_PRIORITY_DIVISOR), false, null);
     dispatchLiveRuns();
     dispatchDueRuns(backlog, now, quota, true, null);

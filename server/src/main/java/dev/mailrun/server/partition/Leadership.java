@@ -1,5 +1,7 @@
 package dev.mailrun.server.partition;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
@@ -22,10 +24,14 @@ public final class Leadership {
   /** More than starts a checkpoint, and well below what pauses the application of live commands. */
   private static final long MAX_BACKGROUND_DIRTY_BYTES = 6 << 20;
 
+  private static final long RECOVERY_NANOS = SECONDS.toNanos(5);
+  private static final int RECOVERY_QUOTA = 24;
+
   private final Partitions owner;
   private final Replica replica;
   private final PartitionEngine engine;
   private final long term;
+  private final long startNanos;
   private final Proposer proposer;
   private final PartitionReader reader;
   private final List<Service> services = new ArrayList<>();
@@ -57,6 +63,7 @@ public final class Leadership {
     this.replica = replica;
     this.engine = engine;
     this.term = term;
+    this.startNanos = owner.getContext().loop().getNanoTime();
     this.proposer = new Proposer(owner.getContext(), replica, engine);
     this.reader = new PartitionReader(this);
   }
@@ -82,9 +89,18 @@ public final class Leadership {
   }
 
   /** Returns the pacer's quota for this turn, or much less while the store falls behind. */
-  public int getBackgroundQuota() {
+  int getBackgroundQuota() {
     int quota = getPacer().getQuota();
     return engine.getDirtyBytes() < MAX_BACKGROUND_DIRTY_BYTES ? quota : Math.ceilDiv(quota, 8);
+  }
+
+  /**
+   * Like {@link #getBackgroundQuota}, for timeouts and tasks. Those that fell due while the
+   * partition had no leader are late already, so a new leader does not yield to live latency.
+   */
+  public int getHandlerQuota() {
+    boolean isRecovering = getContext().loop().getNanoTime() - startNanos < RECOVERY_NANOS;
+    return Math.max(getBackgroundQuota(), isRecovering ? RECOVERY_QUOTA : 0);
   }
 
   /** Returns whether runs are becoming runnable faster than this node commits their tasks. */

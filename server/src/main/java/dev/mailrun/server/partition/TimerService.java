@@ -35,7 +35,7 @@ final class TimerService extends DueIndexService {
   /** A timeout that is recorded long before its task is sent costs another read and write. */
   @Override
   int getRunsPerTurn() {
-    return leadership.hasHandlerBacklog() ? 1 : leadership.getBackgroundQuota();
+    return leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota();
   }
 
   @Override

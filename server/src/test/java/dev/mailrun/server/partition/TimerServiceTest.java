@@ -61,6 +61,17 @@ class TimerServiceTest {
   }
 
   @Test
+  void newLeaderRecordsOverdueTimeoutsWithinFiveSecondsDespiteSlowCommits() {
+    worker.openWaits(2_000, deadline);
+    harness.advanceMillis(deadline - harness.getTime() - 1);
+    harness.setCommitDelayMillis(200);
+
+    harness.reelect();
+
+    assertThat(worker.takeTasksAfter(5_000)).hasSize(2_000);
+  }
+
+  @Test
   void liveEventOvertakesTheStorm() {
     worker.openWaits(STORM_SIZE, deadline);
     worker.takeTasksAfter(deadline - harness.getTime() + 20);
