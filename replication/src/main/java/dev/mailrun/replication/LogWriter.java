@@ -62,6 +62,9 @@ final class LogWriter {
           syncCount++;
           writing = false;
           completions.forEach(Runnable::run);
+          if (!context.stopped) {
+            context.peers.flushAcknowledgements();
+          }
         });
   }
 

@@ -8,6 +8,7 @@ import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +33,9 @@ final class PeerLinks {
     boolean heardFrom;
     boolean diskNearlyFull;
     long sentPosition = -1;
+
+    /** The last tick in which the turns' frames count as carrying appends. */
+    long appendExpiryTick = -1;
   }
 
   final IncarnationLedger ledger;
@@ -53,7 +57,11 @@ final class PeerLinks {
 
   void send(int nodeId, GroupMessage message) {
     if (!lossUnsynced) {
-      markDue(nodeId).messages.add(message);
+      Link link = markDue(nodeId);
+      link.messages.add(message);
+      if (message.hasAppend()) {
+        link.appendExpiryTick = tickCount + 1;
+      }
     }
   }
 
@@ -159,12 +167,31 @@ final class PeerLinks {
       return;
     }
     for (int nodeId : dueNodeIds) {
-      flushLink(nodeId, getLink(nodeId));
+      messenger.send(nodeId, PeerChannel.REPLICATION, takeLastBatch(nodeId, getLink(nodeId)));
     }
     dueNodeIds.clear();
   }
 
-  private void flushLink(int nodeId, Link link) {
+  /**
+   * Sends acknowledgements ahead of the next turn to the peers that this node sends no appends.
+   * That costs no packet, since the turn would have had nothing else for them.
+   */
+  void flushAcknowledgements() {
+    if (lossUnsynced) {
+      return;
+    }
+    for (Iterator<Integer> nodeIds = dueNodeIds.iterator(); nodeIds.hasNext(); ) {
+      int nodeId = nodeIds.next();
+      Link link = getLink(nodeId);
+      if (tickCount > link.appendExpiryTick) {
+        nodeIds.remove();
+        messenger.sendNow(nodeId, PeerChannel.REPLICATION, takeLastBatch(nodeId, link));
+      }
+    }
+  }
+
+  /** Returns the link's messages as a batch, after queueing those that exceed one batch. */
+  private PeerBatch takeLastBatch(int nodeId, Link link) {
     PeerBatch.Builder batch =
         PeerBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
@@ -187,10 +214,10 @@ final class PeerLinks {
       batch.addMessages(message);
       sizeBytes += message.getSerializedSize();
     }
-    messenger.send(nodeId, PeerChannel.REPLICATION, batch.build());
     link.messages.clear();
     link.due = false;
     link.sentPosition = ledger.getOwnMark().getPosition();
+    return batch.build();
   }
 
   private Link markDue(int nodeId) {
