@@ -45,3 +45,22 @@ The first two runs waited for the host's CPUs, so the ninth is the fair referenc
 
 `Thread.setPriority` needs `-XX:ThreadPriorityPolicy=1`, which warns on every start without root and
 does not reach RocksDB's threads. The node calls `setpriority` itself.
+
+## Turns in an acknowledgement
+
+A send waits for four turns: to be proposed, for the follower's write, for the follower's reply, and
+to be applied. From five nodes on, a follower mostly leads nothing that its leader follows, so its
+turn has only that reply for the leader. It now sends the reply when the fsync ends. On a link that
+also carries appends, that would double the packets, so there it still waits.
+
+Six one-core nodes at 7,000 sends/s, with `--max-linger 9ms` to get the 3 ms of full load, alternating
+on a machine whose other load grew from pair to pair:
+
+| Server cores in use | Ack p50 / p99 before, ms | After |
+|---|---|---|
+| 2.9 | 8.5 / 18.2 | 6.8 / 15.2 |
+| 4.8 | 12.7 / 28.5 | 11.9 / 27.5 |
+| 5.8, saturated | 18.1 / 36.1 | 18.8 / 39.2 |
+
+It saves about half a linger while nodes have idle time, and nothing otherwise. Starting the follower's
+write on arrival would save about as much again, for twice the fsyncs, and was not built.
