@@ -25,6 +25,7 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB's configuration (journal/rocksdb-tuning.md), and the owner of its native objects. */
 final class RocksOptions implements AutoCloseable {
+  private static final long WRITEBACK_BYTES = 256 << 10;
   private static final int BLOCK_BYTES = 8 << 10;
 
   /** A read consults the filter of every file in level 0. */
@@ -83,7 +84,10 @@ final class RocksOptions implements AutoCloseable {
         .setAtomicFlush(true)
         .setDbWriteBufferSize(settings.memtableBytes())
         .setMaxBackgroundJobs(2)
-        .setBytesPerSync(1 << 20)
+        // An fsync of the Raft log waits behind whatever the disk has queued.
+        .setBytesPerSync(WRITEBACK_BYTES)
+        .setStrictBytesPerSync(true)
+        .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setMaxLogFileSize(4 << 20)
         .setKeepLogFileNum(3)
         .setStatsDumpPeriodSec(0);
