@@ -11,6 +11,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -59,6 +60,8 @@ final class RocksOptions implements AutoCloseable {
   final ReadOptions read = own(new ReadOptions());
   final ReadOptions uncachedRead = own(new ReadOptions()).setFillCache(false);
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
+  final CompactRangeOptions rangeCompaction =
+      own(new CompactRangeOptions()).setExclusiveManualCompaction(false).setAllowWriteStall(true);
   final FlushOptions flush = own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
 
   RocksOptions(StoreSettings settings) {

@@ -33,11 +33,15 @@ import org.rocksdb.util.Environment;
 public final class RocksStateStore implements StateStore {
   private static final String CURRENT_FILE = "CURRENT";
 
+  /** The least size of a deleted range that is worth a compaction. */
+  private static final long MIN_RECLAIMED_BYTES = 8 << 20;
+
   private final NativeGuard guard = new NativeGuard();
   private final RocksOptions options;
   private final RocksDB database;
   private final List<ColumnFamilyHandle> families;
   private final int[] familyIds;
+  private final RangeCompactor compactor;
 
   private RocksStateStore(
       RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families) {
@@ -45,6 +49,7 @@ public final class RocksStateStore implements StateStore {
     this.database = database;
     this.families = families;
     this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    this.compactor = new RangeCompactor(database, options.rangeCompaction);
   }
 
   /** Opens the store in {@code directory}, and creates it if there is none. */
@@ -102,16 +107,16 @@ public final class RocksStateStore implements StateStore {
   public void deleteSlots(SlotRange slots) {
     guard.run(
         () -> {
+          List<KeyRange> ranges = listRanges(slots);
+          List<KeyRange> largeRanges = ranges.stream().filter(this::isWorthCompacting).toList();
           try (var nativeBatch = new org.rocksdb.WriteBatch()) {
-            for (Table table : StoreKeys.SLOTTED_TABLES) {
-              for (ColumnFamilyHandle family : getFamilies(table, slots)) {
-                nativeBatch.deleteRange(
-                    family,
-                    StoreKeys.encodeSlotStart(table, slots.firstSlot()),
-                    StoreKeys.encodeSlotStart(table, slots.endSlot()));
-              }
+            for (KeyRange range : ranges) {
+              nativeBatch.deleteRange(families.get(range.family()), range.start(), range.end());
             }
             database.write(options.write, nativeBatch);
+          }
+          for (KeyRange range : largeRanges) {
+            compactor.scheduleCompaction(families.get(range.family()), range.start(), range.end());
           }
         });
   }
@@ -156,8 +161,7 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public long estimateSizeBytes(SlotRange slots) {
-    return guard.call(
-        () -> StoreKeys.SLOTTED_TABLES.stream().mapToLong(t -> estimateTableBytes(t, slots)).sum());
+    return guard.call(() -> listRanges(slots).stream().mapToLong(this::estimateBytes).sum());
   }
 
   /** Flushes, and closes all cursors and snapshots. */
@@ -165,6 +169,7 @@ public final class RocksStateStore implements StateStore {
   public void close() {
     guard.close(
         () -> {
+          compactor.stop();
           try (options) {
             database.closeE();
           }
@@ -180,38 +185,47 @@ public final class RocksStateStore implements StateStore {
 
   private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey)
       throws RocksDBException {
-    List<ColumnFamilyHandle> scanned = getFamilies(table, new byte[0], endKey);
+    List<ColumnFamilyHandle> scanned =
+        families.subList(
+            ColumnFamilies.findFamily(table, new byte[0]),
+            ColumnFamilies.findFamily(table, endKey) + 1);
     return new RocksCursor(guard, database, scanned, readOptions, table, endKey);
   }
 
-  private long estimateTableBytes(Table table, SlotRange slots) {
-    long sizeBytes = 0;
-    try (Slice start = new Slice(StoreKeys.encodeSlotStart(table, slots.firstSlot()));
-        Slice end = new Slice(StoreKeys.encodeSlotStart(table, slots.endSlot()))) {
-      for (ColumnFamilyHandle family : getFamilies(table, slots)) {
-        sizeBytes +=
-            database
-                .getApproximateSizes(
-                    family,
-                    List.of(new Range(start, end)),
-                    SizeApproximationFlag.INCLUDE_FILES,
-                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+  /** Returns the keys of {@code slots} for each table and column family that can hold some. */
+  private static List<KeyRange> listRanges(SlotRange slots) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (Table table : StoreKeys.SLOTTED_TABLES) {
+      byte[] start = StoreKeys.encodeSlotStart(table, slots.firstSlot());
+      byte[] end = StoreKeys.encodeSlotStart(table, slots.endSlot());
+      int firstFamily = ColumnFamilies.findFamily(table, Slots.encodeKeyPrefix(slots.firstSlot()));
+      int lastFamily = ColumnFamilies.findFamily(table, Slots.encodeKeyPrefix(slots.endSlot() - 1));
+      for (int family = firstFamily; family <= lastFamily; family++) {
+        ranges.add(new KeyRange(family, start, end));
       }
     }
-    return sizeBytes;
+    return ranges;
   }
 
-  private List<ColumnFamilyHandle> getFamilies(Table table, SlotRange slots) {
-    return getFamilies(
-        table,
-        Slots.encodeKeyPrefix(slots.firstSlot()),
-        Slots.encodeKeyPrefix(Math.max(slots.firstSlot(), slots.endSlot() - 1)));
+  /** The indexes receive writes from every slot, and could only be compacted as a whole. */
+  private boolean isWorthCompacting(KeyRange range) {
+    return range.family() != ColumnFamilies.INDEXES && estimateBytes(range) >= MIN_RECLAIMED_BYTES;
   }
 
-  private List<ColumnFamilyHandle> getFamilies(Table table, byte[] firstKey, byte[] lastKey) {
-    return families.subList(
-        ColumnFamilies.findFamily(table, firstKey), ColumnFamilies.findFamily(table, lastKey) + 1);
+  private long estimateBytes(KeyRange range) {
+    try (Slice start = new Slice(range.start());
+        Slice end = new Slice(range.end())) {
+      return database
+          .getApproximateSizes(
+              families.get(range.family()),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
   }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record KeyRange(int family, byte[] start, byte[] end) {}
 
   private final class RocksSnapshot implements Snapshot {
     private final ReadOptions readOptions;

@@ -8,7 +8,9 @@ import dev.mailrun.engine.store.KeyValueReader.Cursor;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -145,6 +148,30 @@ class RocksStateStoreTest extends StateStoreContract {
   }
 
   @Test
+  @Timeout(120)
+  void deletedSlotsFreeTheirDiskSpaceWithoutFurtherWrites() throws InterruptedException {
+    byte[] keptKey = Slots.encodeKeyPrefix(100);
+    byte[] keptValue = createBytes(100);
+    WriteBatch batch = new WriteBatch();
+    batch.put(Table.RUNS, keptKey, keptValue);
+    for (int slot = 0; slot < 100; slot++) {
+      batch.put(Table.RUNS, Slots.encodeKeyPrefix(slot), createBytes(160_000));
+    }
+    try (StateStore store = openStore()) {
+      store.write(batch);
+      store.flush();
+      assertThat(measureDirectoryBytes()).isGreaterThan(16_000_000);
+
+      store.deleteSlots(new SlotRange(0, 100));
+
+      while (measureDirectoryBytes() > 2_000_000) {
+        Thread.sleep(20);
+      }
+      assertThat(store.get(Table.RUNS, keptKey)).isEqualTo(keptValue);
+    }
+  }
+
+  @Test
   void useAfterCloseIsAnExceptionNotNativeCrash() {
     StateStore store = openStore();
     StateStore.Snapshot snapshot = store.openSnapshot();
@@ -202,6 +229,10 @@ class RocksStateStoreTest extends StateStoreContract {
         .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
         .max(Comparator.comparingLong(name -> directory.resolve(name).toFile().length()))
         .orElseThrow();
+  }
+
+  private long measureDirectoryBytes() {
+    return Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum();
   }
 
   private static byte[] encodeKey(int number) {
