@@ -20,6 +20,7 @@ final class CheckpointWriter {
   private final ReplicationSettings.Apply settings;
   private final Group group;
   private long index;
+  private long dueNanos;
   private boolean requested;
   private boolean writing;
 
@@ -28,6 +29,7 @@ final class CheckpointWriter {
     this.settings = context.settings.apply();
     this.group = group;
     this.index = storedIndex;
+    this.dueNanos = context.getNanoTime();
   }
 
   /** Returns the index of the last checkpoint that was started. */
@@ -43,17 +45,22 @@ final class CheckpointWriter {
     requested = true;
   }
 
-  /** Writes through: whatever was applied is stored as soon as the previous write has ended. */
   boolean isDue(long appliedIndex, long dirtyBytes, long nowNanos) {
     return !writing
-        && (requested || appliedIndex > index || dirtyBytes >= settings.checkpointBytes());
+        && (requested
+            || (appliedIndex > index && nowNanos - dueNanos >= 0)
+            || dirtyBytes >= settings.checkpointBytes());
   }
 
   /** Stores this replica's own changes, and then offers them to {@code followerIds}. */
   void writeLocal(
       WriteBatch batch, AppliedState state, List<Integer> followerIds, Runnable onStored) {
     long previousIndex = index;
+    long intervalNanos = settings.checkpointInterval().toNanos();
     index = state.getIndex();
+    dueNanos =
+        context.getNanoTime()
+            + context.environment.random().nextLong(intervalNanos * 3 / 4, intervalNanos * 5 / 4);
     requested = false;
     writing = true;
     boolean shared =
