@@ -13,5 +13,5 @@ package dev.mailrun.engine;
  * @param nameCount the number of inline name queues
  */
 record InlineLimits(int valueBytes, int largePayloadBytes, int listBytes, int nameCount) {
-  static final InlineLimits DEFAULT = new InlineLimits(240, 0, 3072, 8);
+  static final InlineLimits DEFAULT = new InlineLimits(512, 8192, 3072, 8);
 }

@@ -14,23 +14,18 @@ import dev.mailrun.protocol.Slots;
 final class ColumnFamilies {
   static final int INDEXES = 0;
   private static final int SHARD_COUNT = 8;
-
-  /** Its values are in blob files, so a compaction moves only their keys. */
-  static final int PAYLOADS = 1 + SHARD_COUNT;
-
-  static final int COUNT = PAYLOADS + 1;
+  static final int COUNT = 1 + SHARD_COUNT;
 
   private ColumnFamilies() {}
 
   static String getName(int family) {
-    return family == INDEXES ? "default" : family == PAYLOADS ? "payloads" : "runs-" + family;
+    return family == INDEXES ? "default" : "runs-" + family;
   }
 
   /** Returns the family of {@code key}. Within a table, a greater key has no lesser family. */
   static int findFamily(Table table, byte[] key) {
     return switch (table) {
-      case PAYLOADS -> PAYLOADS;
-      case RUNS, OVERFLOW -> {
+      case RUNS, OVERFLOW, PAYLOADS -> {
         int slotBound = key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]) << Byte.SIZE;
         yield 1 + Math.min(slotBound * SHARD_COUNT / Slots.COUNT, SHARD_COUNT - 1);
       }

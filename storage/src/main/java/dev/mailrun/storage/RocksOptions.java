@@ -46,7 +46,6 @@ final class RocksOptions implements AutoCloseable {
   private static final long BASE_LEVEL_BYTES = 256 << 20;
 
   private static final long FILE_BYTES = 16 << 20;
-  private static final double BLOB_COLLECTION_FRACTION = 0.05;
   private static final int INDEX_SORTED_RUNS = 12;
   private static final int INDEX_MIN_MERGE_WIDTH = 4;
   private static final int INDEX_SIZE_RATIO_PERCENT = 20;
@@ -99,11 +98,7 @@ final class RocksOptions implements AutoCloseable {
 
   private ColumnFamilyDescriptor createDescriptor(int family) {
     ColumnFamilyOptions options =
-        switch (family) {
-          case ColumnFamilies.INDEXES -> createIndexOptions();
-          case ColumnFamilies.PAYLOADS -> createPayloadOptions();
-          default -> createRunOptions(family);
-        };
+        family == ColumnFamilies.INDEXES ? createIndexOptions() : createRunOptions(family);
     return new ColumnFamilyDescriptor(ColumnFamilies.getName(family).getBytes(UTF_8), options);
   }
 
@@ -136,19 +131,6 @@ final class RocksOptions implements AutoCloseable {
                 .setMinMergeWidth(INDEX_MIN_MERGE_WIDTH)
                 .setSizeRatio(INDEX_SIZE_RATIO_PERCENT)
                 .setMaxSizeAmplificationPercent(INDEX_SPACE_OVERHEAD_PERCENT));
-  }
-
-  /** The keys are as small as those of an index. Compaction empties the oldest blob files. */
-  private ColumnFamilyOptions createPayloadOptions() {
-    return createIndexOptions()
-        .setTableFormatConfig(
-            createTableConfig().setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY))))
-        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
-        .setMemtableWholeKeyFiltering(true)
-        .setEnableBlobFiles(true)
-        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setEnableBlobGarbageCollection(true)
-        .setBlobGarbageCollectionAgeCutoff(BLOB_COLLECTION_FRACTION);
   }
 
   private ColumnFamilyOptions createCommonOptions() {
