@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the leader for each {@link Operation}, and keeps the cluster map current. */
 final class Router implements NodeConnection.Listener {
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
   private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
@@ -88,8 +87,7 @@ final class Router implements NodeConnection.Listener {
   /** Records that the last attempt of {@code operation} was answered by a leader. */
   void confirmLeader(Operation operation) {
     Route route = findRoute(operation.slot);
-    if (route != null && route.suspended) {
-      route.suspended = false;
+    if (route != null && route.resume()) {
       route.targetNodeId = operation.lastNodeId;
       List.copyOf(route.waitingOperations).forEach(this::dispatch);
     }
@@ -108,7 +106,10 @@ final class Router implements NodeConnection.Listener {
       route.targetNodeId = hintedNodeId;
       return true;
     }
-    route.selectNextReplica();
+    // A node that names itself has been elected, and serves once it has applied its log.
+    if (hintedNodeId != operation.lastNodeId) {
+      route.selectNextReplica();
+    }
     suspendRoute(route);
     return false;
   }
@@ -149,8 +150,8 @@ final class Router implements NodeConnection.Listener {
     route.suspended = true;
     if (!route.probeScheduled) {
       route.probeScheduled = true;
-      long delayNanos = PROBE_INTERVAL_NANOS / 2 + random.nextLong(PROBE_INTERVAL_NANOS);
-      loop.schedule(delayNanos, () -> probeRoute(route));
+      long intervalNanos = route.takeProbeIntervalNanos();
+      loop.schedule(intervalNanos / 2 + random.nextLong(intervalNanos), () -> probeRoute(route));
     }
   }
 

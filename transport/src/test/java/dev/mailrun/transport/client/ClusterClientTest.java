@@ -230,6 +230,18 @@ class ClusterClientTest {
   }
 
   @Test
+  void staysWithAnElectedLeaderAndResumesSoonAfterItServes() {
+    connect();
+    first.redirectTo(1);
+    submitSends(100);
+    cluster.advanceMillis(20);
+    first.answerWith(RESULT_CODE_ACCEPTED);
+    cluster.advanceMillis(25);
+    assertThat(results).hasSize(100).containsOnly(RESULT_CODE_ACCEPTED);
+    assertThat(second.requests).isEmpty();
+  }
+
+  @Test
   void backsOffFromARedirectLoop() {
     first.redirectTo(2);
     second.redirectTo(1);

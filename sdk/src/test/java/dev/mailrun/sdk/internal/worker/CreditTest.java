@@ -47,7 +47,7 @@ class CreditTest {
       }
       // Each new node makes the worker assign all windows again.
       if (nodes.size() < NODE_COUNT || isStorm) {
-        nodes.getFirst().deliver(NodeFrame.newBuilder().addAttachAddresses("node" + round + ":1"));
+        nodes.getFirst().deliver(NodeFrame.newBuilder().addAttachAddresses("host-" + round + ":1"));
       }
     }
     loop.advance(MILLISECONDS.toNanos(2_000));
@@ -64,7 +64,7 @@ class CreditTest {
         List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
     var referrals = NodeFrame.newBuilder();
     for (int index = 1; index < NODE_COUNT; index++) {
-      referrals.addAttachAddresses("node" + index + ":1");
+      referrals.addAttachAddresses("host-" + index + ":1");
     }
     nodes.getFirst().deliver(referrals);
     loop.advance(MILLISECONDS.toNanos(1_000));
@@ -77,7 +77,7 @@ class CreditTest {
   }
 
   private void startWorker(HandlerEnvironment environment, List<WorkflowDefinition<?>> workflows) {
-    var settings = WorkerSettings.of(List.of("node0:1"), "worker", "build");
+    var settings = WorkerSettings.of(List.of("host-0:1"), "worker", "build");
     new WorkerCore(loop, new FakeNetwork(), environment, settings, workflows).start(() -> {});
   }
 
