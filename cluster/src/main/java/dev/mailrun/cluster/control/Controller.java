@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.formation.JoinRules;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapDeltas;
@@ -150,6 +151,10 @@ final class Controller {
   private void runRound() {
     ClusterMap map = machine.getMap();
     Observations observations = collectObservations();
+    // A repeated application must not add a member again in the round that removes it.
+    applicantsByName
+        .values()
+        .removeIf(applicant -> JoinRules.findPreviousIdentity(getTopology(), applicant) != null);
     ClusterMap next = MapEdits.completeChanges(map, observations.reportsByGroupId());
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values());
