@@ -1,8 +1,8 @@
 package dev.mailrun.cluster.control;
 
-import dev.mailrun.cluster.formation.JoinRules;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.formation.JoinRules;
 import dev.mailrun.cluster.map.MapDeltas;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;

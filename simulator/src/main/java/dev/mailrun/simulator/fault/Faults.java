@@ -31,6 +31,8 @@ final class Faults {
   private static final List<Duration> CLOCK_JUMPS =
       List.of(Duration.ofHours(1), Duration.ofSeconds(3), Duration.ofMillis(300));
 
+  private static final Duration ERROR_HANDLING_TIME = Duration.ofMillis(1);
+
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -260,8 +262,20 @@ final class Faults {
         .setCapacityBytes(storage.getUsedBytes() + (random.nextBoolean() ? 0 : 256 << 10));
     return () -> {
       storage.disk().setCapacityBytes(1L << 40);
-      start(node);
+      // A write that has just failed stops the process only when its loop handles the error.
+      SimulatedProcess process = node.getProcess();
+      if (process == null) {
+        start(node);
+      } else {
+        scheduler.schedule(ERROR_HANDLING_TIME, () -> restartIfStopped(node, process));
+      }
     };
+  }
+
+  private void restartIfStopped(SimulatedNode node, SimulatedProcess process) {
+    if (!process.isAlive()) {
+      start(node);
+    }
   }
 
   private Runnable failSyncs(SimulatedNode node) {

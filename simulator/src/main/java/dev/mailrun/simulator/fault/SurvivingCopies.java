@@ -5,6 +5,7 @@ import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import java.util.Collection;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether every committed entry would survive the loss of some disks at this instant. */
 final class SurvivingCopies {
@@ -16,13 +17,21 @@ final class SurvivingCopies {
     return leaders != null
         && leaders.values().stream().allMatch(leader -> hasSurvivor(leader, lostNodeIds))
         && cluster.getNodes().stream()
+            .flatMap(node -> node.listReplicas().stream())
+            .noneMatch(replica -> isAheadOfLeader(replica, leaders.get(replica.groupId())))
+        && cluster.getNodes().stream()
             .filter(node -> !lostNodeIds.contains(node.getLastNodeId()))
             .allMatch(node -> hasOnlyCurrentReplicas(node, leaders));
   }
 
+  /** A deposed leader's view is stale. */
+  private static boolean isAheadOfLeader(ReplicaStatus replica, @Nullable ReplicaStatus leader) {
+    return leader == null || replica.term() > leader.term();
+  }
+
   /**
-   * A later term would make the leader's view stale. A removed replica could elect itself with the
-   * votes of the nodes that lose the record of its removal, which is undetectable.
+   * A removed replica could elect itself with the votes of the nodes that lose the record of its
+   * removal, which is undetectable.
    */
   private static boolean hasOnlyCurrentReplicas(
       SimulatedNode node, Map<Integer, ReplicaStatus> leaders) {
@@ -32,7 +41,6 @@ final class SurvivingCopies {
                 replica -> {
                   ReplicaStatus leader = leaders.get(replica.groupId());
                   return leader != null
-                      && replica.term() <= leader.term()
                       && (leader.voters().contains(node.getLastNodeId())
                           || leader.learners().contains(node.getLastNodeId()));
                 });
