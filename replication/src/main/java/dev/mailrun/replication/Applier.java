@@ -45,7 +45,6 @@ final class Applier implements Replica {
   private boolean waitingForData;
   private boolean proposalRefused;
   private boolean closed;
-  private boolean deferred;
 
   /** The checkpoint in flight is the leader's, so the state machine is out of date. */
   private boolean reloadPending;
@@ -201,18 +200,13 @@ final class Applier implements Replica {
   }
 
   private long getExecutionLimit() {
-    if (closed || reloadPending || (deferred && followsCheckpoints())) {
+    if (closed || reloadPending) {
       return 0;
     }
     return followsCheckpoints() ? inbox.getExecutionLimit() : Long.MAX_VALUE;
   }
 
-  /** A deferred follower stores checkpoints, but executes nothing. */
-  void setDeferred(boolean deferred) {
-    this.deferred = deferred;
-  }
-
-  boolean followsCheckpoints() {
+  private boolean followsCheckpoints() {
     int leaderId = getLeaderNodeId();
     return machine instanceof StateMachine.Reloadable
         && leaderId != 0

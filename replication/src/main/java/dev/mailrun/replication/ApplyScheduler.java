@@ -1,7 +1,5 @@
 package dev.mailrun.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.mailrun.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 final class ApplyScheduler {
   private static final long MAX_TURN_BYTES = 1 << 20;
   private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final int MAX_EXECUTING_LAGGING_FOLLOWERS = 2;
 
   private final HostContext context;
   private final GroupLifecycle lifecycle;
@@ -33,7 +30,6 @@ final class ApplyScheduler {
         groups.add(group);
       }
     }
-    deferLaggingFollowers();
     // The groups take turns at being first, for when the budget ends within one round.
     Collections.rotate(groups, turnCount++);
     for (Group group : groups) {
@@ -47,19 +43,6 @@ final class ApplyScheduler {
     }
     applyEntries();
     finishTurn();
-  }
-
-  /**
-   * Followers catch up a few at a time. One that has caught up stores its leader's checkpoints,
-   * which leaves more time for the others than if all executed the live traffic until the end.
-   */
-  private void deferLaggingFollowers() {
-    int laggingCount = 0;
-    for (Group group : groups) {
-      Applier applier = requireNonNull(group.getApplier());
-      boolean lagging = !context.replaying && applier.followsCheckpoints() && applier.isLagging();
-      applier.setDeferred(lagging && ++laggingCount > MAX_EXECUTING_LAGGING_FOLLOWERS);
-    }
   }
 
   private void applyEntries() {
