@@ -105,7 +105,7 @@ None gave a wrong answer.
 | Symptom | Cause | Fix | Checked again |
 |---|---|---|---|
 | Timeouts 15 to 22 s after all nodes returned (L2, M1) | A restart applied up to 64 MiB of log again, on a cold JVM | 0a05990 flushes by age | M2: at most 5.7 s, still over the limit. L9: about 1 s |
-| One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | Unconfirmed. I guessed a backlog of TLS handshakes, but a second pause did not stall, and only 2 of its 30 stack samples were in a handshake | 04e9613 (BoringSSL), f05703d | M2 had no such stall after three pauses of one node |
+| One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
 | Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. Not repeated on separate machines |
 
 ## Planted bugs

@@ -69,8 +69,36 @@ BoringSSL; the second pair ran on shared cores.
 | Accepted before the pause | No | 49, 81, 103 | 2.3, 2.8, 2.7 |
 | Accepted before the pause | Yes | 19, 24, 30 | 3.5, 3.9, 4.5 |
 
-The first case was expected to stall without the limiter and did not, probably because Netty accepts
-only a few connections per iteration. The 100 s stall of `security.md` was not reproduced in either.
+The first case was expected to stall without the limiter and did not, probably because the listener
+then accepted one connection per iteration.
+
+## The stall after a pause
+
+In a fault test on 102bc51, one node's HTTPS port stalled for 106 s after a pause of 7 s. I looked for a
+lost wake-up in `HttpConnection` and `HandshakeLimiter`, and found none. What the test above lacked was
+feedback: a client whose request times out closes its connection, so its next request needs a handshake.
+
+The JDK's client sent open-loop requests to one node on two cores, which was paused for 7 s. The table
+gives the time from the resume until a whole second of requests succeeded; each cell is one run.
+
+| Node | 300/s, timeout 6 s | 300/s, timeout 1 s | 600/s, timeout 1 s |
+|---|---|---|---|
+| 102bc51: JDK TLS, no limiter | 1 s | 8 s | 22 s; it had stalled from the cold start |
+| b4aa99c with JDK TLS | | 1 s | |
+| b4aa99c | 0 s | 0 s | 1 s |
+
+The old node completed handshakes in order of arrival, for clients that had gone, and the stall grows
+without bound as the arrival rate nears the handshake rate. That fits a slower, busier node and 106 s,
+but the original run cannot prove it.
+
+The search did find a missing timeout: the CLI waited for ever if a node paused within a response body.
+
+## Resuming all parked runs
+
+`mailrun resume --all` now resumes the 64 runs of a page concurrently. On three nodes of a shared machine,
+with 5,000 runs that failed and parked again, alternating runs took 32.5, 22.8 and 20.0 s before, and 4.1,
+4.0 and 4.5 s after, including the JVM's start. A bulk route was not built: it would need its own paging,
+rights and partial results.
 
 ## Start-up of the CLI
 

@@ -40,6 +40,23 @@ writes cause a compaction. I left that as it is. `DeleteFilesInRange` would free
 [breaks snapshots](https://github.com/sofastack/sofa-jraft/issues/768), which a transfer may be reading,
 and would remove files before the record that marks the replica as discarded is flushed.
 
+## Netty and the JDK's HTTP client
+
+Netty 4.2.21 was compared with the source of `netty-transport` and `netty-codec-http`, and with the
+bytecode of the epoll transport. The source of the TLS handler and of the epoll transport was not read.
+
+| Assumption | What the library does | Result |
+|---|---|---|
+| A listener accepts up to 16 connections in a poll | The epoll listener compares the new descriptor with 1 to decide whether more are waiting, so it accepts one. An experiment confirmed it | **Fixed** in 9ea4a6e; [http-server.md](http-server.md) has the effect |
+| A channel is read up to 16 times in a poll | `DefaultChannelConfig` sets that limit only on the allocator of its constructor. One that replaces it reads once | **Fixed** in bf33f0f |
+| `HttpRequest.timeout` covers the response | It ends with the response's head, [until JDK-8208693](https://github.com/openjdk/jdk/pull/27469) | **Fixed** for the CLI, with a test. The fault runner's client still has the gap |
+| `ReadTimeoutHandler` limits a request | It counts from the last read, also on an idle connection | **Fixed** in the [generator](load-generator.md) |
+| A write takes ownership of its buffer | `AbstractChannel` releases it also if the channel is closed or the message is refused | Holds. With the paranoid leak detector, 5,400 HTTPS requests around a pause, with aborted handshakes, reported no leak |
+| Writability changes at the water marks | `ChannelOutboundBuffer` clears it above the high mark and sets it below the low one, and may fire the event inside a flush | Holds; `NettyConnection` defers the event |
+| `setAutoRead(false)` stops reading, and `true` resumes it | The flag is checked before each further read, and setting it requests a read | Holds. Messages that were already decoded still arrive, which `PipelineQueue` bounds |
+| HTTP keep-alive and pipelining | `isKeepAlive` honours `close` and HTTP/1.0's default. The codec pairs responses with requests, skips `100 Continue`, and fails above the pipeline depth | Holds |
+| TCP keepalive detects a dead peer | It has the kernel's timers, two hours by default | Not relied on: peers, clients, workers and HTTP connections have their own timeouts |
+
 ## Read without a finding
 
 These were checked by reading the code, not by new experiments.

@@ -25,8 +25,8 @@ therefore have their own route, which takes the run ID from the body.
 The first version (62a7535) used the JDK's TLS. In a fault test, a node that had been paused for 7 s
 could not complete a handshake within 1 s for the next 100 s. The suspected cause is a
 backlog of handshakes: they run on the node's loop, and every client that times out reconnects. A
-second pause did not repeat the stall, so the cause is unconfirmed; the backlog test below shows
-only that the mechanism exists.
+second pause did not repeat the stall, but [a later experiment](http-server.md#the-stall-after-a-pause)
+did.
 
 The replacement is BoringSSL through netty-tcnative, which Netty selects when it is on the class
 path. Measured on one node with 2 cores of a shared AMD EPYC machine under other load, three runs
