@@ -98,8 +98,17 @@ final class NodeSelector {
     } else if (!crowded.isEmpty()
         && responsive.size() > MIN_RESPONSIVE_NODES
         && candidates.size() <= MAX_NODES_FOR_FULL_ATTACHMENT) {
-      omitted.add(crowded.get(random.nextInt(crowded.size())));
+      omitted.add(chooseCrowdedNode(crowded, workerCounts));
     }
+  }
+
+  /** Takes the fuller of two random nodes. All workers would leave the fullest one together. */
+  private String chooseCrowdedNode(List<String> crowded, Map<String, Integer> workerCounts) {
+    String first = crowded.get(random.nextInt(crowded.size()));
+    String second = crowded.get(random.nextInt(crowded.size()));
+    return workerCounts.getOrDefault(first, 0) >= workerCounts.getOrDefault(second, 0)
+        ? first
+        : second;
   }
 
   /** Returns whether the selection changed. */
