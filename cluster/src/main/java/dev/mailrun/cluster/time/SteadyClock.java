@@ -132,8 +132,12 @@ final class SteadyClock {
   void markInterrupted() {
     if (status != CLOCK_STATUS_UNSYNCHRONIZED) {
       status = CLOCK_STATUS_INTERRUPTED;
-      long gain = measureWallOffset().upper() - wallOffset.lower();
-      possibleLag = Math.clamp(possibleLag + Math.max(gain, 0), 0, MAX_POSSIBLE_LAG_NANOS);
+      OffsetRange newWallOffset = measureWallOffset();
+      long gain = Math.max(newWallOffset.upper() - wallOffset.lower(), 0);
+      // A wall clock that returns to this clock was wrong, so its gains were no suspensions.
+      boolean corrected =
+          isStep(wallOffset.lower() - offset) && !isStep(newWallOffset.lower() - offset);
+      possibleLag = corrected ? 0 : Math.min(possibleLag + gain, MAX_POSSIBLE_LAG_NANOS);
     }
   }
 

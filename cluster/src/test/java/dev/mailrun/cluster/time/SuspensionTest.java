@@ -82,6 +82,23 @@ class SuspensionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, -3_000})
+  void correctedStepDoesNotMakeWrongClockOfRestartedPeerTrusted(long stepMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(1).kill();
+    cluster.getNode(2).kill();
+    cluster.getNode(0).stepWallClock(ofMillis(stepMillis));
+    cluster.advance(ofSeconds(1));
+    cluster.getNode(0).stepWallClock(ofMillis(-stepMillis));
+    cluster.advance(ofSeconds(1));
+    cluster.getNode(1).stepWallClock(ofSeconds(2));
+    cluster.getNode(1).start();
+
+    cluster.assertSafeFor(ofSeconds(1));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS + 3);
+  }
+
   @Test
   void backwardStepDoesNotHideSuspension() {
     var cluster = new ClockSimulation(3, 1).startAll();
