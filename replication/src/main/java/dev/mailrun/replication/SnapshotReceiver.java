@@ -24,6 +24,7 @@ final class SnapshotReceiver {
   private static final class Installation {
     final Group group;
     final int senderId;
+    final long term;
     final long transferId;
     final AppliedState state;
     long nextSequence;
@@ -33,6 +34,7 @@ final class SnapshotReceiver {
     Installation(Group group, int senderId, SnapshotChunk offer) {
       this.group = group;
       this.senderId = senderId;
+      this.term = group.durable.getHardState().term();
       this.transferId = offer.getTransferId();
       this.state = offer.getState();
     }
@@ -162,9 +164,9 @@ final class SnapshotReceiver {
   }
 
   private boolean isOrphan(Installation installation) {
-    RaftNode raft = installation.group.getRaft();
-    int leaderId = raft == null ? 0 : raft.getLeaderId();
-    return context.shuttingDown || (leaderId != 0 && leaderId != installation.senderId);
+    // A deposed sender abandons the transfer without notice, even if it is elected again.
+    return context.shuttingDown
+        || installation.group.durable.getHardState().term() != installation.term;
   }
 
   private void abort(Installation installation) {
