@@ -147,8 +147,11 @@ retention, forced recovery, long steps, zones or large clusters.
 | 1 in 25,000 | After a power loss, two of three nodes had no cluster time | A node was removed 0.4 s after it joined, and a repeat of its application added it again under a new ID in the same round. The phantom member raised the majority of clocks to three | Applications of current members are dropped first. One that is delayed beyond the removal can still add a dead member, which an operator must remove |
 | 1 in 25,000 | A step's result changed | The budget took a deposed leader for the surviving copy, because it skipped the terms of the nodes that it was about to empty | It compares all terms |
 | 1 in 25,000 | No progress | A write failed just before a full disk was freed, the node stopped 2 us into the healthy phase, and nothing restarted it | The end of the fault restarts it |
+| 1 in 20,000 | Log stamps 3 s ahead of true time | An isolated node's wall clock stepped back and was corrected. It kept the correction as a possible suspension, and a peer that restarted with a clock 3 s fast seemed to confirm it | A wall clock that returns to the steady clock clears that lag |
+| 2 in 20,000 | Timeouts 5.2 and 5.3 s late | A leader was deposed during a snapshot transfer and elected again. The receiver, which the majority needed, waited 5 s for the abandoned transfer | It gives up when the term changes |
+| 1 in 20,000 | A group stayed without a leader | The survivors had logged the promotion of a lost learner, so they were two of four voters. The scenario's operator did not ask for a recovery, and `recover` would have counted two of three and refused | Both now cover a pending promotion |
 
-The two disk combinations found no bug. Planted bugs show that the new parts can fail:
+The two disk combinations lost no data. Planted bugs show that the new parts can fail:
 
 | Planted bug | Scenario, first failing seed | Caught as |
 |---|---|---|

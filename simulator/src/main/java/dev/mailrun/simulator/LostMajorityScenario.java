@@ -86,8 +86,9 @@ final class LostMajorityScenario {
     Set<Integer> groupIds = new TreeSet<>();
     for (SimulatedNode node : simulation.cluster.getNodes()) {
       for (ReplicaStatus replica : node.listReplicas()) {
-        if (2 * replica.voters().stream().filter(lostNodeIds::contains).count()
-            >= replica.voters().size()) {
+        if (replica.leaderNodeId() == 0
+            || 2 * replica.voters().stream().filter(lostNodeIds::contains).count()
+                >= replica.voters().size()) {
           groupIds.add(replica.groupId());
         }
       }

@@ -72,6 +72,8 @@ final class GroupRecovery {
         .setTerm(replica.term())
         .setSuspect(replica.suspect())
         .addAllVoterIds(replica.voters())
+        // A promotion counts once it is in the log, and only a majority can commit it.
+        .addAllVoterIds(replica.changePending() ? replica.learners() : List.of())
         .setLastIndex(replica.lastIndex())
         .setCommitIndex(replica.commitIndex())
         .setEndSlot(replica.slots().endSlot())
