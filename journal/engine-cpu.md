@@ -30,7 +30,8 @@ of a retention entry. To find what a redesign could gain at most, the benchmark 
 | A closed run's record in PAYLOADS, and 90 bytes in RUNS | 5.00 | 12.7 | 20.4 |
 | The same with blob files | 5.00 | 12.0 | 17.3 |
 
-An index operation thus costs about 3 µs. None was removed:
+An index operation thus costs about 3 µs. None was removed at first; the second option below was later
+built with a condition ([storage-layout.md](storage-layout.md)).
 
 - **LISTING written once, or with the status as its value,** saves 1 or 2 of a run's 3 operations.
   A filter for a rare status would then scan every entry. Running and completed runs can each be the

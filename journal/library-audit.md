@@ -35,8 +35,9 @@ default settings and a flush after the deletion:
 | 882 MiB | A quarter of the slots | 662 MiB | 0 |
 | 196 MiB | All slots | 196 MiB | 196 MiB |
 
-A large store compacts at once. A small one keeps the space, and reports it as used, until later
-writes cause a compaction. I left that as it is. `DeleteFilesInRange` would free it sooner, but
+A large store compacted at once. A small one kept the space, and reported it as used, until later
+writes caused a compaction. The store now compacts a deleted range of 8 MiB or more itself
+([compaction.md](compaction.md)). `DeleteFilesInRange` would free it sooner, but
 [breaks snapshots](https://github.com/sofastack/sofa-jraft/issues/768), which a transfer may be reading,
 and would remove files before the record that marks the replica as discarded is flushed.
 
@@ -56,6 +57,28 @@ bytecode of the epoll transport. The source of the TLS handler and of the epoll 
 | `setAutoRead(false)` stops reading, and `true` resumes it | The flag is checked before each further read, and setting it requests a read | Holds. Messages that were already decoded still arrive, which `PipelineQueue` bounds |
 | HTTP keep-alive and pipelining | `isKeepAlive` honours `close` and HTTP/1.0's default. The codec pairs responses with requests, skips `100 Continue`, and fails above the pipeline depth | Holds |
 | TCP keepalive detects a dead peer | It has the kernel's timers, two hours by default | Not relied on: peers, clients, workers and HTTP connections have their own timeouts |
+
+### RocksDB's source
+
+The copies that were read are of several releases and none is known to be 11.8.1, so a test on the
+library in use stands beside each assumption that it can show.
+
+| Assumption | In the source | Test |
+|---|---|---|
+| A manual flush cuts all families at one write | `DBImpl::AtomicFlushMemTables` selects the families and switches their memtables after it has stopped writers. Older releases selected them before, and could miss a family that was empty until then. | `killDuringFlushesLeavesEveryPatchUpToOneWrite` |
+| So does a flush for the shared memtable limit | `HandleWriteBufferManagerFlush` selects all families under `atomic_flush` | `killedProcessLeavesAllTablesAtTheSameWriteAndNoLibraryFile` |
+| The files of a flush appear together | `AtomicFlushMemTablesToOutputFiles` writes the manifest only after every family's file | The truncated manifest |
+| `flush` returns when its files are in the manifest | `WaitForFlushMemTables`. A comment there describes an earlier mix-up of the families' memtable numbers. The family with the lowest number would still wait long enough, and all finish together. | None of its own |
+| Every block is verified when it is read from a file | `BlockFetcher::ProcessTrailerIfPresent`, under `verify_checksums`. Cached blocks and memtables are not verified again. | `damagedValueIsCorruptionInEveryKindOfRead` |
+| A failed compaction fails later writes | Compaction errors go to `ErrorHandler::SetBGError` | `CorruptStoreTest`, when a compaction finds the block first |
+| Merging concatenates in order | `StringAppendOperator::Merge`. **Without a base value it returns the operand as the value,** so each part is marked as a patch or not. | `patchOfAnotherValueIsCorruption`, `StateStoreContract` |
+| Batch tags 4, 5 and 6 are a delete, a put and a merge in a family | `dbformat.h` | `StateStoreContract` |
+| Iterators of several families show one state | The contract of `DB::NewIterators` | `StateStoreContract`, only with a snapshot |
+| `fill_cache` also governs index and filter blocks | The block-based table reader checks it for every block type, so those blocks are kept outside the cache | None |
+| Strict write-back waits for earlier ranges | `PosixWritableFile::RangeSync` adds `SYNC_FILE_RANGE_WAIT_BEFORE`; durability still comes from the final sync | None |
+
+The store ingests no files. A snapshot is written in ordinary batches, so the rules for ingestion do
+not apply.
 
 ## Read without a finding
 

@@ -1,5 +1,8 @@
 # RocksDB tuning
 
+This is the first round. [compaction.md](compaction.md) replaced its levels, block size and cache
+settings, after measuring with the flushes of a real node.
+
 ## Problem
 
 Every replica reads and rewrites a run record for each send, so the store was expected to be the

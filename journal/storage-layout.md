@@ -14,9 +14,9 @@ per table. REPLICAS, which holds each replica's applied index, has no slot.
 
 | Column family | Table | Rest of the key |
 |---|---|---|
-| Records | RUNS | run ID |
-| Records | OVERFLOW | length-prefixed run ID, kind, number or name |
-| Payloads | PAYLOADS | the same |
+| Runs | RUNS | run ID |
+| Runs | OVERFLOW | length-prefixed run ID, kind, number or name |
+| Runs | PAYLOADS | the same |
 | Indexes | TIMERS, OUTBOX, RETENTION | empty workflow, due time, run ID |
 | Indexes | RUNNABLE, PARKED | workflow, due time, run ID |
 | Indexes | LISTING | status, workflow, start time, run ID |
@@ -29,7 +29,31 @@ per table. REPLICAS, which holds each replica's applied index, has no slot.
    42.0 for option 3, within the noise of that round (rocksdb-tuning.md). But a run with large
    payloads would have them rewritten whenever its neighbours' records are compacted, and timer
    tombstones would wait for the compaction of gigabytes of records.
-3. **Three, by access pattern.** Chosen for those two reasons. Neither was measured.
+3. **Three, by access pattern:** records, payloads and indexes. Chosen first, for those two reasons.
+   Neither was measured.
+4. **One for the indexes, and eight for the runs, by slot.** The current layout, which bounds the size
+   of a compaction ([compaction.md](compaction.md)). Payloads need no family of their own: the table's ID
+   comes first in a key, so they are a separate key range.
+
+## Timer entries that stay
+
+Two of a send's three writes deleted the timer entry of one wait and added that of the next.
+[engine-cpu.md](engine-cpu.md) rejected keeping the old entry: if it falls due first, it costs a read,
+a command and a write, several times the saving. That risk depends on how much of the next wait the
+entry covers, so it now stays only if it covers three quarters (`4b39e30`). A day for payment and then
+a week for customs moves the entry as before. A series of equal timeouts moves it once per quarter of
+the timeout. An entry of an absolute deadline never stays, because a million runs may share it, and
+their useless commands would delay real timeouts.
+
+| Per send and replica, replay of 5 million runs | Keys | Write | Flush | Compaction |
+|---|---|---|---|---|
+| Always moved | 4.66 | 4.8 µs | 4.6 µs | 16.9 µs |
+| Kept | 3.33 | 3.6 µs | 3.7 µs | 15.4 µs |
+
+The benchmark is the best case: its waits all have one timeout of an hour, and end within minutes. The
+loss is largest when equal waits usually time out after an early event: one more command each. That case
+was not measured, and the fraction was chosen by estimate. The remaining index writes are a run's first
+and last timer change, its listing entry and its retention entry.
 
 ## Atomicity without RocksDB's log
 

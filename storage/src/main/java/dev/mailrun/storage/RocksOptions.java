@@ -24,7 +24,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB's configuration (journal/rocksdb-tuning.md), and the owner of its native objects. */
+/** RocksDB's configuration (journal/compaction.md), and the owner of its native objects. */
 final class RocksOptions implements AutoCloseable {
   private static final long WRITEBACK_BYTES = 256 << 10;
   private static final int BLOCK_BYTES = 8 << 10;

@@ -23,7 +23,7 @@ import java.util.SplittableRandom;
 /**
  * Measures CPU time and disk use per shipment send and its commit, on RocksDB with cold runs. A
  * completed run is replaced by a new one. Flushes and log time follow a node that stores 8,500
- * sends a second, and compaction finishes before the next sends. See journal/rocksdb-tuning.md.
+ * sends a second, and compaction finishes before the next sends. See journal/compaction.md.
  *
  * <p>Arguments: a new directory, the live run count, the send count, the payload bytes, and the
  * percentage of a payload that is compressible.
