@@ -62,13 +62,13 @@ class TimerServiceTest {
 
   @Test
   void newLeaderRecordsOverdueTimeoutsWithinFiveSecondsDespiteSlowCommits() {
-    worker.openWaits(2_000, deadline);
+    worker.openWaits(2_200, deadline);
     harness.advanceMillis(deadline - harness.getTime() - 1);
     harness.setCommitDelayMillis(200);
 
     harness.reelect();
 
-    assertThat(worker.takeTasksAfter(5_000)).hasSize(2_000);
+    assertThat(worker.takeTasksAfter(5_000)).hasSize(2_200);
   }
 
   @Test
