@@ -28,15 +28,33 @@ The second and third were derived from profiles and the code; their gains were n
 Three nodes of two cores, each with all of 5M live runs, under 10,000 sends/s. That is one node's
 share of Zefra's load. The disk and the workers' cores were shared with builds. One run each.
 
-| Event | e84a1d4 | Ack p99 of the median second meanwhile |
-|---|---|---|
-| Down for 85 s, then ready | 60 s, with no snapshot | About 40 ms |
-| Empty disk, 1.5 GB to refill | 55 s | About 45 ms |
+| Time until ready | e84a1d4 | 9d445a8 | Ack p99 of the median second meanwhile, 9d445a8 |
+|---|---|---|---|
+| Down for 85 s | 60 s, with no snapshot | 45 s, with no snapshot | 28 ms |
+| Empty disk, about 1.5 GB to refill | 55 s | 47 s | 32 ms |
 
-No send was refused. The second after each kill had a p99 of 320 to 630 ms, for the failover.
+The store also changed between the two commits. No send was refused. The original failure was on
+twelve overloaded VMs, and these runs do not repeat that.
 
-During the refill the receiver's two cores were full: compaction 65% of a core, flushes 29%, store
+During the first refill the receiver's two cores were full: compaction 65% of a core, flushes 29%, store
 writes 31%. More chunks in flight would therefore gain nothing, and I did not build them.
+
+## Catching up two groups at a time: no gain
+
+A follower that has caught up stores checkpoints, which costs about a third of executing. If groups
+catch up in turn instead of together, fewer of them execute the live traffic. A model predicted 18%
+less time on this machine, and 45% on one with little spare CPU. It was built in 4498e8a.
+
+The first run took 40 s against 60 s, but the store had changed in between. Two clusters of one commit
+then ran side by side, with 1.5M runs and a node down for 85 s, three times:
+
+| | Ready after, s |
+|---|---|
+| Two lagging groups at a time | 39; 49; 47 |
+| All at once | 35; 48; 50 |
+
+It was removed in 9d445a8. A slower machine was not tried. Its first version also deferred groups
+during the start-up replay, which kept the node's ports closed for 30 s.
 
 ## Not built
 
@@ -47,6 +65,9 @@ writes 31%. More chunks in flight would therefore gain nothing, and I did not bu
 - **Spilling a follower's backlog to disk**, so that it keeps acknowledging. Until it has caught up,
   a follower takes entries only as fast as it applies them, so it cannot replace a second failed
   replica at once.
+- **A hand-over at syncs of 200 ms** instead of 1 s. A leader whose syncs took 400 ms delayed timeouts
+  in a storm, but the cause was the pacer's quota. The preferred replica would also ask for its
+  groups again every few seconds.
 
 ## A nearly full disk
 

@@ -33,8 +33,8 @@ observation carries a digest of the results so far, and that must match the hist
   nodes under full load are a known miss.
 - **`CorruptStoreTest` raced with a compaction.** It required the node to become ready and to halt
   on a read, but a compaction often found the corrupt block first, and the node rightly halted. It now
-  accepts either. The same review confirmed the race, and found one loss: no test now proves that
-  a read by itself halts the node.
+  accepts either. The same review confirmed the race, and found one loss: no test proved that
+  a read by itself halts the node. A separate test now corrupts a block after compactions have ended.
 
 - **The recorder measured its own cold start.** Against warm servers, its 8 cores were 90 to 98% busy
   for the first 10 to 25 s, while it compiled its code and opened its TLS connections. Sends took up

@@ -85,6 +85,22 @@ handlers within 1.35 s; 8770083 had taken up to 9 s on the same machines. The lo
 3 s outage, fell from 23 to 9.8 s. Four VMs replayed their logs in 0.4 to 0.8 s, and the two slowest
 in 3.9 s.
 
+Three nodes of one core on an idle machine, without TLS, gave these figures on 7b7a060
+(`verify faults --faults kill-all --scale 0.5`, two runs). Both passed every limit, including the
+cold start. A third run, and all three of 8770083, exceeded the 100 s that I had allowed for a run
+that takes 97 s, so this is no comparison.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| From the kill to the last open port, s | 2.6 | 2.6 |
+| From there to the last overdue decision, s | 0.65 | 0.41 |
+| Decision p99 outside the fault, ms | 8 | 9 |
+
+**A node with 5M runs**, under 10,000 sends/s, was ready after 5.2 and 5.7 s but led only after 10.3 and
+12.3 s. It waited for three stable seconds, and then executed a group's log for two more before it
+asked for that group. The two waits now overlap (a3a0ed1). On 9d445a8, which has other changes too,
+it led after 6.5 to 8.0 s.
+
 ## What went wrong
 
 - I expected the length of the log to be the cause, and had designed around RocksDB's log before I
