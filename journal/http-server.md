@@ -49,7 +49,7 @@ load, the loop had 44% of the samples, the C2 compiler 18%, store reads 12%, flu
 11%, store writes 8% and the log 6%. HTTP was about a fifth of the loop: 5% for decoding and
 dispatch, up to 4% for `recv`, and 12% for responses, of which the `send` system call was four fifths.
 
-Nothing was changed. A hand-written codec could save at most 3% of a node. Inline payloads looked
+[http-load.md](http-load.md) has the later work on twelve nodes. A hand-written codec could save at most 3% of a node. Inline payloads looked
 better in a first run, whose baseline was disturbed by other load, and gained nothing when repeated.
 
 ## Bounding TLS handshakes

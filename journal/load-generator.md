@@ -34,3 +34,17 @@ Measured once each on 4 cores, with 200,000 runs, against a throwaway stub that 
 The wrong guess was that 8 s would be enough warm-up. In an open loop, the queue that forms in the
 first seconds drains only at the spare capacity, and it reached into the measured phase in both
 runs. With HTTP it had not drained after 14 s. How much of that was the stub was not separated.
+
+## HTTP
+
+A connection carries one request at a time, so the connection limit turns the open loop into a closed
+one once the rate times the latency reaches it. The report could not tell that queue from a slow cluster.
+It now counts `queuedForConnection`, and the default limit went from 2,048 to 8,192 for each process.
+
+Runs on twelve nodes had up to 34 unknown attempts without any fault. The timeout of 20 s counted from a
+connection's last response, so it could expire just after a request on a long-idle connection. With a
+timeout that a write restarts, nine later runs had none.
+
+On loopback, a send costs the generator 50 to 53 µs. On VMs that are joined by tunnels, 3,000 sends/s
+cost a generator's machine about 1.5 cores, of which the tunnel took 1.1. Ten machines therefore
+generate the 40,000.
