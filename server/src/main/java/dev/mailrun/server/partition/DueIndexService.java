@@ -14,7 +14,7 @@ abstract class DueIndexService implements Leadership.Service {
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /** A command takes about this many turns from the load of its run to its result. */
-  private static final int TURNS_IN_FLIGHT = 4;
+  static final int TURNS_IN_FLIGHT = 4;
 
   final Leadership leadership;
   private final Table table;
@@ -36,6 +36,11 @@ abstract class DueIndexService implements Leadership.Service {
   /** Returns how many runs this turn may start, which is at least 1. */
   abstract int getRunsPerTurn();
 
+  /** Returns how many runs may be between their load and their result. */
+  int getMaxInFlight(int runsPerTurn) {
+    return TURNS_IN_FLIGHT * runsPerTurn;
+  }
+
   /** Ends the handling of a run. */
   interface Completion {
     void complete(boolean succeeded);
@@ -52,7 +57,7 @@ abstract class DueIndexService implements Leadership.Service {
   public final void poll() {
     long now = leadership.getTime();
     int budget = getRunsPerTurn();
-    int maxInFlight = TURNS_IN_FLIGHT * budget;
+    int maxInFlight = getMaxInFlight(budget);
     while (runIdsInFlight.size() < maxInFlight && queue.hasDueRun(now)) {
       if (budget-- == 0) {
         leadership.getContext().turns().requestTurn();

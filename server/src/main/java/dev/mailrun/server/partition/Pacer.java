@@ -31,6 +31,7 @@ public final class Pacer {
   private double quota = INITIAL_QUOTA;
   private double baselineNanos = MIN_BASELINE_NANOS;
   private boolean quotaExhausted;
+  private double latencyNanos;
   private long periodStartNanos;
   private long latencySumNanos;
   private int entryCount;
@@ -43,6 +44,11 @@ public final class Pacer {
   /** Returns the number of runs that one kind of background work may start per turn. */
   public int getQuota() {
     return (int) Math.round(quota);
+  }
+
+  /** Returns the mean time from proposing an entry to applying it, in the last period. */
+  long getLatencyNanos() {
+    return (long) latencyNanos;
   }
 
   /** Notes that due work waits for quota. Only then does it grow, so a storm starts slowly. */
@@ -62,10 +68,10 @@ public final class Pacer {
   }
 
   private void endPeriod(long elapsedNanos) {
-    double latencyNanos = (double) latencySumNanos / entryCount;
+    latencyNanos = (double) latencySumNanos / entryCount;
     double lowestQuota =
         Math.clamp(GUARANTEED_SHARE * liveCommandCount / entryCount, MIN_QUOTA, MAX_QUOTA);
-    quota = Math.clamp(computeQuota(latencyNanos), lowestQuota, MAX_QUOTA);
+    quota = Math.clamp(computeQuota(), lowestQuota, MAX_QUOTA);
     if (!quotaExhausted || quota <= lowestQuota || latencyNanos < baselineNanos) {
       double weight = Math.min(1, (double) elapsedNanos / BASELINE_TIME_CONSTANT_NANOS);
       baselineNanos += weight * (Math.max(latencyNanos, MIN_BASELINE_NANOS) - baselineNanos);
@@ -76,7 +82,7 @@ public final class Pacer {
     entryCount = 0;
   }
 
-  private double computeQuota(double latencyNanos) {
+  private double computeQuota() {
     if (latencyNanos - baselineNanos > MAX_ADDED_LATENCY_NANOS) {
       return quota * SHRINK_FACTOR;
     }

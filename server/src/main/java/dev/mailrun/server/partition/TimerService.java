@@ -1,5 +1,7 @@
 package dev.mailrun.server.partition;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -18,6 +20,8 @@ final class TimerService extends DueIndexService {
   private static final long DECISION_RESOLUTION_MILLIS = 10;
 
   private static final int MAX_DECISION_TIMES = 4_096;
+  private static final long TYPICAL_TURN_NANOS = MILLISECONDS.toNanos(4);
+  private static final int MAX_IN_FLIGHT = 2_048;
 
   /** From log time to the latest bound of true time when this leader first applied it. */
   private final NavigableMap<Long, Long> decisionTimes = new TreeMap<>();
@@ -36,6 +40,16 @@ final class TimerService extends DueIndexService {
   @Override
   int getRunsPerTurn() {
     return leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota();
+  }
+
+  /**
+   * While the disk or the network is slow, a commit takes many turns and the CPU is idle. The limit
+   * then grows with the latency, so that the rate of timeouts does not fall.
+   */
+  @Override
+  int getMaxInFlight(int runsPerTurn) {
+    long turnCount = leadership.getPacer().getLatencyNanos() / TYPICAL_TURN_NANOS;
+    return (int) Math.min(Math.max(turnCount, TURNS_IN_FLIGHT) * runsPerTurn, MAX_IN_FLIGHT);
   }
 
   @Override

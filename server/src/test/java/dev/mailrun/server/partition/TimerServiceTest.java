@@ -71,6 +71,17 @@ class TimerServiceTest {
     assertThat(worker.takeTasksAfter(5_000)).hasSize(2_200);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {400, 800})
+  void suddenlySlowDiskDoesNotThrottleTimeouts(long commitDelayMillis) {
+    worker.openWaits(1_500, deadline);
+    harness.advanceMillis(deadline - harness.getTime() - 1);
+
+    harness.setCommitDelayMillis(commitDelayMillis);
+
+    assertThat(worker.takeTasksAfter(3_000)).hasSize(1_500);
+  }
+
   @Test
   void liveEventOvertakesTheStorm() {
     worker.openWaits(STORM_SIZE, deadline);
