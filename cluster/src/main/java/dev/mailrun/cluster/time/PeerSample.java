@@ -35,6 +35,10 @@ record PeerSample(
     return steadyOffset.widen(OffsetRange.getMaxDrift(now - receiveTime));
   }
 
+  OffsetRange getWallOffset(long now) {
+    return wallOffset.widen(OffsetRange.getMaxDrift(now - receiveTime));
+  }
+
   boolean hasSynchronized() {
     return status != ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
   }
@@ -47,10 +51,10 @@ record PeerSample(
         || !previousVote.overlaps(steadyOffset)) {
       return this;
     }
+    OffsetRange previousWall = previous.getWallOffset(receiveTime);
+    boolean sameWall = !wallStepped && !previous.wallStepped && previousWall.overlaps(wallOffset);
     return new PeerSample(
-        receiveTime,
-        steadyOffset.intersect(previousVote),
-        wallOffset,
+        receiveTime, steadyOffset.intersect(previousVote), sameWall ? wallOffset.intersect(previousWall) : wallOffset,
         possibleOffsets,
         wallStepped,
         status);

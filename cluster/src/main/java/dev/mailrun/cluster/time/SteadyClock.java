@@ -183,7 +183,12 @@ final class SteadyClock {
   void adopt(PeerSample peer) {
     if (!peer.possibleOffsets().contains(offset)) {
       // Only the request can have waited for a connection, so the lower bound is the tight one.
-      offset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
+      long peerOffset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
+      // The peer's time may come from a fast wall clock. After a suspension this node's wall clock
+      // is a second opinion, and the earlier of the two is not ahead of true time.
+      long wall = wallOffset.lower();
+      boolean wallIsBound = wall > offset && peerOffset - wall < settings.maxSkew().toNanos();
+      offset = wallIsBound ? Math.min(peerOffset, wall) : peerOffset;
     }
   }
 

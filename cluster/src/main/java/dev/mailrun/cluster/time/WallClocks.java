@@ -21,7 +21,7 @@ final class WallClocks {
         SteadyClock.isStep(ownOffset - steadyClock.getOffset()));
     for (PeerSample sample : samples) {
       add(
-          sample.wallOffset().widen(OffsetRange.getMaxDrift(now - sample.receiveTime())),
+          sample.getWallOffset(now),
           sample.wallStepped());
     }
   }

@@ -21,6 +21,13 @@ class PeerSampleTest {
   }
 
   @Test
+  void slowReplyKeepsTheWallClockBoundsOfAFasterOne() {
+    OffsetRange range = slowSample.narrow(createSample(1, CLOCK_STATUS_SYNCHRONIZED)).wallOffset();
+
+    assertThat(range.upper() - range.lower()).isLessThan(5 * NANOS_PER_MILLI);
+  }
+
+  @Test
   void boundsOfAnInterruptedClockAreNotKept() {
     assertThat(slowSample.narrow(createSample(1, CLOCK_STATUS_INTERRUPTED))).isEqualTo(slowSample);
   }

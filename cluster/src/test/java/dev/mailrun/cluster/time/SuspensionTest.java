@@ -100,6 +100,18 @@ class SuspensionTest {
   }
 
   @Test
+  void resumedNodeDoesNotTakeTheTimeOfPeerWithFastClock() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(1).stepWallClock(ofMillis(300));
+    cluster.getNode(0).start();
+    cluster.getNode(1).start();
+    cluster.advance(ofSeconds(2));
+    cluster.getNode(0).suspend(ofMillis(1_200));
+
+    cluster.assertLagCoveredFor(ofSeconds(5));
+  }
+
+  @Test
   void backwardStepDoesNotHideSuspension() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.getNode(0).suspend(ofMillis(60));
