@@ -150,8 +150,11 @@ retention, forced recovery, long steps, zones or large clusters.
 | 1 in 20,000 | Log stamps 3 s ahead of true time | An isolated node's wall clock stepped back and was corrected. It kept the correction as a possible suspension, and a peer that restarted with a clock 3 s fast seemed to confirm it | A wall clock that returns to the steady clock clears that lag |
 | 2 in 20,000 | Timeouts 5.2 and 5.3 s late | A leader was deposed during a snapshot transfer and elected again. The receiver, which the majority needed, waited 5 s for the abandoned transfer | It gives up when the term changes |
 | 1 in 20,000 | A group stayed without a leader | The survivors had logged the promotion of a lost learner, so they were two of four voters. The scenario's operator did not ask for a recovery, and `recover` would have counted two of three and refused | Both now cover a pending promotion |
+| 1 in 20,000 | A run expired 143 ms early | Two nodes started cold, one of them 0.3 s fast. The other was suspended, took the fast one's time, and together they outvoted the third | A resumed node goes no further than its own wall clock, if the two agree within the skew |
+| 1 in 20,000 | A deadline moved by 119 ms with one wrong clock | A reply held back by a partition widened the peer's wall clock bounds, but not its steady clock bounds, which looked like a possible lag | Both keep the bounds of a faster reply |
+| 2 in 20,000 | Acknowledged sends were lost in a rollback | The witness lost power while a slow write from an earlier fault still stalled its disk, so it had stored no position. That is a rollback without a witness | The witness keeps its power in that case, and docs/replication.md names the write time |
 
-The two disk combinations lost no data. Planted bugs show that the new parts can fail:
+The two disk combinations lost no data outside the undetectable faults. Planted bugs show that the new parts can fail:
 
 | Planted bug | Scenario, first failing seed | Caught as |
 |---|---|---|

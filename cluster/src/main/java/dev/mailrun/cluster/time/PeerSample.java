@@ -54,7 +54,9 @@ record PeerSample(
     OffsetRange previousWall = previous.getWallOffset(receiveTime);
     boolean sameWall = !wallStepped && !previous.wallStepped && previousWall.overlaps(wallOffset);
     return new PeerSample(
-        receiveTime, steadyOffset.intersect(previousVote), sameWall ? wallOffset.intersect(previousWall) : wallOffset,
+        receiveTime,
+        steadyOffset.intersect(previousVote),
+        sameWall ? wallOffset.intersect(previousWall) : wallOffset,
         possibleOffsets,
         wallStepped,
         status);

@@ -20,9 +20,7 @@ final class WallClocks {
         new OffsetRange(ownOffset, ownOffset).widen(SteadyClock.READING_ERROR_NANOS),
         SteadyClock.isStep(ownOffset - steadyClock.getOffset()));
     for (PeerSample sample : samples) {
-      add(
-          sample.getWallOffset(now),
-          sample.wallStepped());
+      add(sample.getWallOffset(now), sample.wallStepped());
     }
   }
 

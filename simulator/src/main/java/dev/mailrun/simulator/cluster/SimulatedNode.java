@@ -46,6 +46,7 @@ public final class SimulatedNode {
   private long startNanos;
   private int lastNodeId;
   private int startCount;
+  private long slowWriteEndNanos;
   private long earlierCommandCount;
 
   SimulatedNode(
@@ -132,7 +133,16 @@ public final class SimulatedNode {
 
   /** Delays every write; null restores the healthy latency. */
   public void setSlowDiskLatency(@Nullable Latency latency) {
+    if (slowDiskLatency != null) {
+      slowWriteEndNanos =
+          Math.max(slowWriteEndNanos, scheduler.getNowNanos() + slowDiskLatency.maxNanos());
+    }
     slowDiskLatency = latency;
+  }
+
+  /** Returns whether a slow write may have been in progress during the last {@code period}. */
+  public boolean hadSlowWrite(Duration period) {
+    return hasSlowDisk() || scheduler.getNowNanos() - period.toNanos() < slowWriteEndNanos;
   }
 
   public boolean hasSlowDisk() {

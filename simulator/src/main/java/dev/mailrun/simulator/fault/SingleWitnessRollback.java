@@ -69,7 +69,8 @@ final class SingleWitnessRollback {
   private void rollBack(SimulatedNode victim, SimulatedNode witness) {
     FaultKind kind = random.nextInt(4) == 0 ? FaultKind.CORRUPT_FILE : FaultKind.RESTORED_VOLUME;
     Runnable restartVictim = faults.inject(kind, victim);
-    if (random.nextBoolean()) {
+    // A witness whose disk was stalled has the position only in memory.
+    if (random.nextBoolean() && !witness.hadSlowWrite(PUBLICATION_TIME)) {
       witness.losePower();
       witness.start();
     }
