@@ -90,9 +90,48 @@ to 40% of a core.
 
 One node had no idle time, lagged as a follower, and had a mean ack latency of 670 ms beside 14 to 42
 on the others. The cluster's p99 per second was 400 to 1,600 ms. **Killing that node** brought it to 50
-to 330 ms. So the controller now moves leaderships away from a node whose commit latency stays at twice
-the median. CPU use was rejected as the signal, because low-priority compaction fills the idle time of
+to 330 ms. So the controller now moves leaderships away from a node whose commit latency stays at
+three times the median. CPU use was rejected as the signal, because low-priority compaction fills the idle time of
 healthy nodes too. Moving replicas was rejected because a snapshot costs the slow node more CPU first.
+
+The first version used twice the median. While the runs were being loaded in a closed loop, the queue
+formed on each node in turn, and the load began with 2 to 6 leaderships on a node. With three times, it
+began with 2 to 5. No later set of VMs had a node as slow as that one, so the gain is not measured.
+
+### Purges, cold reads and the heap
+
+After [the store's changes](compaction.md), 1b043e1 had a p99 per second of 30 to 130 ms until the
+purges began, and then 60 to 730. Three causes were fixed together (dde52f5, 4a676f7). Afterwards it
+was 35 to 120 ms in most seconds with purges, with one run each on the same VMs.
+
+| Cause | Evidence before | After |
+|---|---|---|
+| The retention index was scanned in every turn, with one seek for each entry | 7 to 17% of a core | Under 2% on most nodes, with a horizon of 6 s |
+| One thread waited for every page-cache miss in turn | Nodes with 400 to 640 disk reads a second had 8 to 37% of their sends above 50 ms, and the others under 5% | Up to four threads. Not isolated: the later run had at most 170 reads a second. |
+| The collector resized its generations onto untouched memory | Pauses of 57 to 140 ms after each resize, and about 10 otherwise | Medians of 7 to 21 ms, at most 33 outside storms |
+
+With fixed sizes, huge pages and pre-touching on six of the nodes made no difference.
+
+### Compaction, which still sets the tail
+
+Each node alternated its compaction thread between two scheduling policies every 2 s, for 80 s. The
+figures are means over the twelve nodes, and latency is measured at the leader.
+
+| Intervals | Share of the time | Steal, % of a core | Mean ack, ms | Sends above 50 ms |
+|---|---|---|---|---|
+| Without compaction | 66% | 5 | 14.6 | 0.4% |
+| Compaction at nice 19 | 16% | 16 | 23.8 | 5.4% |
+| Compaction under `SCHED_IDLE` | 18% | 13 | 19.5 | 3.6% |
+
+Steal rises as soon as both vCPUs are busy, and no priority inside the VM helps against that. These
+were tried and not kept:
+
+- **`SCHED_IDLE`** had fewer slow sends on seven nodes and more on five.
+- **A cap of 20% of a core**, set with a cgroup to predict the gain of a rate limiter. The median p99
+  per second went from 58 to 54 ms. Compaction needed more than that, so level 0 grew and cold reads
+  rose to 35% of a core.
+- **A linger of 5 ms** on six nodes saved no visible CPU.
+- **`glibc.malloc.hugetlb=1`** on two nodes put only 20 MB into huge pages.
 
 ### The generator
 
