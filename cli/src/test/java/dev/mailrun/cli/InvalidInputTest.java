@@ -141,6 +141,8 @@ class InvalidInputTest {
     TestCluster.waitUntil(
         "the payload is stored",
         () -> cluster.getHttp(0).request("POST", target, payload).status() == 202);
+    // A listing waits for a checkpoint, after which each read loads its own copy of the payload.
+    assertThat(cluster.getHttp(0).get("/v1/runs").status()).isEqualTo(200);
     byte[] requests =
         "GET /v1/runs/download/events/1/payload HTTP/1.1\r\n\r\n".repeat(20).getBytes(US_ASCII);
     for (int index = 0; index < 300; index++) {

@@ -65,7 +65,7 @@ public final class Leadership {
     this.term = term;
     this.startNanos = owner.getContext().loop().getNanoTime();
     this.proposer = new Proposer(owner.getContext(), replica, engine);
-    this.reader = new PartitionReader(this);
+    this.reader = new PartitionReader(this, owner.getQueryLimiter());
   }
 
   public PartitionContext getContext() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers linearizable queries on the leader. Every callback runs exactly once. */
@@ -22,12 +24,14 @@ public final class PartitionReader {
   private static final QueryResult NOT_LEADER = Results.toQueryResult(NodeResults.NOT_LEADER);
 
   private final Leadership leadership;
+  private final QueryLimiter limiter;
   private final Map<String, List<CloseWatcher>> watchersByRunId = new LinkedHashMap<>();
   private List<Runnable> awaitingCheckpointStart = new ArrayList<>();
   private List<Runnable> awaitingCheckpointStored = new ArrayList<>();
 
-  PartitionReader(Leadership leadership) {
+  PartitionReader(Leadership leadership, QueryLimiter limiter) {
     this.leadership = leadership;
+    this.limiter = limiter;
   }
 
   /** Executes a valid query. */
@@ -99,14 +103,21 @@ public final class PartitionReader {
       action.run();
       return;
     }
-    PartitionContext context = leadership.getContext();
-    context
-        .scanExecutor()
-        .execute(
-            () -> {
-              prefetch.readItems(context.store());
-              context.loop().execute(() -> prefetch.runWithItems(action));
-            });
+    scanStore(
+        store -> {
+          prefetch.readItems(store);
+          return prefetch;
+        },
+        loaded -> loaded.runWithItems(action));
+  }
+
+  private <T> void scanStore(Function<KeyValueReader, T> scan, Consumer<T> callback) {
+    Consumer<T> onResult =
+        result -> {
+          limiter.release();
+          callback.accept(result);
+        };
+    limiter.acquire(() -> leadership.getContext().scanStore(scan, onResult));
   }
 
   private void answerQuery(
@@ -145,12 +156,10 @@ public final class PartitionReader {
       return;
     }
     SlotRange slots = leadership.getReplica().getSlots();
-    leadership
-        .getContext()
-        .scanStore(
-            store -> Listings.list(store, slots, query),
-            // A former leader's slots may have been cleared during the scan.
-            result -> callback.accept(leadership.isActive() ? result : NOT_LEADER));
+    scanStore(
+        store -> Listings.list(store, slots, query),
+        // A former leader's slots may have been cleared during the scan.
+        result -> callback.accept(leadership.isActive() ? result : NOT_LEADER));
   }
 
   void onRunClosed(String runId) {

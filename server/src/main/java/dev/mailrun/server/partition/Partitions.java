@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Partitions implements StateMachine.Factory {
   private final PartitionContext context;
   private final RunLoader loader;
+  private final QueryLimiter queryLimiter = new QueryLimiter();
   private final Pacer pacer;
   private final long cacheBytes;
   private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
@@ -109,6 +110,10 @@ public final class Partitions implements StateMachine.Factory {
 
   Pacer getPacer() {
     return pacer;
+  }
+
+  QueryLimiter getQueryLimiter() {
+    return queryLimiter;
   }
 
   RunLoader getLoader() {
