@@ -62,10 +62,12 @@ cores, so delays are upper bounds. "Answers" means every check but the time limi
 | L7 | 45900df | One round of L6, to look for disk stalls with an `fdatasync` probe | 12,057 | Clean | Passed. Neither the stall nor a slow `fdatasync` occurred |
 | L8 | 933df19 | Scale 0.5, all 17 faults, seed 1 | 309,100 | Clean | **Failed** 4,766 checks. Stalls of up to 19 s, 7 s after a restart |
 | L9 | 79bf9f1 | As L8 | 310,251 | Clean | **Failed** 3 checks: decisions of 1.2 to 1.4 s against 1 s, just over 5 s after all nodes had returned. P7 and failover passed. Sends resumed 0.2 to 0.3 s after a kill, and about 0.9 s after one of two returned |
+| L10 | de846e7 | Scale 0.15, all 17 faults, seed 1; load average about 36 | 72,286 | Clean | **Failed** 31 checks of P7: after all workers had been down, handlers ran up to 7.6 s after the new workers were started. The first cases ran after 5.1 s |
+| L11 | 1b043e1 | As L8, on an otherwise idle machine of 8 virtual cores, without the exemption of the start | 327,536 | Clean | **Failed** 1 check of P7: the same case, 5.16 s. The machine was 90 to 98% busy. The cold start passed |
 
 L5 started 6,500 races a second. 542,000 of 762,000 (about 4,600 a second) were within 5 ms of the
-deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so
-5,000 a second was not shown over a whole run.
+deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so L5 did not show
+5,000 a second. M7 and M10 do.
 
 ## Runs on separate machines
 
@@ -98,6 +100,39 @@ Outside faults, the decision's p99 was 43 ms and the handler's 415 ms. The repor
 violations per promise. All 32 listed ones lie in the outage or within 12 s after a restart of all
 nodes, including a further stall of 6 s that began 6 s after one. The others were not attributed.
 
+### Second series
+
+A second model that had written none of the engine listed the promises again. The checker did not
+judge parking, continue-as-new, step retries, a handler that catches its suspension, sends without a
+reference ID, acknowledged dead letters, the size limits, or the 3 s for a frozen worker. All were
+added, and none found a bug.
+
+There were six servers, and the same recorder. A small process on each server kept its clock on the
+recorder's and reported the node's state, and the fault log was derived from those reports. In M8,
+5,262 of 5,264 measured offsets were within 1.5 ms; the other two were 6 and 15 ms, each just after a
+process had started. Two impaired nodes count as a lost majority for all runs, although only some
+partitions have replicas on both. That is lenient for the other partitions.
+
+| Run | Commit | Load and faults | Runs | Answers | Time limits |
+|---|---|---|---|---|---|
+| M3 | 8770083 | Default load, 250 s, 7 faults and a joining node | 208,810 | Clean | **Failed** 845 checks. Timeouts came 9 s after five of six nodes had returned, and 4.3 s late in a storm on a node that had restarted 36 s earlier |
+| M4 | Servers as M3 | Default load, 70 s, no fault | 59,324 | Clean | **Failed** 420 checks of sends; the listed ones were in the first second |
+| M5 | Servers as M3 | 6,500 races a second, 75 s, no fault | 487,502 | Clean | **Failed** 4,700 checks of sends; the listed ones were in the first 3 s. 5,417 races a second were within 5 ms |
+| M6 | A draft of 0b08132 and 640b7ee | Default load, 185 s, three power losses of all nodes | About 144,000 | Clean | Passed: decisions 0.8 s, handlers 1.4 s |
+| M7 | As M6 | 7,500 races a second, 130 s, 4 faults | 900,002 | Clean | Passed. 5,947 a second were within 5 ms, and the event won 22% |
+| M8 | 1b043e1 | Default load, 30 min, 48 faults | 1,537,858 | Clean | **Failed** 184 checks of P7, all while one disk was slow: up to 10.9 s |
+| M9 | 9d445a8 | `mailrun bench` at 20,000 sends/s and a tenth of the default load; a kill and a power loss | 1,007,239 | Clean | Passed: the longest acknowledgement took 1.3 s. After the kill, the other five nodes refused up to 15% of the benchmark's sends as overloaded, for 7 s |
+| M10 | 9d445a8 | 7,500 races a second, 150 s, 4 faults from 60 s on | 1,050,002 | Clean | Passed. 6,554 a second were within 5 ms, and the event won 29% |
+| M11 | 8b0022a | Default load, 125 s, two slow disks, each through a storm | 97,450 | Clean | Passed: handlers 2.8 s |
+
+Runs from M6 on have a ramp-up of 10 to 30 s. The load, schedule and limits of M8 were fixed before
+it started. The load is M2's plus the new scenarios, and kept the servers 60 to 75% busy on average.
+
+M8 also reported 4,879 runs as not read back. A recording on the same cluster had been stopped before
+its first fault, because the schedule had not started, and the new workers finished its open runs.
+The trace has exactly 4,879 run IDs with that recording's prefix. `verify record` therefore needs a
+cluster without open runs of an earlier recording.
+
 ## Bugs found
 
 None gave a wrong answer.
@@ -105,8 +140,11 @@ None gave a wrong answer.
 | Symptom | Cause | Fix | Checked again |
 |---|---|---|---|
 | Timeouts 15 to 22 s after all nodes returned (L2, M1) | A restart applied up to 64 MiB of log again, on a cold JVM | 0a05990 flushes by age | M2: at most 5.7 s, still over the limit. L9: about 1 s |
+| Timeouts 5.7 and 9 s after all nodes returned (M2, M3) | A cold JVM applied its log again while it answered TLS handshakes and retries | 0b08132, 640b7ee | M6, M8: at most 1.8 s. Part of that gain is a moved start: a node now opens its ports after it has applied its log. From the power loss, with 3 s before the restart, the longest delay fell from 23 s (M3) to 9.8 s (M6) |
 | One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
-| Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. Not repeated on separate machines |
+| Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. M8 had none |
+| With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The second slow disk of M8 also met a storm and passed | 8b0022a | M11: 2.8 s |
+| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only. The test's workers are unchanged | L12 |
 
 ## Planted bugs
 
