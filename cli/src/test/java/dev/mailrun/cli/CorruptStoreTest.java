@@ -133,7 +133,7 @@ class CorruptStoreTest {
 
       assertThat(exitStatus.get()).isEqualTo(70);
       assertThat(store.resolve("CORRUPT")).content().contains("checksum");
-      assertThat(node.getLogFile()).content().containsPattern("at .*Rocks(StateStore.get|Cursor)");
+      assertThat(node.getLogFile()).content().contains("ItemPrefetch.readItems");
     }
   }
 
