@@ -170,11 +170,14 @@ final class SteadyClock {
 
   /**
    * Steps to the wall clock if a peer's steady clock is ahead of this one and shows the same time.
-   * The peer proves that the wall clock's gain was a suspension, even if it is outvoted.
+   * The peer proves that the wall clock's gain was a suspension, even if it is outvoted. Its own
+   * wall clock must agree, because a steady clock keeps the error of a wall clock that was wrong at
+   * a cold start.
    */
   void catchUpIfConfirmedBy(PeerSample peer) {
     OffsetRange peerOffset = peer.steadyOffset();
-    if (peer.hasSynchronized() && peerOffset.lower() > offset && peerOffset.overlaps(wallOffset)) {
+    boolean trusted = peer.hasSynchronized() && !peer.wallStepped();
+    if (trusted && peerOffset.lower() > offset && peerOffset.overlaps(wallOffset)) {
       offset = peerOffset.clamp(wallOffset.lower());
     }
   }

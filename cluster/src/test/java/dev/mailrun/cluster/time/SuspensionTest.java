@@ -112,6 +112,20 @@ class SuspensionTest {
   }
 
   @Test
+  void errorKeptFromColdStartDoesNotConfirmEqualStepOfAnotherClock() {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(1).stepWallClock(ofMillis(300));
+    cluster.getNode(0).start();
+    cluster.getNode(1).start();
+    cluster.advance(ofSeconds(2));
+    cluster.getNode(1).stepWallClock(ofMillis(-300));
+    cluster.advance(ofSeconds(2));
+    cluster.getNode(0).stepWallClock(ofMillis(300));
+
+    cluster.assertSafeFor(ofSeconds(5));
+  }
+
+  @Test
   void backwardStepDoesNotHideSuspension() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.getNode(0).suspend(ofMillis(60));
