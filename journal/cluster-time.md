@@ -123,6 +123,9 @@ With round trips of up to 40 ms, consecutive suspensions shorter than that left 
 behind true time in 9 of 3,000 seeds of `SuspensionTest`. The possible lag covered each, and a lag of
 up to 50 ms is simply added to the deadline.
 
+The wider budget then found four more clock bugs, listed in journal/simulator.md. Three had one cause:
+a forward step was trusted on the word of a single other clock. Each now has a unit test.
+
 Waits that were open before the suspension are still late until the catch-up. Firing them sooner
 would be early after a wrong step, so P7 keeps its assumption and P6 loses it.
 

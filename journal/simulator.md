@@ -114,6 +114,14 @@ follower's early acknowledgement from seed 300 to seed 7.
 | 933df19 with the changes of 5419fe1 and b3d6ac6 | 100,002 | 1: the retained clock bounds, fixed in 32dc1e5 |
 | 32dc1e5 | 100,002 | 0 |
 | d1f6521, with the narrower exclusions of the review | 35,000 | 0 |
+| e84a1d4, with the wider budget | 12,000 | 2, both from the simulator |
+| 1b043e1 and 338aa53 | 16,000 | 0 |
+| c0f7321 | 25,000 | 3: the phantom member, and two from the simulator |
+| b5cc7c0 | 20,000 | 4, from three bugs in the system |
+| 1def252 | 20,000 | 4: two clock bugs, and two from the budget |
+| c7ad468 | 20,000 | 0 |
+| 3bf0d6d | 100,000 | 1: the error kept from a cold start |
+| 3bf0d6d with the fix of 72e1615, same seeds | 100,000 | 0 |
 
 Each run of 100,002 covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
 5 to 6 minutes on three machines of 8 cores.
@@ -152,7 +160,8 @@ retention, forced recovery, long steps, zones or large clusters.
 | 1 in 20,000 | A group stayed without a leader | The survivors had logged the promotion of a lost learner, so they were two of four voters. The scenario's operator did not ask for a recovery, and `recover` would have counted two of three and refused | Both now cover a pending promotion |
 | 1 in 20,000 | A run expired 143 ms early | Two nodes started cold, one of them 0.3 s fast. The other was suspended, took the fast one's time, and together they outvoted the third | A resumed node goes no further than its own wall clock, if the two agree within the skew |
 | 1 in 20,000 | A deadline moved by 119 ms with one wrong clock | A reply held back by a partition widened the peer's wall clock bounds, but not its steady clock bounds, which looked like a possible lag | Both keep the bounds of a faster reply |
-| 2 in 20,000 | Acknowledged sends were lost in a rollback | The witness lost power while a slow write from an earlier fault still stalled its disk, so it had stored no position. That is a rollback without a witness | The witness keeps its power in that case, and docs/replication.md names the write time |
+| 2 in 20,000 | Acknowledged sends were lost in a rollback | The witness lost power while a slow write from an earlier fault still stalled its disk, so it had stored no position. That is a rollback without a witness | The witness keeps its power in that case, and docs/replication.md now adds the write time to its bound, which widens that assumption |
+| 1 in 100,000 | Log stamps 0.3 s ahead of true time | A node started cold with a clock 0.3 s fast, and its steady clock kept the error after the correction. It then confirmed an equal step of the other node's wall clock | Only a peer whose two clocks agree confirms a catch-up |
 
 The two disk combinations lost no data outside the undetectable faults. Planted bugs show that the new parts can fail:
 
@@ -198,4 +207,5 @@ checks of P6 and P7, all of 400 seeds passed, so no other promise was seen to br
 A second review covered the restored suspensions. It accepted the tolerance for seeds in which
 cluster time may lag, and the exclusion of a suspension that a backward step cancels. It rejected
 that tolerance for one machine with both a suspension and a wrong wall clock, which had passed without
-it. That case now gets the tolerance only if a peer has restarted.
+it. That case now gets the tolerance only if a peer has restarted. The same reviewer accepted each
+later change to a check or the budget, after asking for a lower bound on the storm's command count.
