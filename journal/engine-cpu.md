@@ -89,10 +89,20 @@ each, and the store's files were in the page cache. Each row has two or three wo
 
 Range reads alone gained nothing measurable end to end, against expectation: the 74 round trips cost
 more than the reads. The largest first figure of the last two rows also includes newly started nodes.
-A new process spends more CPU on compilation than on the replay, and still misses 1 s.
+A new process spends more CPU on compilation than on the replay, and missed 1 s.
 
-Commands still read on the loop: a few items for a send or a wait on a run that has spilled, and one
-for each event that a batch wait takes from a stored backlog.
+The node's reads and the handler's replay took turns. A worker now requests the next page before it
+replays the current one, and loads its JSON codec before it grants credits (240bd1d). Together they
+took the first replay of a process from 885, 869 and 866 ms to 554, 605 and 543 ms, in alternating runs
+on warm nodes and shared cores. On 3bf0d6d, with two cores for each node and a busy machine, five new
+processes took 713 to 1,117 ms. Several pages in flight were not built: a node refuses reads while a connection has
+unsent data, and a refusal gives the task back.
+
+Sends and waits prefetch their spilled items while their entry is replicated (43d9e6a). They do not
+execute on a private copy, because a wait that follows a queue through a store at another checkpoint
+would fail in arbitrary ways. Tests count the reads that remain on the loop, which are none; the gain
+in latency was not measured, since every benchmark here fits the page cache. Purges of long runs and
+the closing of a mailbox with spilled events still read on the loop.
 
 ## The worker
 

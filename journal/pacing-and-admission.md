@@ -1,5 +1,8 @@
 # Pacing and admission
 
+The sections up to "What failed" describe the first design. The later ones replace its signal and
+its admission limit.
+
 ## Problem
 
 Timeouts, backlog and purges had fixed quotas (32 a partition and turn), and admission was a fixed
@@ -64,8 +67,139 @@ recoveries had another cause, which is in [fleet-load.md](fleet-load.md).
   stale minimum of 1 ms for minutes, and the storm test caught it. It now ages by time.
 - A maximum of 128 started each storm with a burst, since an idle node sits at the maximum.
 
+## What one wait of a storm costs
+
+A wait is one index entry scanned, one cold read, two commands (the expiry, and the commit that
+completes the run), one task, and five keys on each of three replicas: the record, the timer's
+deletion, two listing keys and a retention key. These are estimates from the CPU time of each thread
+before and during storms, on three nodes of two cores of a machine that other jobs shared.
+
+| Part | µs a wait, all replicas | Change |
+|---|---|---|
+| Event loop | 15 to 20 | None: no method has more than 4% of the samples |
+| Store writes | 17 to 27 | None here; see [compaction.md](compaction.md) |
+| Cold read | 4, and 10 once reads bypassed the block cache | 3 to 4 less, below |
+| Flushes and compaction | About 10 | None here |
+
+**Reads.** A storm reads its runs in key order, and each read decompressed the same block again. A
+key whose successor in the batch has the same slot now keeps its block (b0ec4d3). With 250,000 of
+3,000,000 records read in order, a read went from 6.6 to 3.6 µs with consecutive run IDs, and from 6.4
+to 2.4 µs with random ones.
+
+**Not built.** One command for a batch of expiries, and a task sent straight from the expiry, would
+together save about a tenth of the loop's share by the profile, or 3% of a wait. A task without an
+expiry command would break the promise that an outcome is recorded before the handler sees it.
+Reading before the deadline cannot hold a million records in a bounded heap.
+
+**A process's first storm** deoptimized the engine, the read path of Raft and the due queues, and the
+optimizing compiler then took a whole core of two for 3 s. `-XX:PerMethodTrapLimit=0
+-XX:PerBytecodeTrapLimit=0` cut that to 1 s, and the storm from 3.5 to 2.9 s, one run each. After the
+AOT cache and the lower thread priorities had arrived, it gained nothing: 1.80, 1.65 and 2.04 s against
+1.90, 1.97 and 1.84 s. It is not used.
+
+## Pacing by added latency
+
+On twelve VMs with half a core to spare, the first pacer let live ack p50 go from 22 to 80-100 ms. It had
+two faults. Its reference was the fastest recent entry, so ordinary jitter looked like a queue and
+held the quota at its floor. And its guaranteed share was a quarter of all commands of an entry,
+including the storm's own, so it grew with the queue.
+
+A storm of 500,000 with a fixed quota that changed every 2 s shows the knee (one node of three, ZGC,
+a busy machine, all seconds but the first three):
+
+| Quota | Timeouts a second and node | Median entry latency, ms |
+|---|---|---|
+| 8 | 6,300 to 7,700 | 9 to 11 |
+| 16 | 11,500 to 12,900 | 10 to 12 |
+| 32 | 7,300 and 15,900 | 35 during a compaction, and 17 |
+| 64 | 12,800 and 16,400 | 53 and 40 |
+
+| Option | Verdict |
+|---|---|
+| The fastest entry of each period as the signal, and a floor of 16 (a3fe6c6) | It ignores pauses, but a saturated CPU also delays entries in bursts. One run on a busy machine had a live p50 of 48 to 58 ms, against 29 for the first pacer, and the floor is too high for the VMs. Replaced by 23ecd47. |
+| **Mean latency, at most 10 ms above the mean without a backlog** | Chosen. The floor is 4, or half of the sends and starts. The quota starts at 16, and grows only while it is used. |
+| The same with 15 ms | Faster, but live p99 was never under 50 ms. |
+
+Three nodes of two cores on an idle machine, 10,000 live sends/s, and two storms of 100,000 in each
+of three alternating runs. The first two rows ran beside a second cluster on the same disk.
+
+| Pacer | First storm, s | Second storm, s | Live ack p99 in the six storms, ms |
+|---|---|---|---|
+| First design | 1.90; 1.97; 1.84 | 1.67; 1.56; 1.86 | 64 to 103 |
+| 10 ms, as in 23ecd47 | 3.10; 1.98; 2.74 | 3.06; 1.93; 2.52 | 47 to 54 |
+| 10 ms, 8b0022a | 2.51; 3.16; 2.57 | 2.07; 1.96; 2.02 | 42 to 60 |
+| 15 ms, 8b0022a | 3.06; 2.33; 1.88 | 2.20; 1.79; 1.58 | 51 to 97 |
+
+**This is a trade-off, and it gives up the 2 s target that the first pacer met on that machine.** A
+late handler in a storm costs less than a slow acknowledgement for every sender.
+
+Changing the scheduling class of background threads every 2 s of one storm (`SCHED_IDLE`,
+`SCHED_BATCH`, shorter slices for the loop) made no visible difference to the p99.
+
+### The lower floor broke P7
+
+A fault run capped one node's disk at 20 operations a second during a storm of about 1,000 timers on
+that node. Ordinary timeouts behind them were 10.9 s late. A partition had four turns' worth of
+expiries in flight, which at the floor and 400 ms a commit is 40 a second, with an idle CPU. The limit
+now grows with the commit latency (8b0022a), and the same fault gave 2.8 s. A leader also keeps a
+quota of 24 in its first 5 s (c642668), when its timeouts are late already and its commits are cold.
+
+A second miss looked like pacing and was not. When workers returned after 30 s, with all processes on
+8 cores, timeouts were decided up to 2.9 s late. Each JVM had started three optimizing compiler
+threads, and each event loop ran for 23% of the time and waited for a core for 72%.
+
+| Variant | Latest decision, s, in each run (limit 1) |
+|---|---|
+| As it was | 2.3; 1.4; 2.9 |
+| An apply budget that grows with the length of a turn | 2.5 |
+| The nodes' compilers at nice 8 | 1.1 |
+| **Two compiler threads in every JVM** (03d8545 for nodes) | 1.3; 0.8 |
+| The same, and the nodes' compilers at nice 5 | 0.7; 1.2 |
+
+With five cold JVMs on 8 cores, that case stays at its limit.
+
+## Overload
+
+Timeouts under overload had never been measured, and they failed. Three nodes of one core were
+offered 60,000 sends/s for 12 s, with three groups of 1,000 timeouts. One run each, without the AOT
+cache, so the compiler took a third of each core.
+
+| | Before | Both changes |
+|---|---|---|
+| Timeouts decided within 100 ms, on one node | None of 591 | All 1,026 |
+| Last handler of each group, s | 15.3; 12.4; 10.3 | 0.30; 0.37; 0.32 |
+| Handler backlog | Rising to 64,000 | About 1,200 |
+| Ack p50, ms | 285 | 72 |
+| Acknowledged a second, after the first | 16,600, of which 4,600 joined the backlog | 14,200 |
+
+**A leak around admission** (4492df2). A live run whose record was loading when the last credit went
+was put at the front of the backlog. Admission does not count the backlog, and timeouts wait in it.
+Nearly every waiting run needs a load since the run cache shrank to 2 MiB.
+
+**A standing queue** (96da076). With 4,096 commands in flight an entry takes 300 ms, and a timeout is
+decided only by an entry. The two changes were measured together: the backlog is due to the first, and
+the latency to the second.
+
+| Option for the limit | Verdict |
+|---|---|
+| A lower fixed limit | Not built. It would refuse sends in every pause, and cap the rate on a slow disk. |
+| Shrink it while answers are slow | Not built. A slow disk would drive it to the minimum and cut throughput 16 times. |
+| Shrink it while goodput holds | Not built. The first second of a surge overstates the goodput, since its handlers run later. |
+| **Shrink it after 300 ms of refusals, while answers take over 50 ms and turns over 6 ms** | Chosen. Long turns separate a saturated loop from a slow disk. |
+
+The price is that a node which is briefly saturated, as after it takes over a dead node's partitions,
+refuses sends that it would have queued.
+
+## One worker at a time
+
+Tasks went to the next worker in every turn. With 600 workers, each frame of tasks, commits and results
+then travelled alone and drew a bare TCP acknowledgement. A worker now keeps a node's tasks for
+250 ms, unless one is unanswered for 10 ms or 128 are (c2b77fd). Without that exception, slow handlers
+would pile up on one worker. Together with fewer connections for each worker, it took a node of twelve
+from 6,000 to 2,500 packets a second; it was not measured alone.
+
 ## Open
 
-A timeout could go to its handler with no expiry command, because log time has already decided it.
-That would halve a storm's commands. It needs the engine to build a task from a wait that is decided
-but not recorded.
+Ordinary timeouts that fall due during a storm wait behind it. A backlog is read slot by slot, not
+oldest first. When a hot run continues as new, its neighbours have a p99 of over 100 ms for one second;
+the purge of its history on the event loop is the likely cause, but it was not profiled.
