@@ -92,3 +92,6 @@ The CPU per send is inside the roofline's range. The tail is not: p99 is 30 to 4
 and 60 to 300 ms in the seconds in which three nodes compact on the one disk that also takes their
 fsyncs. In tmpfs the same seconds reach 80 ms, from collections of 10 to 25 ms on top of four turns
 per acknowledgement. Partitions per node (4) were not varied.
+
+[tail-latency.md](tail-latency.md) continues this entry. It found that the cause was thread
+priorities more than the disk, and it varies the partitions.

@@ -64,3 +64,17 @@ on a machine whose other load grew from pair to pair:
 
 It saves about half a linger while nodes have idle time, and nothing otherwise. Starting the follower's
 write on arrival would save about as much again, for twice the fsyncs, and was not built.
+
+## A benchmark that became too short
+
+After the store began to compact level 0 only every 29 to 36 flushes, the 35 s benchmark no longer
+contained a large compaction. At 3bf0d6d it gave 74 to 85 µs and an ack p99 of 24 to 29 ms, while two
+runs of 165 s with 2.2M runs gave 105 and 94 µs, and 101 and 41 ms. The docs give both.
+
+## A limit that was hidden
+
+Accepting 128 connections in one poll, instead of one, made `InvalidInputTest` fail under load. The
+node ran out of heap: the scan thread loaded a 1 MiB payload for each of 300 reads before the loop had
+answered any. Admission counted reads, not their bytes. With a 256 MiB heap and 300 or 1,000 such
+connections, four of four nodes exited. With at most 16 queries between the store and their answer
+(3bf0d6d), none of four did.
