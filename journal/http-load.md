@@ -42,12 +42,14 @@ Twelve nodes of 2 cores on an idle 32-vCPU machine, with data in tmpfs, ran the 
 | bf33f0f without the poll interval | 286; 278; 280 | 15.5; 15.4; 15.3 | 39; 39; 33 | 153,000 |
 | bf33f0f | 247; 249; 221 | 16.2; 16.2; 15.6 | 37; 37; 34 | 151,000 |
 
-The first three runs waited for the host's CPUs.
+The first three runs waited for the host's CPUs. Over the whole period, with the changes to the store,
+the collector and replication, 8770083 and d2b990a alternated at 326, 325 and 316 µs against 217, 217
+and 222, and at an ack p99 of 47, 48 and 46 ms against 24, 23 and 23.
 
 - **Three polls per turn** saved 12% of the CPU and 28% of the machine's context switches, for 0.7 ms of
   latency. Under a linger, almost no input has an effect before the next turn.
 - **Four forwarded frames per turn** saved 24,000 segments a second, a quarter of those that are not
-  HTTP, for about 3 ms. With a frame per leader and turn, a frame held 1.4 requests. Its CPU gain was not
+  HTTP, for about 3 ms. With a frame per leader and turn, the rates give 1.5 requests a frame. Its CPU gain was not
   measured alone; the two pairs suggest 5 to 10%.
 - **Several reads per poll** (bf33f0f) repaired a regression from the poll interval. At 10,000 sends/s on
   three nodes, a request of 1 MB took a median of 127 ms before and 33 ms after, of 21 each.
