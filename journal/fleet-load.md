@@ -2,7 +2,7 @@
 
 Twelve VMs of 2 cores, 600 workers and 40,000 sends/s. [docs/performance.md](../docs/performance.md)
 has the commands and the current figures. Each row here is one run, with other commits between the
-rows, and the last is on another set of VMs. No gain below is isolated by alternating runs.
+rows, and on several sets of VMs. No gain below is isolated by alternating runs.
 
 | Build | Live runs | Acked a second | Ack p50, ms | Ack p99, ms | Server CPU a send, µs |
 |---|---|---|---|---|---|
@@ -11,8 +11,12 @@ rows, and the last is on another set of VMs. No gain below is isolated by altern
 | 74cc2a8 with pacing: throughput collectors | 1M | 38,359 | 59 | 2,310 | 281 |
 | e024511, 10 minutes, two storms, a node killed | 20M | 35,245 | 78 | 3,850 | 332 |
 | d9af6de with 8fe926a and 241ded9, one storm | 5M | 39,977 | 27 | 518; about 80 before the storm | 250 |
+| 8770083, 29 s | 20M | about 35,000 | 35 to 115 | 1,250 to 13,900 by second | |
+| 3bf0d6d, 10 minutes | 20M | 39,993 | 20 | 84 | 275 |
 
-The first three rows completed a run for every third event, which the last two do not.
+The fourth and fifth rows did not complete a run for every third event. The others did, and the last
+also purged them. A storm of 1,000,000 took 210 s at e024511 and 42 s in the fifth row. It took 68 s at
+f650f6f, with one node down and its repair under way, and 25 s at 3bf0d6d.
 
 ## What limited it
 
@@ -48,7 +52,7 @@ now ping once a second. The gain was not measured alone.
 
 The runs above left out most of the work: without `--steady-state`, few of 20M runs reach their third
 event in 10 minutes. With it, 40,000 sends/s also bring 11,000 starts, completions and purges a second.
-At 8770083 that saturated the cluster: 35,000 acks a second, with a p99 of 1 to 5 s. Each node's two
+At 8770083 that saturated the cluster: 35,000 acks a second, with a p99 above 1 s. Each node's two
 cores went to these, in percent of one core, from `/proc` over 6 s:
 
 | Tunnel between VMs | Compaction | Event loop | Steal | Cold reads | Store writes and flushes | Idle |
@@ -143,6 +147,17 @@ were tried and not kept:
   against nodes with a retention of 2 minutes, and its check ended 2.3 minutes after the first send.
   The 20 that it printed were among the first 16,000 runs started under load, which fits runs that
   completed early. It was not proved for each.
+- The ack p99 is 180 to 450 ms in the first four measured seconds of the last run, and an earlier run
+  had the same step. The generator makes its first HTTP requests then, for the CPU times, so class
+  loading is the likely cause. Those seconds are in the published figures.
+
+### A restart under the full load
+
+At b865585, two nodes were killed together and restarted at once. They replayed their logs in 10 and
+18 s, and were ready after 41 and 136 s. One that was down for 60 s, during a storm, needed 214 s. A
+returning node executes the log of all its 12 partitions, which is three times a leader's cold reads,
+so it gains on the leaders slowly. Three episodes of 5 to 9 s in those minutes, outside the storm and
+the kills, refused about 4,000 sends a second; their cause was not established.
 
 ## Wrong guesses
 
