@@ -119,14 +119,89 @@ splits ran on the three nodes that were already busiest. Every refusal of the se
 14 s after the first split. Moving first spreads those splits over twelve nodes. The planner figures
 above were taken with the earlier order.
 
+### Every second under 100 ms
+
+The target is per second, and one of the first 12 partitions is 8% of the sends: a stall of 220 ms
+breaks it. These runs are on the same kind of machines, with the history checker beside them, once each.
+Rows marked * count a send in the second of its answer, the others in that of its schedule.
+
+| Code | Change | Seconds above 100 ms | Worst second, ms |
+|---|---|---|---|
+| `8770083` | | 43 of 165 | 1,704 |
+| The same, patched | A follower executes the log for 2 s before it asks for leadership | 45 of 145 | 2,343 |
+| `1b043e1` * | Also: no split before a new node has reported, followers execute before a split, the AOT cache, a larger metaspace | 15 of 165 | 391 |
+| The same * | `-XX:+AlwaysPreTouch` | 7 of 150 | 164 |
+| `869ec24`, nearly | Also: the client probes after 10 ms instead of 40 | 30 of 165 | 541 |
+| The same, patched * | Snapshots at 16 MiB/s in 256 KiB chunks | 10 of 95, growth only | 461 |
+| `3bf0d6d` | Default options, other machines | 11 of 165 | 315 |
+| The same | Half the load, and a pre-touched heap | 1 of 155 | 110 |
+
+- **The largest stall was a split that should not have happened.** A node receives no replica until it
+  has reported its free disk. In the second between joining and reporting, the planner found no move,
+  went on to splits, and split a partition on the three loaded nodes.
+- **Preparing the follower showed no gain by itself**, because that stall and its backlog hid it.
+- **Collector pauses of 50 to 140 ms were page faults.** They disappeared with a pre-touched heap. That
+  costs 2 s at each start on these machines, which a restart cannot afford, so it is not the default.
+- **Slower snapshots did not help**, and were not kept.
+- **What remains is CPU.** During the moves the three old nodes were 80 to 100% busy, steal included.
+  The fifth row was above 100 ms in three seconds before any node had joined, so the noise between runs
+  exceeds the effect of its change, and the client's gain is shown only by a unit test.
+- **Shedding leaders from slow nodes broke the balance.** Beside nine idle nodes, a loaded one has
+  twice the median latency. It ended with no leader and 8 replicas of 12. No node is now judged while
+  anything moves or splits.
+
+## Losing a zone
+
+Killing one zone of 12 nodes had once stalled sends for 10 s. I suspected the controller's leader, the
+client's seeds and the clock peers. All three were wrong. That run had restarted the controllers just
+before, and repeating the order reproduced it: kill three nodes for 20 s, and a zone 10 s after their
+start. A restarted node soon has the whole log, so Raft may elect it, but it serves only after it has
+applied that log. The other survivor was current all along.
+
+| 20,000 sends/s, 1.5M runs | Longest wait after the kill | Refused |
+|---|---|---|
+| `2c60b72`, nearly | 24 s | About 60,000 |
+| `1b043e1`, where such a leader hands over (`d55792a`) and restarts are faster | 1.4 s | 0 |
+| `3bf0d6d`, with 20M runs | 1.1 s | 0 |
+
+In another run a machine was lost for good beforehand. With eleven nodes the planner no longer keeps the
+controllers apart, so its repair put two of them in three partitions, and killing all controllers stopped
+those. Counting dead nodes toward the twelve would avoid that, at the cost of a less even repair. It is not
+built.
+
+## Four workers on 850 nodes
+
+The history checker brings four workers of its own, so each served hundreds of nodes, with a window of
+one or two tasks per node. The 600 workers of the benchmark never come near that. The checker found 12
+timeouts whose handlers ran up to 60 s late. The nodes' gauges showed about 20 episodes in which one
+node's backlog grew while its workers stayed attached, most of them starting at a storm.
+
+A worker revokes credits when a node's window shrinks. If tasks crossed the revocation, both sides
+stopped at 0, each by a different amount. The node then had no credit, and the worker believed that it
+had granted the whole window. The node asked its neighbours for another worker, and was evidently
+referred to the same one. 60 s is the time after which a worker drops an idle node.
+
+Both counts may now go below 0. 24 real nodes with the same windows did not reproduce the fault.
+`CreditTest` does, with 200 simulated nodes, of which 2 got stuck with the old rule. The records cannot
+prove that every episode had this cause, and the 850 nodes were not run again. Two workers on 120 nodes
+had no late handler afterwards, but their windows are several times larger.
+
+Two more lessons of that run:
+
+- **The machines' clocks drifted apart by up to 17 ppm.** A trace failed P6 at a tolerance of 3 ms, and
+  passed at 16 ms, with measured offsets of up to 10 ms. The later runs slewed every clock toward the
+  recorder's every 10 s.
+- **A cut-off tenth took no majority away.** 140 partitions had two replicas among the 89 nodes, and
+  kept deciding timeouts there. They were only out of reach for the other side.
+
 ## The first bottleneck at each size
 
 | Size | Observation |
 |---|---|
-| 3 nodes | Splits on the loaded nodes, as above. |
-| 12 nodes | Leader changes to followers with a backlog, as below. After the loss of a zone at `09b6ef6`, some sends waited 10 s; that is unexplained. |
-| 120 nodes, 400,000 sends/s | Nodes used only half of their two cores, yet ack p99 was 297 ms. A generator lost 24% of its CPU to its host, so the cause is not isolated. In the bulk load, 6 of 12 generators gave up because some handlers had not run after 60 s. Near the end of a later load one node had all the remaining work, at 5,800 commands/s. That points to an uneven spread of 48 workers over the nodes, which was not confirmed. |
-| 850 nodes, 40,000 sends/s | No limit was reached. At 47 sends/s a node, batching does nothing: a node used 14 to 20% of a core, or over 3 ms a send against 0.25 ms on 12 nodes. The leading controller used about 5% of a core more than others. While 85 nodes were cut off, no repair stampede started; the whole run had one move. |
+| 3 nodes | CPU. A split on a loaded node, or snapshots beside full load, use up what is spare. |
+| 12 nodes | Leaders that have not applied the log: after a transfer, as below, and after an election, as above. |
+| 120 nodes, 400,000 sends/s | The slowest machine. The median node used 0.73 of its two cores, yet ack p99 was about 100 ms (297 ms at `09b6ef6`). Both bulk loads of 200M runs ended with one node holding all remaining work. I first blamed an uneven spread of workers. In the second load the busiest node had 4 to 10 workers and no backlog of handlers, but was on a machine so slow that it had shed all but one leadership. It kept that one, and starts were refused for over 120 s. Why it kept it is not known. |
+| 850 nodes, 40,000 sends/s | Credits with few workers, as above. At 47 sends/s a node, batching does nothing: a node used 24% of a core, or 5 ms a send. The leading controller's node used 27%, less than the spread between machines. While 89 nodes were cut off, no repair started. Some of those nodes built up hundreds of runnable runs; workers are found by gossip, and most of their gossip peers were on the other side. A partition has 4 or 5 slots at this size, so the planner moved a few replicas right after `init`. |
 
 ## What went wrong
 
