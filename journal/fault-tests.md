@@ -62,12 +62,13 @@ cores, so delays are upper bounds. "Answers" means every check but the time limi
 | L7 | 45900df | One round of L6, to look for disk stalls with an `fdatasync` probe | 12,057 | Clean | Passed. Neither the stall nor a slow `fdatasync` occurred |
 | L8 | 933df19 | Scale 0.5, all 17 faults, seed 1 | 309,100 | Clean | **Failed** 4,766 checks. Stalls of up to 19 s, 7 s after a restart |
 | L9 | 79bf9f1 | As L8 | 310,251 | Clean | **Failed** 3 checks: decisions of 1.2 to 1.4 s against 1 s, just over 5 s after all nodes had returned. P7 and failover passed. Sends resumed 0.2 to 0.3 s after a kill, and about 0.9 s after one of two returned |
-| L10 | de846e7 | Scale 0.15, all 17 faults, seed 1; load average about 36 | 72,286 | Clean | **Failed** 31 checks of P7: after all workers had been down, handlers ran up to 7.6 s after the new workers were started. The first cases ran after 5.1 s |
+| L10 | de846e7 | Scale 0.15, all 17 faults, seed 1; load average about 36 | 72,286 | Clean | **Failed** 31 checks of P7: after all workers had been down, handlers ran up to 7.6 s after the new workers were started |
 | L11 | 1b043e1 | As L8, on an otherwise idle machine of 8 virtual cores, without the exemption of the start | 327,536 | Clean | **Failed** 1 check of P7: the same case, 5.16 s. The machine was 90 to 98% busy. The cold start passed |
+| L12 | 3bf0d6d | As L11 | 312,783 | Clean | **Failed** 4 checks of P7: the same case, 5.05 to 5.49 s |
 
 L5 started 6,500 races a second. 542,000 of 762,000 (about 4,600 a second) were within 5 ms of the
-deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so L5 did not show
-5,000 a second. M7 and M10 do.
+deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so
+L5 did not show 5,000 a second. M7 and M10 do.
 
 ## Runs on separate machines
 
@@ -116,14 +117,15 @@ partitions have replicas on both. That is lenient for the other partitions.
 | Run | Commit | Load and faults | Runs | Answers | Time limits |
 |---|---|---|---|---|---|
 | M3 | 8770083 | Default load, 250 s, 7 faults and a joining node | 208,810 | Clean | **Failed** 845 checks. Timeouts came 9 s after five of six nodes had returned, and 4.3 s late in a storm on a node that had restarted 36 s earlier |
-| M4 | Servers as M3 | Default load, 70 s, no fault | 59,324 | Clean | **Failed** 420 checks of sends; the listed ones were in the first second |
-| M5 | Servers as M3 | 6,500 races a second, 75 s, no fault | 487,502 | Clean | **Failed** 4,700 checks of sends; the listed ones were in the first 3 s. 5,417 races a second were within 5 ms |
+| M4 | Servers as M3 | Default load, 70 s, no fault | 59,324 | Clean | **Failed** 420 checks of sends; the listed ones were in the first 2 s |
+| M5 | Servers as M3 | 6,500 races a second, 75 s, no fault | 487,502 | Clean | **Failed** 4,700 checks of sends; the listed ones were in the first 4 s. 5,417 races a second were within 5 ms |
 | M6 | A draft of 0b08132 and 640b7ee | Default load, 185 s, three power losses of all nodes | About 144,000 | Clean | Passed: decisions 0.8 s, handlers 1.4 s |
 | M7 | As M6 | 7,500 races a second, 130 s, 4 faults | 900,002 | Clean | Passed. 5,947 a second were within 5 ms, and the event won 22% |
 | M8 | 1b043e1 | Default load, 30 min, 48 faults | 1,537,858 | Clean | **Failed** 184 checks of P7, all while one disk was slow: up to 10.9 s |
 | M9 | 9d445a8 | `mailrun bench` at 20,000 sends/s and a tenth of the default load; a kill and a power loss | 1,007,239 | Clean | Passed: the longest acknowledgement took 1.3 s. After the kill, the other five nodes refused up to 15% of the benchmark's sends as overloaded, for 7 s |
 | M10 | 9d445a8 | 7,500 races a second, 150 s, 4 faults from 60 s on | 1,050,002 | Clean | Passed. 6,554 a second were within 5 ms, and the event won 29% |
 | M11 | 8b0022a | Default load, 125 s, two slow disks, each through a storm | 97,450 | Clean | Passed: handlers 2.8 s |
+| M12 | 3bf0d6d | As M8, but only its first 31 faults | 1,537,858 | Clean | Passed: decisions 1.6 s, handlers 2.5 s. One completion took 4.5 s, against 5 s, when a node lost power during moves |
 
 Runs from M6 on have a ramp-up of 10 to 30 s. The load, schedule and limits of M8 were fixed before
 it started. The load is M2's plus the new scenarios, and kept the servers 60 to 75% busy on average.
@@ -132,6 +134,11 @@ M8 also reported 4,879 runs as not read back. A recording on the same cluster ha
 its first fault, because the schedule had not started, and the new workers finished its open runs.
 The trace has exactly 4,879 run IDs with that recording's prefix. `verify record` therefore needs a
 cluster without open runs of an earlier recording.
+
+M12 did not follow its whole schedule. The second third was submitted 8 minutes late, so those minutes
+had load and worker kills but no other fault, and the last 17 faults fell after the end of the load.
+No slow disk of a single node met a storm in M12, so it did not repeat the case that M8 had failed.
+The replaced machine rejoined in the last minute.
 
 ## Bugs found
 
@@ -143,8 +150,8 @@ None gave a wrong answer.
 | Timeouts 5.7 and 9 s after all nodes returned (M2, M3) | A cold JVM applied its log again while it answered TLS handshakes and retries | 0b08132, 640b7ee | M6, M8: at most 1.8 s. Part of that gain is a moved start: a node now opens its ports after it has applied its log. From the power loss, with 3 s before the restart, the longest delay fell from 23 s (M3) to 9.8 s (M6) |
 | One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
 | Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. M8 had none |
-| With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The second slow disk of M8 also met a storm and passed | 8b0022a | M11: 2.8 s |
-| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only. The test's workers are unchanged | L12 |
+| With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The other slow disk of M8 met no storm, and passed | 8b0022a | M11: 2.8 s |
+| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only. The same option on the test's workers would probably pass, but it would change the test after a failure | **L12 still fails** |
 
 ## Planted bugs
 
@@ -160,9 +167,9 @@ Each was compiled over the production classes of 933df19, and run once with `ver
 
 ## Not covered
 
-- M2 predates the last fixes, and no later commit ran on separate machines.
-- No machine was destroyed and replaced, and no node stayed down long enough for a repair. Splits and
-  replica moves happened only when the controller chose them.
+- No single run has both the whole schedule of 48 faults and no violation.
+- Failover at peak load was judged on six nodes at 20,000 sends/s, not on twelve at 40,000.
+- No disk was corrupted, and no machine was suspended, in the runs on separate machines.
 - `corrupt-disk` also hit the log's header in every run, so it never tested damage that is only in
   the middle of a log. The storage tests do.
-- The workload has no continue-as-new, failing or parallel steps, parking, retention or backup.
+- The workload has no parallel steps, replay that departs from its history, retention or backup.
