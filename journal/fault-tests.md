@@ -126,6 +126,7 @@ partitions have replicas on both. That is lenient for the other partitions.
 | M10 | 9d445a8 | 7,500 races a second, 150 s, 4 faults from 60 s on | 1,050,002 | Clean | Passed. 6,554 a second were within 5 ms, and the event won 29% |
 | M11 | 8b0022a | Default load, 125 s, two slow disks, each through a storm | 97,450 | Clean | Passed: handlers 2.8 s |
 | M12 | 3bf0d6d | As M8, but only its first 31 faults | 1,537,858 | Clean | Passed: decisions 1.6 s, handlers 2.5 s. One completion took 4.5 s, against 5 s, when a node lost power during moves |
+| M13 | 5af9f43 | Default load, 12 min. The 17 faults that M12 lacked, closer together and with the slow disk lasting 38 s, through a storm; a joining node; a node that stayed down and was repaired | 622,777 | Clean | Passed: decisions 1.3 s, handlers 2.1 s |
 
 Runs from M6 on have a ramp-up of 10 to 30 s. The load, schedule and limits of M8 were fixed before
 it started. The load is M2's plus the new scenarios, and kept the servers 60 to 75% busy on average.
@@ -150,7 +151,7 @@ None gave a wrong answer.
 | Timeouts 5.7 and 9 s after all nodes returned (M2, M3) | A cold JVM applied its log again while it answered TLS handshakes and retries | 0b08132, 640b7ee | M6, M8: at most 1.8 s. Part of that gain is a moved start: a node now opens its ports after it has applied its log. From the power loss, with 3 s before the restart, the longest delay fell from 23 s (M3) to 9.8 s (M6) |
 | One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
 | Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. M8 had none |
-| With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The other slow disk of M8 met no storm, and passed | 8b0022a | M11: 2.8 s |
+| With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The other slow disk of M8 met no storm, and passed | 8b0022a | M11: 2.8 s. M13: 2.1 s |
 | Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only. The same option on the test's workers would probably pass, but it would change the test after a failure | **L12 still fails** |
 
 ## Planted bugs
@@ -167,8 +168,10 @@ Each was compiled over the production classes of 933df19, and run once with `ver
 
 ## Not covered
 
-- No single run has both the whole schedule of 48 faults and no violation.
-- Failover at peak load was judged on six nodes at 20,000 sends/s, not on twelve at 40,000.
+- No single run has both the whole schedule of 48 faults and no violation. M12 and M13 share it, and
+  M12 predates one fix of cluster time (72e1615).
+- Failover at peak load was judged by this checker on six nodes at 20,000 sends/s. On twelve nodes at
+  40,000, only `mailrun bench` measured it.
 - No disk was corrupted, and no machine was suspended, in the runs on separate machines.
 - `corrupt-disk` also hit the log's header in every run, so it never tested damage that is only in
   the middle of a log. The storage tests do.
