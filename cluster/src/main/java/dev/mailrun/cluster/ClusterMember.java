@@ -16,6 +16,7 @@ import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaStatus;
@@ -213,7 +214,7 @@ public final class ClusterMember {
     mapListeners.forEach(mapListener -> mapListener.accept(newTopology.getMap()));
   }
 
-  private void requestJoin(NodeInfo applicant) {
+  private void requestJoin(Applicant applicant) {
     if (joined != null) {
       joined.requestJoin(applicant);
     }

@@ -11,6 +11,7 @@ import dev.mailrun.cluster.peer.ConnectionMessenger;
 import dev.mailrun.cluster.time.ClockSettings;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MajorityClock;
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaManager;
@@ -114,7 +115,7 @@ final class JoinedMember {
     return replicas.listReplicas();
   }
 
-  void requestJoin(NodeInfo applicant) {
+  void requestJoin(Applicant applicant) {
     controlPlane.requestJoin(applicant);
   }
 

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.ClusterAdmin;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.ControlMessage;
-import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
@@ -62,7 +62,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     return admin;
   }
 
-  public void requestJoin(NodeInfo applicant) {
+  public void requestJoin(Applicant applicant) {
     reporter.addApplicant(applicant);
   }
 

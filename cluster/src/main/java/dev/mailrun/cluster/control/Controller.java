@@ -2,12 +2,12 @@ package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
-import dev.mailrun.cluster.formation.JoinRules;
 import dev.mailrun.cluster.map.MapDeltas;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.placement.Observations;
 import dev.mailrun.cluster.placement.Planner;
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.MapUpdate;
@@ -15,7 +15,6 @@ import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.ReportBatch;
 import dev.mailrun.protocol.ClusterMap;
-import dev.mailrun.protocol.NodeInfo;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +43,7 @@ final class Controller {
   private final LoadTracker loads = new LoadTracker();
   private final SlowNodeTracker slowNodes = new SlowNodeTracker();
   private final ReportTable reports = new ReportTable();
-  private final Map<String, NodeInfo> applicantsByName = new TreeMap<>();
+  private final Map<String, Applicant> applicantsByName = new TreeMap<>();
 
   /** The version for which the last round found nothing to change. */
   private long settledVersion;
@@ -78,9 +77,9 @@ final class Controller {
       reports.add(report);
       failureDetector.recordReport(report.getNodeId());
     }
-    for (NodeInfo applicant : batch.getApplicantsList()) {
+    for (Applicant applicant : batch.getApplicantsList()) {
       if (applicantsByName.size() < MAX_PENDING_APPLICANTS) {
-        applicantsByName.put(applicant.getName(), applicant);
+        applicantsByName.put(applicant.getNode().getName(), applicant);
       }
     }
   }
@@ -151,10 +150,6 @@ final class Controller {
   private void runRound() {
     ClusterMap map = machine.getMap();
     Observations observations = collectObservations();
-    // A repeated application must not add a member again in the round that removes it.
-    applicantsByName
-        .values()
-        .removeIf(applicant -> JoinRules.findPreviousIdentity(getTopology(), applicant) != null);
     ClusterMap next = MapEdits.completeChanges(map, observations.reportsByGroupId());
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values());

@@ -3,6 +3,7 @@ package dev.mailrun.cluster.control;
 import dev.mailrun.cluster.formation.JoinRules;
 import dev.mailrun.cluster.map.NodeLabels;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.protocol.ClusterMap;
@@ -60,21 +61,23 @@ final class MapEdits {
   }
 
   /** Adds {@code applicants}, whose names are distinct. Each replaces a dead node of its name. */
-  static ClusterMap addNodes(ClusterMap map, Collection<NodeInfo> applicants) {
+  static ClusterMap addNodes(ClusterMap map, Collection<Applicant> applicants) {
     var topology = new Topology(map);
     ClusterMap next = map;
-    for (NodeInfo applicant : applicants) {
-      if (JoinRules.findRefusal(topology, applicant) != null
-          || JoinRules.findPreviousIdentity(topology, applicant) != null) {
+    for (Applicant applicant : applicants) {
+      NodeInfo info = applicant.getNode();
+      if (JoinRules.mayBeOutdated(map, applicant)
+          || JoinRules.findRefusal(topology, info) != null
+          || JoinRules.findPreviousIdentity(topology, info) != null) {
         continue;
       }
-      NodeInfo replaced = topology.findNodeByName(applicant.getName());
+      NodeInfo replaced = topology.findNodeByName(info.getName());
       if (replaced != null) {
         next = setIntent(next, replaced.getId(), NodeIntent.NODE_INTENT_REMOVE);
       }
       int nodeId = next.getLastNodeId() + 1;
       NodeInfo.Builder node =
-          applicant.toBuilder().setId(nodeId).setState(NodeState.NODE_STATE_ACTIVE).clearIntent();
+          info.toBuilder().setId(nodeId).setState(NodeState.NODE_STATE_ACTIVE).clearIntent();
       next = next.toBuilder().setLastNodeId(nodeId).addNodes(node).build();
     }
     return next;

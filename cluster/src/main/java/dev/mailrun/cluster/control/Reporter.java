@@ -1,10 +1,10 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.cluster.wire.ReportAck;
 import dev.mailrun.cluster.wire.ReportBatch;
-import dev.mailrun.protocol.NodeInfo;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,7 +18,7 @@ final class Reporter {
   private final ControllerHost controllerHost;
   private final ReportCollector collector;
   private final Map<Integer, NodeReport> relayedReportsByNodeId = new TreeMap<>();
-  private final Map<String, NodeInfo> applicantsByName = new TreeMap<>();
+  private final Map<String, Applicant> applicantsByName = new TreeMap<>();
 
   Reporter(
       ControlContext context,
@@ -33,9 +33,9 @@ final class Reporter {
   }
 
   /** Passes {@code applicant} on with the next report. It applies again if that gets lost. */
-  void addApplicant(NodeInfo applicant) {
+  void addApplicant(Applicant applicant) {
     if (applicantsByName.size() < MAX_PENDING_APPLICANTS) {
-      applicantsByName.put(applicant.getName(), applicant);
+      applicantsByName.put(applicant.getNode().getName(), applicant);
     }
   }
 

@@ -2,6 +2,8 @@ package dev.mailrun.cluster.formation;
 
 import dev.mailrun.cluster.map.NodeLabels;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.Applicant;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,18 @@ public final class JoinRules {
   public static @Nullable NodeInfo findPreviousIdentity(Topology topology, NodeInfo applicant) {
     NodeInfo node = topology.findNodeByName(applicant.getName());
     return node != null && node.getPeerAddress().equals(applicant.getPeerAddress()) ? node : null;
+  }
+
+  /**
+   * Returns whether a node has joined and been removed since {@code applicant} last heard from a
+   * seed. It may have been this one, which would return as a member that never answers. A node that
+   * is still waiting repeats its application with a current {@code last_node_id}.
+   */
+  public static boolean mayBeOutdated(ClusterMap map, Applicant applicant) {
+    long knownId = applicant.getLastNodeId();
+    long remainingCount =
+        map.getNodesList().stream().filter(node -> node.getId() > knownId).count();
+    return remainingCount < map.getLastNodeId() - knownId;
   }
 
   /** Returns why {@code applicant} cannot join, or null if it can. */

@@ -37,6 +37,7 @@ public final class Joiner {
   private long memberContactNanos;
   private int pollCount;
   private int applicantCount;
+  private int lastNodeId;
   private String lastRefusal = "";
   private boolean stopped;
 
@@ -66,7 +67,11 @@ public final class Joiner {
   }
 
   Applicant getApplicant() {
-    return Applicant.newBuilder().setNode(self).setDiskToken(store.getDiskToken()).build();
+    return Applicant.newBuilder()
+        .setNode(self)
+        .setDiskToken(store.getDiskToken())
+        .setLastNodeId(lastNodeId)
+        .build();
   }
 
   /** Records a member that expects this node. It is polled too, in case no seed is a member. */
@@ -126,6 +131,7 @@ public final class Joiner {
 
   private void handleResponse(SeedResponse response) {
     applicantCount = response.getApplicantCount();
+    lastNodeId = Math.max(lastNodeId, response.getLastNodeId());
     if (response.hasAdmission()) {
       acceptAdmission(response.getAdmission(), () -> {});
     } else if (!response.getRefusal().isEmpty() && !response.getRefusal().equals(lastRefusal)) {

@@ -33,7 +33,7 @@ public final class SeedService implements PeerListener.SeedHandler {
   private final MembershipStore store;
   private final AddressBook addressBook;
   private final Supplier<@Nullable Topology> topologySource;
-  private final Consumer<NodeInfo> onNewNode;
+  private final Consumer<Applicant> onNewNode;
 
   /** Ordered by the time of the last application. */
   private final SequencedMap<String, Application> applicationsByAddress = new LinkedHashMap<>();
@@ -44,7 +44,7 @@ public final class SeedService implements PeerListener.SeedHandler {
       MembershipStore store,
       AddressBook addressBook,
       Supplier<@Nullable Topology> topologySource,
-      Consumer<NodeInfo> onNewNode) {
+      Consumer<Applicant> onNewNode) {
     this.loop = loop;
     this.joiner = joiner;
     this.store = store;
@@ -91,7 +91,7 @@ public final class SeedService implements PeerListener.SeedHandler {
     applicationsByAddress.putLast(
         node.getPeerAddress(), new Application(applicant, loop.getNanoTime()));
     if (topology != null) {
-      onNewNode.accept(node);
+      onNewNode.accept(applicant);
     }
     return createResponse();
   }
@@ -130,7 +130,9 @@ public final class SeedService implements PeerListener.SeedHandler {
   }
 
   private SeedResponse createResponse() {
+    Topology topology = topologySource.get();
     return SeedResponse.newBuilder()
+        .setLastNodeId(topology == null ? 0 : topology.getMap().getLastNodeId())
         .setClusterId(store.getMap().getClusterId())
         .setApplicantCount(applicationsByAddress.size())
         .build();

@@ -5,12 +5,16 @@ import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.NOT_ENOUGH_NODES;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
+import static dev.mailrun.protocol.NodeIntent.NODE_INTENT_REMOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.InitRequest;
+import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.storage.MemoryDisk;
 import java.time.Duration;
@@ -212,6 +216,32 @@ class FormationTest {
         .extracting(NodeInfo::getId)
         .containsExactly(1, 2, 4);
     cluster.verifyKeys();
+  }
+
+  @Test
+  void anApplicationThatArrivesAfterTheRemovalOfItsNodeAddsNoMember() {
+    var cluster = MemberCluster.form(1, 3, 1);
+    cluster.addNodes(1);
+    MemberNode node = cluster.getNode(3);
+    cluster.waitUntilSettled();
+    NodeInfo info = cluster.getMap().getNodes(3).toBuilder().clearId().clearState().build();
+    cluster.setIntent(node.name, NODE_INTENT_REMOVE);
+    cluster.waitUntil("the node is removed", () -> cluster.getMap().getNodesCount() == 3);
+    node.losePower();
+
+    var applicant = Applicant.newBuilder().setNode(info).setLastNodeId(3);
+    var sender = cluster.getNode(1).process;
+    new SeedClient(sender, sender)
+        .send(
+            cluster.getNode(0).getPeerAddress(),
+            SeedRequest.newBuilder().setApply(applicant).build(),
+            response -> assertThat(response.getApplicantCount()).isOne());
+    cluster.runSeconds(10);
+    assertThat(cluster.getMap().getNodesCount()).isEqualTo(3);
+
+    node.emptyDisk();
+    node.start();
+    cluster.waitUntil("the emptied node joins", () -> node.member.getNodeId() == 5);
   }
 
   private static AdminError.Code getInitError(MemberCluster cluster, InitRequest.Builder request) {
