@@ -25,6 +25,7 @@ final class Layout {
   private final List<PlannedNode> servingNodes;
   private final int zoneCount;
   private final int controllerCount;
+  private final int stayingNodeCount;
   private int lastPartitionId;
   private int moveCount;
 
@@ -38,6 +39,7 @@ final class Layout {
         .forEach(node -> nodesById.put(node.getId(), new PlannedNode(node, observations)));
     this.servingNodes = nodesById.values().stream().filter(PlannedNode::isServing).toList();
     this.zoneCount = (int) Math.max(1, servingNodes.stream().map(n -> n.zone).distinct().count());
+    this.stayingNodeCount = (int) nodesById.values().stream().filter(n -> !n.leaving).count();
     List<Integer> controllerIds = Topology.getDesiredNodeIds(topology.getControllerGroup());
     this.controllerCount = controllerIds.size();
     controllerIds.forEach(nodeId -> getNode(nodeId).controller = true);
@@ -63,9 +65,9 @@ final class Layout {
     return topology.getMap();
   }
 
-  /** Counts the nodes that are meant to stay, including those that are dead for now. */
-  int countStayingNodes() {
-    return (int) nodesById.values().stream().filter(node -> !node.leaving).count();
+  /** Returns how many nodes are meant to stay, including those that are dead for now. */
+  int getStayingNodeCount() {
+    return stayingNodeCount;
   }
 
   int getConcurrencyLimit() {
@@ -100,7 +102,7 @@ final class Layout {
     int size = group.members.size() + (removed == null ? 1 : 0);
     int zoneExcess = Math.max(0, zoneMates + 1 - PlacementRules.getZoneLimit(size, zoneCount));
     int overlapLimit =
-        PlacementRules.getControllerOverlapLimit(size, controllerCount, servingNodes.size());
+        PlacementRules.getControllerOverlapLimit(size, controllerCount, stayingNodeCount);
     boolean overlaps = !group.isController() && added.controller && controllers >= overlapLimit;
     return 2 * zoneExcess + (overlaps ? 1 : 0);
   }

@@ -20,7 +20,7 @@ final class RepairPlanner {
 
   RepairPlanner(Layout layout) {
     this.layout = layout;
-    this.stayingNodeCount = layout.countStayingNodes();
+    this.stayingNodeCount = layout.getStayingNodeCount();
     this.replicationFactor = layout.getBaseMap().getReplicationFactor();
     this.meanWeight = layout.computeMean(node -> node.replicaWeight);
   }

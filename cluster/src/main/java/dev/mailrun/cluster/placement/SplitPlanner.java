@@ -15,7 +15,7 @@ final class SplitPlanner {
   /** Returns whether a split is in progress that can be expected to finish. */
   static boolean plan(Layout layout) {
     List<PlannedGroup> partitions = layout.listPartitions();
-    int properCount = layout.getBaseMap().getPartitionsPerNode() * layout.countStayingNodes();
+    int properCount = layout.getBaseMap().getPartitionsPerNode() * layout.getStayingNodeCount();
     int partitionCount = partitions.size();
     long splitCount = partitions.stream().filter(p -> p.splitting && p.hasLeader()).count();
     List<PlannedGroup> candidates =

@@ -154,6 +154,20 @@ class PlannerTest {
   }
 
   @Property
+  void aRepairAmongTwelveNodesKeepsTheControllersApart(
+      @ForAll @IntRange(min = 1, max = 12) int deadNodeId, @ForAll boolean zoned) {
+    var cluster = new ClusterModel(12, zoned ? 3 : 1, 3);
+    cluster.setDead(deadNodeId, true);
+    cluster.lostNodeIds.add(deadNodeId);
+
+    cluster.runUntilIdle();
+
+    assertThat(cluster.listHolderIds()).doesNotContain(deadNodeId);
+    assertThat(cluster.computeMaxControllerOverlap()).isOne();
+    assertThat(cluster.computeMaxReplicasPerZone()).isEqualTo(zoned ? 1 : 3);
+  }
+
+  @Property
   void aMoveThatCannotFinishGetsAnotherTarget(@ForAll boolean receiverDies) {
     var cluster = new ClusterModel(6, 1, 3);
     cluster.drain(1);
