@@ -86,6 +86,11 @@ public final class ReplicaHost implements ReplicaManager {
     context.peers.diskNearlyFull = diskNearlyFull;
   }
 
+  @Override
+  public boolean isDiskNearlyFull() {
+    return context.peers.diskNearlyFull;
+  }
+
   public HostStatistics getStatistics() {
     return new HostStatistics(
         context.wal.getEndPosition() - context.wal.getStartPosition(),

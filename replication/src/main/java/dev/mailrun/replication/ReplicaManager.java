@@ -42,6 +42,9 @@ public interface ReplicaManager {
   /** Returns whether any replica is replaying, installing a snapshot or far behind its leader. */
   boolean isCatchingUp();
 
+  /** Returns whether this node's own disk makes {@link Replica#hasDiskSpace} false. */
+  boolean isDiskNearlyFull();
+
   /** Runs {@code listener} after a replica's existence, leader, members or slots changed. */
   void addChangeListener(Runnable listener);
 

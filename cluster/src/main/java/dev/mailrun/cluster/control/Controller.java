@@ -132,10 +132,9 @@ final class Controller {
     }
     reports.tick();
     loads.tick(getTopology(), reports.indexLeaderReports());
-    // While the cluster grows, the loaded nodes and the cold ones are slow only for the moment.
     boolean reconfiguring =
         machine.getMap().getPartitionsList().stream().anyMatch(Topology::isMovingOrSplitting);
-    slowNodes.tick(reconfiguring ? Map.of() : reports.indexCommitLatencies());
+    slowNodes.tick(reports.indexCommitLatencies(), reconfiguring);
     failureDetector.tick(machine.getMap());
     if (!machine.isProposalPending() && !planning && isWarmedUp()) {
       if (canPropose()) {
@@ -177,6 +176,7 @@ final class Controller {
         loads.indexLoadRatios(),
         slowNodes.indexLeaderPenalties(),
         reports.indexFreeDiskBytes(),
+        reports.listNearlyFullNodeIds(),
         failureDetector.findLostNodeIds(machine.getMap()),
         moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),
         loads.hasEstimates(),

@@ -26,12 +26,29 @@ final class LeaderPreference {
   /** They count as stable ticks too. */
   private static final int PREPARATION_TICKS = 2;
 
+  /**
+   * A follower that stores the checkpoints of a slow leader is as far behind as that leader, and
+   * becomes stable only by executing the log. It is prepared after this many ticks in one term.
+   */
+  private static final int MAX_UNSTABLE_TICKS = 5;
+
   private static final int NO_GROUP = -1;
 
   /** A leader accepts no command during a transfer, so one that failed is not repeated soon. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  private record Progress(long term, long commitIndex, int stableTickCount) {}
+  /**
+   * A follower's state at one tick.
+   *
+   * @param votingTickCount the ticks for which it has been a voter in {@code term}, and not suspect
+   * @param stableTickCount the consecutive stable ticks among those
+   */
+  private record Progress(long term, long commitIndex, long votingTickCount, int stableTickCount) {
+    boolean isPreparable() {
+      return stableTickCount >= STABLE_TICKS - PREPARATION_TICKS
+          || votingTickCount >= MAX_UNSTABLE_TICKS;
+    }
+  }
 
   private record Transfer(long term, long nanoTime) {}
 
@@ -55,8 +72,7 @@ final class LeaderPreference {
       if (replica.role() == ReplicaStatus.Role.FOLLOWER && replica.leaderNodeId() != 0) {
         Progress progress = measureProgress(replica);
         next.put(replica.groupId(), progress);
-        if (progress.stableTickCount() >= STABLE_TICKS - PREPARATION_TICKS
-            && isPreferred(replica.groupId(), context.getNodeId())) {
+        if (progress.isPreparable() && isPreferred(replica.groupId(), context.getNodeId())) {
           candidates.add(replica);
         }
       }
@@ -111,15 +127,18 @@ final class LeaderPreference {
   /** A tick is stable if the replica has applied what was committed at the previous one. */
   private Progress measureProgress(ReplicaStatus replica) {
     Progress previous = progressByGroupId.get(replica.groupId());
+    if (previous == null
+        || previous.term() != replica.term()
+        || replica.suspect()
+        || !replica.voters().contains(context.getNodeId())) {
+      return new Progress(replica.term(), replica.commitIndex(), 0, 0);
+    }
     int stableTickCount =
-        previous != null
-                && previous.term() == replica.term()
-                && previous.commitIndex() <= replica.appliedIndex()
-                && !replica.suspect()
-                && replica.voters().contains(context.getNodeId())
+        previous.commitIndex() <= replica.appliedIndex()
             ? Math.min(previous.stableTickCount() + 1, STABLE_TICKS)
             : 0;
-    return new Progress(replica.term(), replica.commitIndex(), stableTickCount);
+    return new Progress(
+        replica.term(), replica.commitIndex(), previous.votingTickCount() + 1, stableTickCount);
   }
 
   private boolean isPreferred(int groupId, int nodeId) {

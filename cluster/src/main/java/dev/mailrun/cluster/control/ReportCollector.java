@@ -30,7 +30,8 @@ final class ReportCollector {
             .setNodeId(context.getNodeId())
             .setConnectionCount(context.messenger().getConnectionCount())
             .setCommitLatencyMicros(context.loadSource().get().pollCommitLatencyMicros())
-            .setFreeDiskBytes(freeDiskBytes);
+            .setFreeDiskBytes(freeDiskBytes)
+            .setDiskNearlyFull(context.replicas().isDiskNearlyFull());
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());
     if (listed != null
         && !listed.toBuilder().clearState().clearIntent().build().equals(context.self())) {

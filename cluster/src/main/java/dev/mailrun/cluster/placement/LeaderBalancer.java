@@ -37,12 +37,12 @@ final class LeaderBalancer {
     this.highWeight = meanWeight * (1 + BALANCE_TOLERANCE);
   }
 
-  /** Takes the preference away from dead and leaving nodes. */
-  static void replaceUnavailableLeaders(Layout layout) {
+  /** Unlike balancing, this needs no imbalance and waits for no move or split of another group. */
+  static void replaceUnsuitableLeaders(Layout layout) {
     for (PlannedGroup group : layout.listGroups()) {
-      if (!group.getLeader().isServing() && !group.splitting) {
+      if (!group.isSuitableLeader(group.getLeader()) && !group.splitting) {
         group.members.stream()
-            .filter(member -> member.isServing() && group.isInSync(member))
+            .filter(member -> group.isSuitableLeader(member) && group.isInSync(member))
             .min(Comparator.comparingDouble(member -> member.leaderWeight))
             .ifPresent(member -> layout.setPreferredLeader(group, member));
       }
@@ -103,7 +103,7 @@ final class LeaderBalancer {
           incomingCost + computeCost(sender.leaderWeight, incomingWeight - partition.weight);
       for (PlannedNode member : partition.members) {
         if (member != sender
-            && member.isServing()
+            && partition.isSuitableLeader(member)
             && partition.isInSync(member)
             && !visitedNodeIds.contains(member.id)) {
           queue.add(new Transfer(incoming, partition, member, cost));

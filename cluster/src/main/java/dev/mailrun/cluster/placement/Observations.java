@@ -11,6 +11,7 @@ import java.util.Set;
  * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
  * @param leaderPenaltiesByNodeId how many more partitions a slow node counts as leading
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
+ * @param nearlyFullNodeIds the nodes that would refuse new data as leaders
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
  * @param loadKnown false while {@code loadRatiosByPartitionId} is not yet meaningful
@@ -21,6 +22,7 @@ public record Observations(
     Map<Integer, Double> loadRatiosByPartitionId,
     Map<Integer, Integer> leaderPenaltiesByNodeId,
     Map<Integer, Long> freeBytesByNodeId,
+    Set<Integer> nearlyFullNodeIds,
     Set<Integer> lostNodeIds,
     Set<Integer> stalledGroupIds,
     boolean loadKnown,

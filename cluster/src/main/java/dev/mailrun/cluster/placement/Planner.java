@@ -10,12 +10,11 @@ public final class Planner {
   /** Returns the next map with an unchanged version, which equals the input if nothing is due. */
   public static ClusterMap plan(Topology topology, Observations observations) {
     var layout = new Layout(topology, observations);
-    LeaderBalancer.replaceUnavailableLeaders(layout);
+    LeaderBalancer.replaceUnsuitableLeaders(layout);
     new RepairPlanner(layout).plan();
     // Each step changes the weights that the next would balance. Moves precede splits, which cost
     // CPU, so that the nodes of a growing cluster are relieved first. A node that has just joined
-    // can
-    // receive no replica until it has reported.
+    // can receive no replica until it has reported.
     if (observations.loadKnown()
         && layout.listServingNodes().stream().allMatch(PlannedNode::hasReported)
         && !new ReplicaBalancer(layout).plan(observations.round())

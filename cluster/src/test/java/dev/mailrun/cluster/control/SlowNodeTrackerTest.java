@@ -9,17 +9,14 @@ import org.junit.jupiter.api.Test;
 
 class SlowNodeTrackerTest {
   private final SlowNodeTracker tracker = new SlowNodeTracker();
+  private boolean reconfiguring;
 
   private void runTicks(int tickCount, long firstNodeMillis, long otherNodesMillis) {
     for (int tick = 0; tick < tickCount; tick++) {
       tracker.tick(
           Map.of(
-              1,
-              1_000 * firstNodeMillis,
-              2,
-              1_000 * otherNodesMillis,
-              3,
-              1_000 * otherNodesMillis));
+              1, 1_000 * firstNodeMillis, 2, 1_000 * otherNodesMillis, 3, 1_000 * otherNodesMillis),
+          reconfiguring);
     }
   }
 
@@ -36,6 +33,19 @@ class SlowNodeTrackerTest {
     runTicks(100, 15, 1);
     runTicks(100, 900, 600);
     assertThat(getFirstNodePenalty()).isZero();
+  }
+
+  @Test
+  void judgesOnlyNodesThatHaveAPenaltyDuringAReconfiguration() {
+    reconfiguring = true;
+    runTicks(100, 100, 10);
+    assertThat(getFirstNodePenalty()).isZero();
+
+    reconfiguring = false;
+    runTicks(WINDOW_TICKS, 100, 10);
+    reconfiguring = true;
+    runTicks(WINDOW_TICKS, 100, 10);
+    assertThat(getFirstNodePenalty()).isEqualTo(3);
   }
 
   @Test

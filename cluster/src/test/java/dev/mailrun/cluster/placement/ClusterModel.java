@@ -103,6 +103,7 @@ final class ClusterModel {
             ratios,
             leaderPenalties,
             freeBytes,
+            fullNodeIds,
             lostNodeIds,
             stalledGroupIds,
             true,
@@ -124,6 +125,10 @@ final class ClusterModel {
 
   double computeLeaderImbalance() {
     return computeImbalance(partition -> List.of(partition.getReplicaNodeIds(0)));
+  }
+
+  long countLeaderships(int nodeId) {
+    return map.getPartitionsList().stream().filter(p -> p.getReplicaNodeIds(0) == nodeId).count();
   }
 
   int computeMaxPeerCount() {

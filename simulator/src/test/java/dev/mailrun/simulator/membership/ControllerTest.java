@@ -5,7 +5,6 @@ import static dev.mailrun.protocol.NodeIntent.NODE_INTENT_REMOVE;
 import static dev.mailrun.protocol.NodeIntent.NODE_INTENT_SERVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.NodeStatus;
@@ -47,19 +46,11 @@ class ControllerTest {
     var cluster = MemberCluster.form(1, 3, 3);
     cluster.addNodes(9);
     for (MemberNode node : cluster.nodes) {
-      node.member.setLoadSource(
-          new LoadSource() {
-            @Override
-            public long getCommandCount(int partitionId) {
-              return 0;
-            }
-
-            @Override
-            public long pollCommitLatencyMicros() {
-              boolean moving =
-                  cluster.getMap().getPartitionsList().stream().anyMatch(Topology::isMoving);
-              return moving && node == cluster.nodes.getFirst() ? 100_000 : 5_000;
-            }
+      node.reportCommitLatency(
+          () -> {
+            boolean moving =
+                cluster.getMap().getPartitionsList().stream().anyMatch(Topology::isMoving);
+            return moving && node == cluster.nodes.getFirst() ? 100_000 : 5_000;
           });
     }
 

@@ -8,18 +8,23 @@ import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** A partition that stores each command as a key, so that tests can look for lost data. */
-final class KeyWriter implements StateMachine {
+final class KeyWriter implements StateMachine.Reloadable {
   private final Replica replica;
   private final Set<ByteString> committedKeys;
   private final List<ByteString> dirtyKeys = new ArrayList<>();
+  private final MemberNode node;
+  private final Map<Long, Long> appendNanosByIndex = new HashMap<>();
   private boolean leading;
 
-  KeyWriter(Replica replica, Set<ByteString> committedKeys) {
+  KeyWriter(Replica replica, MemberNode node, Set<ByteString> committedKeys) {
+    this.node = node;
     this.replica = replica;
     this.committedKeys = committedKeys;
   }
@@ -39,10 +44,19 @@ final class KeyWriter implements StateMachine {
   }
 
   @Override
-  public void onAppend(long index, long term, ByteString key) {}
+  public void onAppend(long index, long term, ByteString key) {
+    appendNanosByIndex.put(index, node.process.getNanoTime());
+  }
 
   @Override
   public boolean apply(long index, long term, ByteString key) {
+    long remainingNanos =
+        appendNanosByIndex.get(index) + node.applyDelay.toNanos() - node.process.getNanoTime();
+    if (remainingNanos > 0) {
+      node.process.schedule(remainingNanos, replica::resumeApply);
+      return false;
+    }
+    appendNanosByIndex.remove(index);
     if (replica.getSlots().contains(getSlot(key))) {
       dirtyKeys.add(key);
       committedKeys.add(key);
@@ -74,6 +88,11 @@ final class KeyWriter implements StateMachine {
 
   @Override
   public void onWritesStored() {}
+
+  @Override
+  public void reload(ByteString metadata) {
+    appendNanosByIndex.clear();
+  }
 
   @Override
   public void close() {}

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.membership;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.ReplicaManagerFactory;
@@ -20,10 +21,12 @@ import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.transport.TurnScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** A machine that runs a {@link ClusterMember} and its replicas, without the rest of the server. */
 final class MemberNode {
@@ -37,6 +40,10 @@ final class MemberNode {
   MemoryStateStore store = new MemoryStateStore();
   SimulatedProcess process;
   ClusterMember member;
+  ReplicaHost host;
+
+  /** The minimum time between the announcement of an entry and its execution. */
+  Duration applyDelay = Duration.ZERO;
 
   private final MemberCluster cluster;
 
@@ -108,6 +115,21 @@ final class MemberNode {
     cluster.waitUntil(name + " stops", () -> !isUp());
   }
 
+  void reportCommitLatency(LongSupplier latencyMicros) {
+    member.setLoadSource(
+        new LoadSource() {
+          @Override
+          public long getCommandCount(int partitionId) {
+            return 0;
+          }
+
+          @Override
+          public long pollCommitLatencyMicros() {
+            return latencyMicros.getAsLong();
+          }
+        });
+  }
+
   void emptyDisk() {
     disk = new MemoryDisk();
     store = new MemoryStateStore();
@@ -134,14 +156,14 @@ final class MemberNode {
               executors,
               environment.random(),
               this::fail);
-      var host = ReplicaHost.open(nodeId, ReplicationSettings.TINY, hostEnvironment, stateMachines);
+      host = ReplicaHost.open(nodeId, ReplicationSettings.TINY, hostEnvironment, stateMachines);
       host.start();
       return host;
     };
   }
 
   private StateMachine createPartition(Replica replica, ByteString metadata) {
-    var partition = new KeyWriter(replica, cluster.committedKeys);
+    var partition = new KeyWriter(replica, this, cluster.committedKeys);
     partitions.put(replica.getGroupId(), partition);
     return partition;
   }
