@@ -23,7 +23,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,6 +47,10 @@ public final class NettyNetwork implements Network {
           8L * Limits.MAX_FRAME_BYTES);
 
   private static final int MAX_RESOLVER_THREADS = 64;
+
+  /** A client's first requests may open a connection to every node of the largest cluster. */
+  private static final int MAX_QUEUED_LOOKUPS = 4_096;
+
   private static final int MAX_READ_BYTES = 256 << 10;
 
   /** Takes a checkpoint's frame in one poll. A replaced allocator defaults to one read. */
@@ -58,14 +62,7 @@ public final class NettyNetwork implements Network {
   private final HandshakeLimiter handshakeLimiter;
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
-  private final Executor resolver =
-      new ThreadPoolExecutor(
-          0,
-          MAX_RESOLVER_THREADS,
-          10,
-          SECONDS,
-          new SynchronousQueue<>(),
-          new DefaultThreadFactory("mailrun-resolver", true));
+  private final Executor resolver = createResolver();
 
   /** A null context means plain text for outgoing or incoming connections respectively. */
   public NettyNetwork(
@@ -74,6 +71,19 @@ public final class NettyNetwork implements Network {
     this.clientContext = clientContext;
     this.serverContext = serverContext;
     this.handshakeLimiter = new HandshakeLimiter(loop);
+  }
+
+  static Executor createResolver() {
+    var executor =
+        new ThreadPoolExecutor(
+            MAX_RESOLVER_THREADS,
+            MAX_RESOLVER_THREADS,
+            10,
+            SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_LOOKUPS),
+            new DefaultThreadFactory("mailrun-resolver", true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 
   @Override

@@ -16,10 +16,12 @@ import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -92,6 +94,16 @@ class NettyNetworkTest {
     for (Payload frame : frames) {
       assertThat(server.events.take()).isEqualTo(frame);
     }
+  }
+
+  @Test
+  void queuesALookupForEachNodeWhileAllResolverThreadsAreBusy() throws Exception {
+    Executor resolver = NettyNetwork.createResolver();
+    var nameServerAnswer = new CompletableFuture<Void>();
+    CompletableFuture<?>[] lookups = new CompletableFuture<?>[1_000];
+    Arrays.setAll(lookups, index -> CompletableFuture.runAsync(nameServerAnswer::join, resolver));
+    nameServerAnswer.complete(null);
+    assertThat(CompletableFuture.allOf(lookups)).succeedsWithin(30, SECONDS);
   }
 
   @Test
