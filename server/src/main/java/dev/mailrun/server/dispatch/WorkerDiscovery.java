@@ -22,10 +22,11 @@ import java.util.random.RandomGenerator;
 /**
  * Finds a worker for a node whose runs wait for one. In a large cluster each worker attaches to
  * only a few nodes. Nodes gossip where they last saw workers of each workflow; a starved node asks
- * one of those nodes, which tells one of its workers to attach. No controller takes part.
+ * those nodes, which each tell one of their workers to attach. No controller takes part.
  *
  * <p>Gossip goes to the nodes at power-of-four distances in the map's node list, so a node has at
- * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds.
+ * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds. A node prefers
+ * sightings of different workers, so that it need not wait for news when its worker dies.
  */
 public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(500);
@@ -38,6 +39,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private final Dispatcher dispatcher;
   private final Map<String, List<WorkerSighting>> sightingsByWorkflow = new LinkedHashMap<>();
   private List<NodeInfo> nodes = List.of();
+  private List<Integer> gossipPeerIds = List.of();
   private int nodeId;
 
   public WorkerDiscovery(
@@ -55,10 +57,17 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   public void updateMap(ClusterMap map, int localNodeId) {
     nodeId = localNodeId;
-    nodes =
-        map.getNodesList().stream()
+    nodes = map.getNodesList();
+    List<Integer> liveNodeIds =
+        nodes.stream()
             .filter(node -> node.getState() != NodeState.NODE_STATE_DEAD || node.getId() == nodeId)
+            .map(NodeInfo::getId)
             .toList();
+    int index = liveNodeIds.indexOf(nodeId);
+    gossipPeerIds = new ArrayList<>();
+    for (int distance = 1; index >= 0 && distance < liveNodeIds.size(); distance *= 4) {
+      gossipPeerIds.add(liveNodeIds.get((index + distance) % liveNodeIds.size()));
+    }
   }
 
   private void runRound() {
@@ -70,26 +79,41 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
       message.addAllSightings(sightings);
       if (!pool.getSessions().isEmpty()) {
-        message.addSightingsBuilder().setWorkflow(pool.workflow).setNodeId(nodeId);
+        message
+            .addSightingsBuilder()
+            .setWorkflow(pool.workflow)
+            .setNodeId(nodeId)
+            .setWorkerHash(pickRandom(pool.getSessions()).hello.getWorkerId().hashCode());
       }
-      if (pool.pollStarved() && !sightings.isEmpty()) {
-        messenger.send(
-            sightings.get(random.nextInt(sightings.size())).getNodeId(),
-            PeerChannel.DISPATCH,
-            DiscoveryMessage.newBuilder().addRequestedWorkflows(pool.workflow).build());
+      if (pool.pollStarved()) {
+        requestWorker(pool, sightings);
       }
     }
     if (message.getSightingsCount() > 0) {
-      gossip(message.build());
+      sendToNodes(gossipPeerIds, message.build());
     }
   }
 
-  private void gossip(DiscoveryMessage message) {
-    int position = nodes.stream().map(NodeInfo::getId).toList().indexOf(nodeId);
-    for (int distance = 1; position >= 0 && distance < nodes.size(); distance *= 4) {
-      NodeInfo peer = nodes.get((position + distance) % nodes.size());
-      messenger.send(peer.getId(), PeerChannel.DISPATCH, message);
+  /**
+   * A node without a worker asks every source, because any of them may have lost its own. Without a
+   * sighting it asks its gossip peers: a node that the map lists as dead receives no gossip.
+   */
+  private void requestWorker(WorkerPool pool, List<WorkerSighting> sightings) {
+    var request = DiscoveryMessage.newBuilder().addRequestedWorkflows(pool.workflow).build();
+    List<Integer> sourceIds = sightings.stream().map(WorkerSighting::getNodeId).toList();
+    if (pool.getSessions().isEmpty()) {
+      sendToNodes(sourceIds.isEmpty() ? gossipPeerIds : sourceIds, request);
+    } else if (!sourceIds.isEmpty()) {
+      messenger.send(pickRandom(sourceIds), PeerChannel.DISPATCH, request);
     }
+  }
+
+  private void sendToNodes(List<Integer> nodeIds, DiscoveryMessage message) {
+    nodeIds.forEach(targetId -> messenger.send(targetId, PeerChannel.DISPATCH, message));
+  }
+
+  private <T> T pickRandom(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
   }
 
   @Override
@@ -113,9 +137,21 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       sightings.add(sighting);
       sightings.sort(Comparator.comparingInt(WorkerSighting::getAgeRounds));
       if (sightings.size() > SIGHTINGS_PER_WORKFLOW) {
-        sightings.removeLast();
+        sightings.remove(selectEvictionIndex(sightings));
       }
     }
+  }
+
+  /** Returns the oldest sighting of a worker that has a younger one, or else the oldest of all. */
+  private static int selectEvictionIndex(List<WorkerSighting> sightings) {
+    for (int index = sightings.size() - 1; index > 0; index--) {
+      for (WorkerSighting younger : sightings.subList(0, index)) {
+        if (younger.getWorkerHash() == sightings.get(index).getWorkerHash()) {
+          return index;
+        }
+      }
+    }
+    return sightings.size() - 1;
   }
 
   private void referWorker(String workflow, int starvedNodeId) {
@@ -123,7 +159,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     if (pool == null || pool.getSessions().isEmpty()) {
       return;
     }
-    WorkerSession worker = pool.getSessions().get(random.nextInt(pool.getSessions().size()));
+    WorkerSession worker = pickRandom(pool.getSessions());
     nodes.stream()
         .filter(node -> node.getId() == starvedNodeId)
         .forEach(node -> worker.link.sendAttachAddress(node.getClientAddress()));

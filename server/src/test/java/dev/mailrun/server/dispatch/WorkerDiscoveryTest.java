@@ -1,0 +1,185 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.transport.ManualEventLoop;
+import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Discovery on virtual time, among nodes that always have a run that waits for a worker. */
+class WorkerDiscoveryTest {
+  private static final String WORKFLOW = "shipment";
+  private static final long LATENCY_NANOS = MILLISECONDS.toNanos(2);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final int SUBSET_SIZE = 4;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final Random random = new Random(1);
+  private final List<FakeNode> nodes = new ArrayList<>();
+
+  private final class FakeNode implements PeerMessenger {
+    final int nodeId = nodes.size() + 1;
+    final Dispatcher dispatcher =
+        new Dispatcher(
+            loop, new TurnScheduler(loop), new NodeMetrics(new CompositeMeterRegistry()));
+    final WorkerPool pool = dispatcher.getOrCreatePool(WORKFLOW);
+    final WorkerDiscovery discovery = new WorkerDiscovery(loop, random, this, dispatcher);
+
+    void start() {
+      discovery.start();
+      pollRuns();
+    }
+
+    void pollRuns() {
+      loop.schedule(POLL_INTERVAL_NANOS, this::pollRuns);
+      if (!hasWorker()) {
+        pool.markStarved();
+      }
+    }
+
+    boolean hasWorker() {
+      return !pool.getSessions().isEmpty();
+    }
+
+    @Override
+    public void register(PeerChannel channel, Receiver receiver) {}
+
+    @Override
+    public void send(int targetId, PeerChannel channel, MessageLite message) {
+      loop.schedule(
+          LATENCY_NANOS,
+          () -> {
+            try {
+              nodes.get(targetId - 1).discovery.onMessage(nodeId, message.toByteString());
+            } catch (InvalidProtocolBufferException e) {
+              throw new AssertionError(e);
+            }
+          });
+    }
+
+    @Override
+    public void sendNow(int targetId, PeerChannel channel, MessageLite message) {
+      send(targetId, channel, message);
+    }
+
+    @Override
+    public boolean isWritable(int targetId) {
+      return true;
+    }
+  }
+
+  private final class FakeWorker implements WorkerSession.Link {
+    final Map<FakeNode, WorkerSession> sessions = new LinkedHashMap<>();
+    final WorkerHello hello;
+    boolean killed;
+
+    FakeWorker(String workerId) {
+      hello = WorkerHello.newBuilder().setWorkerId(workerId).addWorkflows(WORKFLOW).build();
+      while (sessions.size() < SUBSET_SIZE) {
+        attachTo(nodes.get(random.nextInt(nodes.size())));
+      }
+    }
+
+    void attachTo(FakeNode node) {
+      if (!killed) {
+        sessions.computeIfAbsent(node, _ -> node.dispatcher.attach(this, hello));
+      }
+    }
+
+    void kill() {
+      killed = true;
+      sessions.forEach((node, session) -> node.dispatcher.detach(session));
+    }
+
+    @Override
+    public boolean canSendTask() {
+      return true;
+    }
+
+    @Override
+    public void sendTask(Task task) {}
+
+    @Override
+    public void sendAttachAddress(String clientAddress) {
+      loop.schedule(LATENCY_NANOS, () -> attachTo(nodes.get(Integer.parseInt(clientAddress) - 1)));
+    }
+  }
+
+  private void startNodes(int nodeCount) {
+    while (nodes.size() < nodeCount) {
+      nodes.add(new FakeNode());
+    }
+    publishMap(List.of());
+    nodes.forEach(node -> loop.schedule(random.nextLong(SECONDS.toNanos(1)), node::start));
+    loop.advance(SECONDS.toNanos(1));
+  }
+
+  private void publishMap(List<FakeNode> deadNodes) {
+    var builder = ClusterMap.newBuilder();
+    for (FakeNode node : nodes) {
+      NodeInfo.Builder info =
+          builder.addNodesBuilder().setId(node.nodeId).setClientAddress("" + node.nodeId);
+      if (deadNodes.contains(node)) {
+        info.setState(NodeState.NODE_STATE_DEAD);
+      }
+    }
+    ClusterMap map = builder.build();
+    nodes.forEach(node -> node.discovery.updateMap(map, node.nodeId));
+  }
+
+  /** Returns the milliseconds until every node has a worker. */
+  private long measureAttachmentMillis() {
+    long startNanos = loop.getNanoTime();
+    while (!nodes.stream().allMatch(FakeNode::hasWorker)) {
+      assertThat(loop.getNanoTime() - startNanos).isLessThan(SECONDS.toNanos(60));
+      loop.advance(MILLISECONDS.toNanos(50));
+    }
+    return NANOSECONDS.toMillis(loop.getNanoTime() - startNanos);
+  }
+
+  @Test
+  void replacesTheWorkerOfMostNodesWithoutWaitingForGossip() {
+    startNodes(200);
+    var workers = new ArrayList<>(List.of(new FakeWorker("first"), new FakeWorker("second")));
+    for (int killCount = 0; killCount < 5; killCount++) {
+      loop.advance(SECONDS.toNanos(15));
+      workers.sort(Comparator.comparingInt(worker -> worker.sessions.size()));
+      assertThat(workers.getLast().sessions).hasSizeGreaterThanOrEqualTo(100);
+      workers.removeLast().kill();
+      assertThat(measureAttachmentMillis()).isBetween(1L, 1_000L);
+      workers.add(new FakeWorker("replacement-" + killCount));
+    }
+  }
+
+  @Test
+  void refersAWorkerToANodeThatTheMapStillListsAsDead() {
+    startNodes(40);
+    FakeNode deadNode = nodes.getLast();
+    publishMap(List.of(deadNode));
+    var worker = new FakeWorker("only");
+    nodes.forEach(worker::attachTo);
+    loop.advance(SECONDS.toNanos(5));
+    deadNode.dispatcher.detach(worker.sessions.remove(deadNode));
+    assertThat(measureAttachmentMillis()).isBetween(1L, 1_000L);
+  }
+}
