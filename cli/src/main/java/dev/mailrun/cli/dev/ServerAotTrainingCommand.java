@@ -19,11 +19,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /**
- * The training run for the server's ahead-of-time cache. It puts a temporary cluster with TLS under
- * a few seconds of load, and keeps the classes and method profiles of one node. A node that starts
- * from them compiles its hot paths without profiling them first (journal/restart.md).
+ * The training run for the ahead-of-time caches of nodes and workers. It puts a temporary cluster
+ * with TLS under a few seconds of load, and keeps the classes and method profiles of one node and
+ * one worker. A process that starts from them parses no classes, and compiles its hot paths without
+ * profiling them first (journal/restart.md).
  */
-@Command(hidden = true, description = "Train and write the server's AOT cache.")
+@Command(hidden = true, description = "Train and write the AOT caches of nodes and workers.")
 public final class ServerAotTrainingCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
   private static final Duration CACHE_CREATION_TIMEOUT = Duration.ofMinutes(5);
@@ -39,8 +40,11 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
           "--http-connections=24",
           "--json-payloads");
 
-  @Parameters(paramLabel = "FILE", description = "The cache to write.")
-  private Path cacheFile = Path.of("");
+  @Parameters(index = "0", paramLabel = "SERVER_CACHE")
+  private Path serverCacheFile = Path.of("");
+
+  @Parameters(index = "1", paramLabel = "WORKER_CACHE")
+  private Path workerCacheFile = Path.of("");
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
@@ -48,7 +52,7 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
     try {
       var credentials = new CredentialsDirectory(directory.resolve("credentials"));
       credentials.generate(List.of("127.0.0.1"), Duration.ofDays(1));
-      Files.move(trainNode(directory, credentials), cacheFile, StandardCopyOption.REPLACE_EXISTING);
+      trainProcesses(directory, credentials);
     } finally {
       LocalResources.deleteContents(directory);
       Files.delete(directory);
@@ -56,8 +60,8 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Every node records, but only the one that exits normally writes the cache. */
-  private static Path trainNode(Path directory, CredentialsDirectory credentials)
+  /** Every process records, but only those that exit normally write a cache. */
+  private void trainProcesses(Path directory, CredentialsDirectory credentials)
       throws IOException, InterruptedException {
     ClusterLayout layout = createLayout(directory, credentials);
     try (var cluster = new DevCluster(layout)) {
@@ -67,10 +71,12 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
         var httpLoad = CompletableFuture.runAsync(() -> runBench(layout, credentials, HTTP_LOAD));
         runBench(layout, credentials, SDK_LOAD);
         httpLoad.join();
-        ChildProcess trained = cluster.getNodes().getFirst();
-        trained.requestStop();
-        trained.awaitStop(CACHE_CREATION_TIMEOUT);
-        return directory.resolve("pid" + trained.getPid() + ".aot");
+        ChildProcess node = cluster.getNodes().getFirst();
+        ChildProcess worker = cluster.getWorkers().getFirst();
+        worker.requestStop();
+        node.requestStop();
+        moveCache(worker, directory, workerCacheFile);
+        moveCache(node, directory, serverCacheFile);
       } finally {
         for (ChildProcess child : cluster.getChildren()) {
           child.kill();
@@ -79,9 +85,16 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
     }
   }
 
+  private static void moveCache(ChildProcess stopping, Path directory, Path target)
+      throws IOException, InterruptedException {
+    stopping.awaitStop(CACHE_CREATION_TIMEOUT);
+    Path cache = directory.resolve("pid" + stopping.getPid() + ".aot");
+    Files.move(cache, target, StandardCopyOption.REPLACE_EXISTING);
+  }
+
   private static ClusterLayout createLayout(Path directory, CredentialsDirectory credentials) {
     // Cached adapters are machine code for this CPU, and the cache may be copied to another.
-    List<String> nodeOptions =
+    List<String> javaOptions =
         List.of(
             "-J-Xmx512m",
             "-J-XX:AOTCacheOutput=" + directory.resolve("%p.aot"),
@@ -91,8 +104,8 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
         DevCommand.getLauncher(),
         directory.resolve("cluster"),
         LocalResources.findFreePorts(NODE_COUNT * ClusterLayout.PORTS_PER_NODE),
-        new ClusterLayout.Group(NODE_COUNT, nodeOptions, List.of()),
-        new ClusterLayout.Group(1, List.of("-J-XX:TieredStopAtLevel=1"), List.of()),
+        new ClusterLayout.Group(NODE_COUNT, javaOptions, List.of()),
+        new ClusterLayout.Group(1, javaOptions, List.of()),
         credentials);
   }
 
