@@ -19,6 +19,7 @@ import dev.mailrun.cli.dev.ServerAotTrainingCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
+import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.simulator.SimulateCommand;
 import dev.mailrun.verification.VerifyCommand;
 import java.io.IOException;
@@ -152,6 +153,6 @@ public final class Main {
   }
 
   private static void printError(CommandLine commandLine, @Nullable String message) {
-    commandLine.getErr().println("mailrun: " + Terminal.escape(String.valueOf(message)));
+    commandLine.getErr().println("mailrun: " + PrintableText.escape(String.valueOf(message)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import dev.mailrun.protocol.PrintableText;
 import java.io.PrintWriter;
 import java.util.List;
 
@@ -9,22 +10,6 @@ public final class Terminal {
 
   private Terminal() {}
 
-  /** Replaces control characters, line separators and bidirectional controls by escapes. */
-  public static String escape(String text) {
-    var escaped = new StringBuilder(text.length());
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (Character.isISOControl(character)
-          || (character >= 0x2028 && character <= 0x202e)
-          || (character >= 0x2066 && character <= 0x2069)) {
-        escaped.append("\\u%04x".formatted((int) character));
-      } else {
-        escaped.append(character);
-      }
-    }
-    return escaped.toString();
-  }
-
   /** Prints rows of equal length in aligned columns, with every cell escaped. */
   public static void printTable(PrintWriter output, List<List<String>> rows) {
     if (rows.isEmpty()) {
@@ -33,13 +18,13 @@ public final class Terminal {
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       for (int column = 0; column < widths.length; column++) {
-        widths[column] = Math.max(widths[column], escape(row.get(column)).length());
+        widths[column] = Math.max(widths[column], PrintableText.escape(row.get(column)).length());
       }
     }
     for (List<String> row : rows) {
       var line = new StringBuilder();
       for (int column = 0; column < widths.length; column++) {
-        String cell = escape(row.get(column));
+        String cell = PrintableText.escape(row.get(column));
         line.append(cell).repeat(' ', widths[column] - cell.length() + COLUMN_GAP);
       }
       output.println(line.toString().stripTrailing());

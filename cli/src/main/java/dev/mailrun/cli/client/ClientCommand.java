@@ -3,7 +3,7 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.bench.AccessOptions;
 import dev.mailrun.cli.ExitCode;
-import dev.mailrun.cli.Terminal;
+import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -44,14 +44,14 @@ abstract class ClientCommand implements Callable<Integer> {
     try (var client = new ApiClient(urls, access.readToken(), access.getCaFile())) {
       JsonNode answer = execute(client);
       if (isJsonOutput()) {
-        output.println(Terminal.escape(ApiClient.formatJson(answer)));
+        output.println(PrintableText.escape(ApiClient.formatJson(answer)));
       } else {
         printText(answer, output);
       }
       return ExitCode.OK;
     } catch (ApiException e) {
       if (isJsonOutput()) {
-        output.println(Terminal.escape(ApiClient.formatJson(e.getProblem())));
+        output.println(PrintableText.escape(ApiClient.formatJson(e.getProblem())));
       }
       throw e;
     } finally {
@@ -61,6 +61,6 @@ abstract class ClientCommand implements Callable<Integer> {
 
   /** Prints a line on the standard error stream, which is not part of the answer. */
   final void printNotice(String message) {
-    spec.commandLine().getErr().println(Terminal.escape(message));
+    spec.commandLine().getErr().println(PrintableText.escape(message));
   }
 }

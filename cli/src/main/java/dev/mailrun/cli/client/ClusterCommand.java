@@ -3,7 +3,7 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.CommandException;
 import dev.mailrun.cli.ExitCode;
-import dev.mailrun.cli.Terminal;
+import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -157,7 +157,7 @@ public final class ClusterCommand {
 
     @Override
     void printText(JsonNode report, PrintWriter output) {
-      output.println(Terminal.escape(report.path("warning").asText()));
+      output.println(PrintableText.escape(report.path("warning").asText()));
       output.println(
           report.path("executed").asBoolean()
               ? "Recovered partition " + partitionId + " from node " + report.path("survivorNodeId")

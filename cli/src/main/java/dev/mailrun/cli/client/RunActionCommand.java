@@ -1,7 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mailrun.cli.Terminal;
+import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
@@ -48,6 +48,6 @@ public abstract class RunActionCommand extends ClientCommand {
 
   @Override
   void printText(JsonNode answer, PrintWriter output) {
-    output.println(confirmation + Terminal.escape(runId));
+    output.println(confirmation + PrintableText.escape(runId));
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import dev.mailrun.cli.Terminal;
+import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
@@ -44,6 +44,6 @@ public final class StartCommand extends ClientCommand {
   @Override
   void printText(JsonNode answer, PrintWriter output) {
     boolean started = answer.path("outcome").asText().equals("started");
-    output.println(Terminal.escape(started ? "Started " + runId : runId + " already exists"));
+    output.println(PrintableText.escape(started ? "Started " + runId : runId + " already exists"));
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.PrintableText;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +20,7 @@ final class ReplayLogger extends LegacyAbstractLogger {
 
   ReplayLogger(RunIdentity run, BooleanSupplier muted) {
     this.name = "workflow." + run.workflow();
-    this.runId = LogText.escape(run.runId());
+    this.runId = PrintableText.escape(run.runId());
     this.delegate = LoggerFactory.getLogger(name);
     this.muted = muted;
   }
@@ -71,6 +72,6 @@ final class ReplayLogger extends LegacyAbstractLogger {
     if (marker != null) {
       event = event.addMarker(marker);
     }
-    event.log(LogText.escape(String.valueOf(message)));
+    event.log(PrintableText.escape(String.valueOf(message)));
   }
 }

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -16,7 +17,6 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerExecution;
 import dev.mailrun.sdk.internal.replay.HistorySlice;
-import dev.mailrun.sdk.internal.replay.LogText;
 import dev.mailrun.sdk.internal.replay.RunIdentity;
 import dev.mailrun.sdk.internal.replay.TaskOwner;
 import dev.mailrun.sdk.internal.worker.HandlerCache.BlockedHandler;
@@ -258,9 +258,9 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
   private void logFailure(FailTask failure) {
     LOG.warn(
         "Run \"{}\" {}: {}: {}",
-        LogText.escape(task.getRunId()),
+        PrintableText.escape(task.getRunId()),
         failure.getPark() ? "is being parked" : "failed a task",
         failure.getCause().getType(),
-        LogText.escape(failure.getCause().getMessage()));
+        PrintableText.escape(failure.getCause().getMessage()));
   }
 }

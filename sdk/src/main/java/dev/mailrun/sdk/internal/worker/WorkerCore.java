@@ -3,9 +3,9 @@ package dev.mailrun.sdk.internal.worker;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
-import dev.mailrun.sdk.internal.replay.LogText;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Network;
@@ -204,7 +204,7 @@ public final class WorkerCore {
         Backoff previous = backoffs.get(address);
         int failureCount = previous == null ? 1 : previous.failureCount() + 1;
         if (Integer.bitCount(failureCount) == 1) {
-          LOG.warn("Will reconnect to node {} after: {}", address, LogText.escape(failure));
+          LOG.warn("Will reconnect to node {} after: {}", address, PrintableText.escape(failure));
         }
         long retryTick = tickCount + Math.min(failureCount, MAX_BACKOFF_TICKS);
         backoffs.put(address, new Backoff(failureCount, retryTick));
