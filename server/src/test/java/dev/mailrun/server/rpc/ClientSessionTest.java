@@ -15,8 +15,8 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
-import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.ManualConnection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +29,6 @@ class ClientSessionTest {
   private static final String LONGEST_NAME = "é".repeat(Limits.MAX_NAME_BYTES / 2);
 
   private final LeaderHarness harness = new LeaderHarness();
-  private final RecordingConnection connection = new RecordingConnection();
   private final ConnectionHandler session =
       new ClientService(
               harness.partitions.getContext(),
@@ -42,6 +41,7 @@ class ClientSessionTest {
               Authorizer.OPEN,
               ClusterMap::getDefaultInstance)
           .createSession();
+  private final RecordingConnection connection = new RecordingConnection();
 
   @BeforeEach
   void openSession() {
@@ -90,23 +90,16 @@ class ClientSessionTest {
     harness.advanceMillis(10);
   }
 
-  private static final class RecordingConnection implements Connection {
+  private final class RecordingConnection extends ManualConnection {
     final List<NodeFrame> frames = new ArrayList<>();
+
+    RecordingConnection() {
+      super(harness.loop, session);
+    }
 
     @Override
     public void send(MessageLite frame) {
       frames.add((NodeFrame) frame);
     }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean enabled) {}
-
-    @Override
-    public void close() {}
   }
 }

@@ -1,6 +1,5 @@
 package dev.mailrun.transport.client;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
@@ -14,10 +13,10 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.ManualConnection;
 import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.Network;
 import java.io.Closeable;
-import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,8 +99,7 @@ final class FakeCluster implements Network {
     var link = new Link(node, handler);
     node.links.add(link);
     if (node.dead) {
-      link.closed = true;
-      loop.execute(() -> handler.onClose(link, new ConnectException("refused")));
+      link.close(new ConnectException("refused"));
     }
     return link;
   }
@@ -111,14 +109,12 @@ final class FakeCluster implements Network {
     throw new UnsupportedOperationException("A client does not listen");
   }
 
-  final class Link implements Connection {
+  final class Link extends ManualConnection {
     private final Node node;
-    private final ConnectionHandler handler;
-    private boolean closed;
 
     Link(Node node, ConnectionHandler handler) {
+      super(loop, handler);
       this.node = node;
-      this.handler = handler;
     }
 
     @Override
@@ -127,7 +123,7 @@ final class FakeCluster implements Network {
     }
 
     private void serveFrame(ClientFrame frame) {
-      if (closed || node.paused) {
+      if (isClosed() || node.paused) {
         return;
       }
       var reply = NodeFrame.newBuilder();
@@ -145,33 +141,7 @@ final class FakeCluster implements Network {
         }
       }
       if (frame.getPing() || reply.getResponsesCount() > 0) {
-        loop.schedule(LATENCY_NANOS, () -> deliverFrame(reply.build()));
-      }
-    }
-
-    private void deliverFrame(NodeFrame frame) {
-      try {
-        if (!closed) {
-          handler.onFrame(this, frame.toByteArray());
-        }
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean enabled) {}
-
-    @Override
-    public void close() {
-      if (!closed) {
-        closed = true;
-        loop.execute(() -> handler.onClose(this, null));
+        deliver(reply.build(), LATENCY_NANOS);
       }
     }
   }

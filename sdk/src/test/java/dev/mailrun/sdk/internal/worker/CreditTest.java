@@ -12,11 +12,10 @@ import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.ManualConnection;
 import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.Network;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -95,13 +94,12 @@ class CreditTest {
   }
 
   /** A worker that lacks {@link #WORKFLOW} releases each task at once. */
-  private final class FakeNode implements Connection {
-    final ConnectionHandler handler;
+  private final class FakeNode extends ManualConnection {
     int credits;
     int waitingTaskCount;
 
     FakeNode(ConnectionHandler handler) {
-      this.handler = handler;
+      super(loop, handler);
     }
 
     void addTasks(int count) {
@@ -112,15 +110,7 @@ class CreditTest {
     }
 
     void deliver(NodeFrame.Builder frame) {
-      loop.schedule(
-          READ_INTERVAL_NANOS - loop.getNanoTime() % READ_INTERVAL_NANOS,
-          () -> {
-            try {
-              handler.onFrame(this, frame.build().toByteArray());
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
+      deliver(frame.build(), READ_INTERVAL_NANOS - loop.getNanoTime() % READ_INTERVAL_NANOS);
     }
 
     @Override
@@ -129,16 +119,5 @@ class CreditTest {
       deliver(NodeFrame.newBuilder());
       addTasks(0);
     }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean enabled) {}
-
-    @Override
-    public void close() {}
   }
 }

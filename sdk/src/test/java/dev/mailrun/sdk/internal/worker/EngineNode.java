@@ -1,7 +1,6 @@
 package dev.mailrun.sdk.internal.worker;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.Delivery;
@@ -29,6 +28,7 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.ManualConnection;
 import dev.mailrun.transport.Network;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
     var frame = NodeFrame.newBuilder();
     boolean idle = assignTasks(frame);
     if (frame.getTasksCount() > 0) {
-      link.deliver(frame.build());
+      link.deliver(frame.build(), 0);
     }
     return idle;
   }
@@ -182,13 +182,12 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
     throw new UnsupportedOperationException("commands do not scan");
   }
 
-  private final class Link implements Connection {
-    final ConnectionHandler handler;
+  private final class Link extends ManualConnection {
     final Map<TaskToken, String> runIdsByToken = new HashMap<>();
     int credits;
 
     Link(ConnectionHandler handler) {
-      this.handler = handler;
+      super(loop, handler);
     }
 
     @Override
@@ -200,7 +199,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
       frame.getReleasedTasksList().forEach(runIdsByToken::remove);
       credits += frame.getCredits();
       assignTasks(answer);
-      deliver(answer.build());
+      deliver(answer.build(), 0);
     }
 
     private Response execute(Request request) {
@@ -218,30 +217,11 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
       return response.setResult(result).build();
     }
 
-    void deliver(NodeFrame frame) {
-      loop.execute(
-          () -> {
-            try {
-              handler.onFrame(this, frame.toByteArray());
-            } catch (InvalidProtocolBufferException e) {
-              throw new AssertionError(e);
-            }
-          });
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean enabled) {}
-
     @Override
     public void close() {
+      super.close();
       if (this.equals(link)) {
         link = null;
-        loop.execute(() -> handler.onClose(this, null));
       }
     }
   }
