@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Corrupts the RocksDB files of a real node process. */
 @Timeout(300)
 class CorruptStoreTest {
+  private static final int HALT_EXIT_STATUS = 70;
   private static final List<String> RUN_IDS =
       IntStream.range(0, 24).mapToObj(index -> "run-" + index).toList();
 
@@ -64,16 +65,7 @@ class CorruptStoreTest {
       Path dataDirectory = stopFirstNode(cluster);
       Path payloadFile = corruptLargestTableFile(dataDirectory.resolve("store"));
 
-      node.restart();
-      // Either a read or one of RocksDB's own compactions finds the block first.
-      var exitStatus = node.onExit();
-      TestCluster.waitUntil(
-          "the node halts",
-          () -> {
-            assertPayloadIsUnavailable(http, 1);
-            return exitStatus.isDone();
-          });
-      assertThat(exitStatus.get()).isEqualTo(70);
+      restartAndWaitForHalt(node, http);
       assertThat(dataDirectory.resolve("store/CORRUPT")).content().contains("checksum");
 
       node.restart();
@@ -95,16 +87,8 @@ class CorruptStoreTest {
       Path store = stopFirstNode(cluster).resolve("store");
       writeMismatchedPatch(store, "run");
 
-      node.restart();
-      var exitStatus = node.onExit();
-      TestCluster.waitUntil(
-          "the node halts",
-          () -> {
-            assertPayloadIsUnavailable(http, 1);
-            return exitStatus.isDone();
-          });
+      restartAndWaitForHalt(node, http);
 
-      assertThat(exitStatus.get()).isEqualTo(70);
       assertThat(store.resolve("CORRUPT")).content().contains("does not match");
     }
   }
@@ -131,10 +115,23 @@ class CorruptStoreTest {
       var exitStatus = node.onExit();
       assertPayloadIsUnavailable(http, 2);
 
-      assertThat(exitStatus.get()).isEqualTo(70);
+      assertThat(exitStatus.get()).isEqualTo(HALT_EXIT_STATUS);
       assertThat(store.resolve("CORRUPT")).content().contains("checksum");
       assertThat(node.getLogFile()).content().contains("ItemPrefetch.readItems");
     }
+  }
+
+  /** Either a read or one of RocksDB's own compactions finds the corruption first. */
+  private static void restartAndWaitForHalt(ChildProcess node, TestHttp http) throws Exception {
+    node.restart();
+    var exitStatus = node.onExit();
+    TestCluster.waitUntil(
+        "the node halts",
+        () -> {
+          assertPayloadIsUnavailable(http, 1);
+          return exitStatus.isDone();
+        });
+    assertThat(exitStatus.get()).isEqualTo(HALT_EXIT_STATUS);
   }
 
   private static void waitUntilTableFilesAreStable(Path store) throws Exception {
