@@ -137,6 +137,28 @@ class TruncationTest {
   }
 
   @Test
+  void receiverAbandonsASnapshotWhoseSenderIsElectedAgain() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    TestNode receiver = cluster.getNode(3);
+    receiver.kill();
+    cluster.write(2_000);
+    receiver.start();
+    cluster.waitUntil(() -> receiver.host.listReplicas().isEmpty());
+    cluster.isolate(3);
+
+    for (int nodeId : List.of(2, 1)) {
+      cluster.requestOnLeader(1, host -> host.transferLeadership(1, nodeId));
+      cluster.waitUntil(() -> cluster.getNode(nodeId).machines.get(1).leadingTerm != 0);
+      // A deposed sender ends its transfers at its next tick.
+      cluster.runFor(200);
+    }
+    cluster.heal();
+
+    assertThat(cluster.runUntil(2_000, () -> !receiver.host.listReplicas().isEmpty())).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
   void snapshotThatOverlapsALocalReplicaIsDeclined() {
     TestCluster cluster = new TestCluster(1, 3);
     cluster.bootstrap(1, new SlotRange(0, 200), List.of(1));

@@ -26,6 +26,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** The leader of one partition on virtual time, over a log whose commits the test can delay. */
@@ -43,6 +44,7 @@ public final class LeaderHarness implements Replica {
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
   public final Partitions partitions;
   private final StateMachine machine;
+  Executor scanExecutor = loop;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
   private long possibleLagMillis;
   private long lastIndex;
@@ -59,7 +61,7 @@ public final class LeaderHarness implements Replica {
                 new NodeTime(loop, turns),
                 store,
                 loop,
-                loop,
+                task -> scanExecutor.execute(task),
                 () -> PartitionEngine.DEFAULT_POLICY,
                 metrics),
             1 << 16);
@@ -99,9 +101,12 @@ public final class LeaderHarness implements Replica {
   }
 
   public AtomicReference<QueryResult> describe(String runId, int waitMillis) {
-    var result = new AtomicReference<QueryResult>();
     var describe = DescribeRun.newBuilder().setWaitMs(waitMillis);
-    Query query = Query.newBuilder().setRunId(runId).setDescribe(describe).build();
+    return read(Query.newBuilder().setRunId(runId).setDescribe(describe).build());
+  }
+
+  AtomicReference<QueryResult> read(Query query) {
+    var result = new AtomicReference<QueryResult>();
     getLeadership().getReader().read(query, result::set);
     return result;
   }

@@ -10,6 +10,7 @@ import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.RecoveryReport;
 import dev.mailrun.protocol.PartitionInfo;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,23 @@ class LostMajorityTest {
     cluster.verifyKeys();
   }
 
+  @Test
+  void refusesIfAnotherRecoveryAndASplitFinishDuringTheInspection() {
+    for (MemberNode node : cluster.nodes) {
+      node.member.setLoadSource(id -> id == 17 ? 10 * cluster.scheduler.getNowMillis() : 0);
+    }
+    cluster.waitUntil("a split", () -> cluster.getMap().getPartitions(17).getParentId() == 17);
+    destroyNodes(5, 6);
+
+    operatorNode.member.getAdmin().execute(createRequest(17, true).build(), _ -> {});
+    // The first command waits 4 s for the lost nodes.
+    cluster.scheduler.runFor(Duration.ofMillis(3_900));
+    AdminResponse second = cluster.execute(cluster.getNodeById(4), createRequest(17, true));
+
+    assertThat(cluster.getMap().getPartitions(16).getId()).isEqualTo(17);
+    assertThat(second.getError().getMessage()).contains("changed during the inspection");
+  }
+
   private void destroyNodes(int... nodeIds) {
     for (int nodeId : nodeIds) {
       cluster.getNodeById(nodeId).losePower();
@@ -90,8 +108,12 @@ class LostMajorityTest {
   }
 
   private AdminResponse recover(int partitionId, boolean acceptDataLoss) {
+    return cluster.execute(operatorNode, createRequest(partitionId, acceptDataLoss));
+  }
+
+  private static AdminRequest.Builder createRequest(int partitionId, boolean acceptDataLoss) {
     var request =
         RecoverRequest.newBuilder().setPartitionId(partitionId).setAcceptDataLoss(acceptDataLoss);
-    return cluster.execute(operatorNode, AdminRequest.newBuilder().setRecover(request));
+    return AdminRequest.newBuilder().setRecover(request);
   }
 }

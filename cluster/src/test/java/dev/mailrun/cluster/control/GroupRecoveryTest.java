@@ -1,0 +1,37 @@
+package dev.mailrun.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.replication.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GroupRecoveryTest {
+  @Test
+  void aLearnerCountsAsAVoterWhileItsPromotionMayBeInTheLog() {
+    assertThat(inspectVoterIds(false)).containsExactly(1, 2, 3);
+    assertThat(inspectVoterIds(true)).containsExactly(1, 2, 3, 4);
+  }
+
+  private static List<Integer> inspectVoterIds(boolean changePending) {
+    var replica =
+        new ReplicaStatus(
+            1,
+            SlotRange.ALL,
+            ReplicaStatus.Role.FOLLOWER,
+            0,
+            1,
+            List.of(1, 2, 3),
+            List.of(4),
+            1,
+            changePending,
+            10,
+            9,
+            9,
+            false,
+            0,
+            List.of());
+    return GroupRecovery.inspectReplica(replica).getVoterIdsList();
+  }
+}
