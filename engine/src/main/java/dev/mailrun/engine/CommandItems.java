@@ -1,20 +1,24 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prefetches the items outside a run's record that a send or a wait reads. It follows the command's
- * reads instead of executing it, because the store may be at another checkpoint than the record,
- * and the code of a command relies on their consistency.
+ * Prefetches the items outside a run's record that a command reads. The store may be at another
+ * checkpoint than the record, and code that follows name queues relies on their consistency, so its
+ * reads are repeated here. Code that reads items only by number is executed on a copy.
  */
 final class CommandItems {
   /** A list spills when an item does not fit, and no item takes two thirds of the list's space. */
@@ -23,14 +27,40 @@ final class CommandItems {
   private CommandItems() {}
 
   /** Returns null if {@code command} is not expected to read the store. The run is loaded. */
-  static @Nullable ItemPrefetch createPrefetch(RunHandle handle, Command command) {
-    if (command.hasSend()) {
-      return createSendPrefetch(handle, command.getSend());
-    }
-    CommitTask commit = command.getCommit();
+  static @Nullable ItemPrefetch createPrefetch(
+      RunHandle handle, Command command, LogContext context) {
+    return switch (command.getKindCase()) {
+      case SEND -> createSendPrefetch(handle, command.getSend());
+      case COMMIT -> createCommitPrefetch(handle, command.getCommit());
+      case TERMINATE -> createLongRunPrefetch(handle, UnreadEvents::reclaimUncommittedEvents);
+      case PURGE ->
+          createLongRunPrefetch(
+              handle,
+              copy -> Retention.purgeRun(copy, context.advanceTo(Retention.getPurgeTime(copy))));
+      default -> null;
+    };
+  }
+
+  private static @Nullable ItemPrefetch createCommitPrefetch(RunHandle handle, CommitTask commit) {
     int entryCount = commit.getEntriesCount();
-    return entryCount > 0 && commit.getEntries(entryCount - 1).hasWait()
-        ? createWaitPrefetch(handle, commit.getEntries(entryCount - 1).getWait())
+    HistoryEntry lastEntry =
+        entryCount == 0 ? HistoryEntry.getDefaultInstance() : commit.getEntries(entryCount - 1);
+    if (lastEntry.hasWait()) {
+      return createWaitPrefetch(handle, lastEntry.getWait());
+    }
+    if (lastEntry.hasCloseMailbox()) {
+      return createLongRunPrefetch(handle, CommandItems::readUndrainedEvents);
+    }
+    return commit.hasContinueAsNew()
+        ? createLongRunPrefetch(handle, copy -> copy.history.discardAll())
+        : null;
+  }
+
+  private static @Nullable ItemPrefetch createLongRunPrefetch(
+      RunHandle handle, Consumer<Run> operation) {
+    Run run = handle.getRun();
+    return run != null && run.hasSpilledItems()
+        ? new ItemPrefetch(handle, run.encode(), operation)
         : null;
   }
 
@@ -80,6 +110,22 @@ final class CommandItems {
             mailbox.toMailboxEvent(sequence, event, true).getPayload().getData().size();
         sequence = event.getNextSequence();
       }
+    }
+  }
+
+  /** Reads the events that closing the mailbox examines, within the limits of one outcome. */
+  private static void readUndrainedEvents(Run run) {
+    Mailbox mailbox = run.mailbox;
+    long sequence = Waits.getDrainedSequence(run) + 1;
+    long endSequence = sequence + Limits.MAX_OUTCOME_EVENTS;
+    long remainingBytes = Limits.PAGE_BYTES;
+    for (;
+        sequence < endSequence && remainingBytes > 0 && hasEvent(mailbox, sequence);
+        sequence++) {
+      StoredEvent event = mailbox.getEvent(sequence);
+      boolean isUnread = event.getState() == EVENT_STATE_UNREAD;
+      remainingBytes -=
+          mailbox.toMailboxEvent(sequence, event, isUnread).getPayload().getData().size();
     }
   }
 

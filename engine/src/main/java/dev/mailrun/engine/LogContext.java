@@ -16,6 +16,12 @@ record LogContext(
     long possibleLagMillis,
     long totalCatchUpMillis,
     PartitionPolicy policy) {
+  /** Returns this context with a log time of at least {@code time}. */
+  LogContext advanceTo(long time) {
+    return new LogContext(
+        Math.max(now, time), Math.max(latest, time), possibleLagMillis, totalCatchUpMillis, policy);
+  }
+
   /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */
   static long addSaturated(long time, long durationMillis) {
     long sum = time + durationMillis;

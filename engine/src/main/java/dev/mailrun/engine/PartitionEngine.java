@@ -187,7 +187,7 @@ public final class PartitionEngine {
 
   /** Returns a prefetch for {@link #apply}, or null if the command needs no store read. */
   public @Nullable ItemPrefetch createCommandPrefetch(RunHandle handle, Command command) {
-    return restore.isInProgress() ? null : CommandItems.createPrefetch(handle, command);
+    return restore.isInProgress() ? null : CommandItems.createPrefetch(handle, command, context);
   }
 
   /** Returns the first message in the run's outbox, or null if it is empty. */

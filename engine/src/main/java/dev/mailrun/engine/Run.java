@@ -63,6 +63,12 @@ final class Run {
     return record.getLastExternalId() > 0 || mailbox.hasSpilled() || history.hasSpilled();
   }
 
+  /** Returns whether an event or history entry has, or ever had, a key of its own. */
+  boolean hasSpilledItems() {
+    return record.getEventsOrBuilder().getSpilledEnd() > 0
+        || record.getHistoryOrBuilder().getSpilledEnd() > 0;
+  }
+
   boolean isClosed() {
     return record.getFinalStatusValue() != 0;
   }

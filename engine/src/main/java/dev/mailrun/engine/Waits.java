@@ -70,8 +70,7 @@ final class Waits {
     RunRecord.Builder record = run.record.setMailboxClosed(true);
     List<Long> sequences = new ArrayList<>();
     long outcomeBytes = 0;
-    // An unread child outcome ends the read prefix, so this scan keeps its own cursor.
-    long sequence = Math.max(record.getReadPrefixLength(), record.getDrainedSequence());
+    long sequence = getDrainedSequence(run);
     long lastSequence = sequence + Limits.MAX_OUTCOME_EVENTS;
     while (hasUnreadSentEvents(record)
         && sequence < lastSequence
@@ -86,6 +85,12 @@ final class Waits {
     record.setDrainedSequence(sequence);
     var outcome = CloseMailboxEntry.newBuilder().setHasMore(hasUnreadSentEvents(record));
     run.history.append(HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, now);
+  }
+
+  /** Returns the sequence after which {@link #closeMailbox} looks for unread events. */
+  static long getDrainedSequence(Run run) {
+    // An unread child outcome ends the read prefix, so that scan keeps its own cursor.
+    return Math.max(run.record.getReadPrefixLength(), run.record.getDrainedSequence());
   }
 
   private static boolean hasUnreadSentEvents(RunRecord.Builder record) {

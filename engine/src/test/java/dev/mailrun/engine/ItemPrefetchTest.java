@@ -7,16 +7,19 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TerminateRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ItemPrefetchTest {
   private static final int EVENT_COUNT = 100;
+  private static final int LONG_RUN_EVENT_COUNT = 3_000;
+  private static final Command PURGE =
+      Command.newBuilder().setPurge(PurgeRun.getDefaultInstance()).build();
   private static final Query LIST_EVENTS =
       Query.newBuilder().setListEvents(ListEvents.getDefaultInstance()).build();
 
@@ -162,12 +168,100 @@ class ItemPrefetchTest {
         .isEqualTo(ResultCode.RESULT_CODE_DUPLICATE);
   }
 
+  @Test
+  void prefetchedContinueAsNewAndItsPurgesNeedNoStoreRead() {
+    sendAndReadBatches();
+    var commit = run.addFence(Commands.createCommit().setContinueAsNew(createPayload("next")));
+
+    applyWithPrefetch(Command.newBuilder().setCommit(commit));
+
+    assertThat(partition.store.readCount).isZero();
+    assertThat(run.describe().getGeneration()).isEqualTo(1);
+    purgeWithoutStoreReads();
+    assertThat(run.getEvent(LONG_RUN_EVENT_COUNT).hasPayload()).isFalse();
+  }
+
+  @Test
+  void prefetchedPurgesDeleteAClosedRunWithoutStoreReads() {
+    sendAndReadBatches();
+    run.complete();
+
+    partition.now += PartitionEngine.DEFAULT_POLICY.getHistoryRetentionMs();
+    purgeWithoutStoreReads();
+    partition.now += PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+    purgeWithoutStoreReads();
+
+    partition.writeCheckpoint();
+    assertThat(partition.store.dumpContents()).isEmpty();
+  }
+
+  @Test
+  void purgeThatWasPrefetchedBeforeEarlierPurgesDeletesEverything() {
+    sendAndReadBatches();
+    run.complete();
+    partition.now += PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+    RunHandle handle = evictAndPin();
+    handle.completeLoad(partition.store.get(Table.RUNS, handle.getKey()));
+    ItemPrefetch prefetch = partition.engine.createCommandPrefetch(handle, PURGE);
+    run.purge();
+    run.purge();
+    partition.writeCheckpoint();
+
+    prefetch.readItems(partition.store);
+    prefetch.callWithItems(() -> partition.engine.apply(handle, PURGE));
+    partition.runBackgroundWork();
+
+    assertThat(partition.store.dumpContents()).isEmpty();
+  }
+
+  @Test
+  void prefetchedTerminationNeedsNoStoreRead() {
+    sendLargeEvents();
+    run.openWait(createWait("a").setMaxEvents(EVENT_COUNT));
+
+    applyWithPrefetch(Command.newBuilder().setTerminate(TerminateRun.getDefaultInstance()));
+
+    assertThat(partition.store.readCount).isZero();
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(EVENT_COUNT);
+  }
+
+  @Test
+  void prefetchedClosingOfTheMailboxNeedsNoStoreRead() {
+    sendLargeEvents();
+    var entry = HistoryEntry.newBuilder().setCloseMailbox(CloseMailboxEntry.getDefaultInstance());
+    var commit = run.addFence(Commands.createCommit(entry.build()));
+
+    CommandResult result = applyWithPrefetch(Command.newBuilder().setCommit(commit));
+
+    assertThat(result.getResolvedEntry().getCloseMailbox().getEventsList()).hasSize(EVENT_COUNT);
+    assertThat(partition.store.readCount).isZero();
+  }
+
+  private void sendAndReadBatches() {
+    for (int index = 1; index <= LONG_RUN_EVENT_COUNT; index++) {
+      run.send("a", "r" + index);
+      if (index % 10 == 0) {
+        run.openWait(createWait("a").setMaxEvents(10));
+      }
+    }
+  }
+
+  private void purgeWithoutStoreReads() {
+    int purgeCount = 0;
+    for (; run.getDueTime(Table.RETENTION) <= partition.now; purgeCount++) {
+      applyWithPrefetch(PURGE.toBuilder());
+      assertThat(partition.store.readCount).as("reads of purge %d", purgeCount).isZero();
+    }
+    assertThat(purgeCount).isGreaterThan(1);
+  }
+
   /** Leaves in the store's read count only the reads of the command itself. */
   private CommandResult applyWithPrefetch(Command.Builder builder) {
     RunHandle handle = evictAndPin();
     Command command = builder.build();
     ItemPrefetch prefetch = loadAndPrefetch(handle, command);
     partition.store.readCount = 0;
+    partition.beginBatch();
     return prefetch.callWithItems(() -> partition.engine.apply(handle, command));
   }
 
