@@ -7,6 +7,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Under lasting overload it would only be a standing queue, which delays every answer and the
  * decision of every timeout, so the limit then shrinks until commands are answered quickly again.
  *
+ * <p>A low limit costs throughput, and so causes refusals of its own. A mild overload, with no more
+ * refusals than answers, as after a node takes over partitions, usually ends within seconds, so the
+ * limit shrinks later and less.
+ *
  * <p>It shrinks only while turns are long, which means that the event loop is saturated. If
  * commands wait for a slow disk or network, a lower limit would lower the throughput instead. See
  * journal/pacing-and-admission.md.
@@ -15,14 +19,17 @@ final class CommandLimit {
   static final int MAX_LIMIT = 4_096;
   static final int MIN_LIMIT = 256;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
-  private static final int TOLERATED_OVERLOADED_PERIODS = 3;
-  private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(50);
   private static final long SATURATED_TURN_NANOS = MILLISECONDS.toNanos(6);
+  private static final Policy HEAVY = new Policy(3, MILLISECONDS.toNanos(50));
+  private static final Policy MILD = new Policy(20, MILLISECONDS.toNanos(100));
+
+  /** After how many periods with refusals the limit shrinks, and down to which mean latency. */
+  private record Policy(int toleratedPeriodCount, long targetLatencyNanos) {}
 
   private int limit = MAX_LIMIT;
   private long periodStartNanos;
   private int overloadedPeriodCount;
-  private boolean hasRefused;
+  private int refusalCount;
   private int turnCount;
   private int answerCount;
   private long latencySumNanos;
@@ -36,7 +43,7 @@ final class CommandLimit {
   }
 
   void recordRefusal() {
-    hasRefused = true;
+    refusalCount++;
   }
 
   void recordAnswer(long latencyNanos) {
@@ -50,7 +57,7 @@ final class CommandLimit {
     if (elapsedNanos >= PERIOD_NANOS) {
       limit = Math.clamp(computeLimit(elapsedNanos), MIN_LIMIT, MAX_LIMIT);
       periodStartNanos = nowNanos;
-      hasRefused = false;
+      refusalCount = 0;
       turnCount = 0;
       answerCount = 0;
       latencySumNanos = 0;
@@ -58,16 +65,15 @@ final class CommandLimit {
   }
 
   private int computeLimit(long elapsedNanos) {
-    if (!hasRefused) {
+    if (refusalCount == 0) {
       overloadedPeriodCount = 0;
       return limit * 2;
     }
-    boolean isSlow = latencySumNanos > answerCount * TARGET_LATENCY_NANOS;
+    overloadedPeriodCount++;
+    Policy policy = refusalCount > answerCount ? HEAVY : MILD;
+    boolean isLasting = overloadedPeriodCount > policy.toleratedPeriodCount();
+    boolean isSlow = latencySumNanos > answerCount * policy.targetLatencyNanos();
     boolean isSaturated = elapsedNanos > turnCount * SATURATED_TURN_NANOS;
-    if (overloadedPeriodCount < TOLERATED_OVERLOADED_PERIODS) {
-      overloadedPeriodCount++;
-      return limit;
-    }
-    return isSlow && isSaturated ? limit * 4 / 5 : limit * 9 / 8;
+    return isLasting && isSlow && isSaturated ? limit * 4 / 5 : limit * 9 / 8;
   }
 }
