@@ -91,6 +91,12 @@ final class PartitionDispatcher implements Leadership.Service {
     return false;
   }
 
+  @Override
+  public boolean hasTaskBacklog(String workflow) {
+    WorkflowQueue queue = queuesByWorkflow.get(workflow);
+    return queue != null && queue.hasTaskBacklog();
+  }
+
   int countDelayedRuns() {
     int count = 0;
     for (WorkflowQueue queue : queuesByWorkflow.values()) {

@@ -83,9 +83,11 @@ final class WorkflowQueue {
   }
 
   boolean hasHandlerBacklog() {
-    return pool.isLimitedByCommits()
-        && backlog.getSize() > MAX_LOADING
-        && backlog.hasDueRun(leadership.getTime());
+    return pool.isLimitedByCommits() && hasTaskBacklog();
+  }
+
+  boolean hasTaskBacklog() {
+    return backlog.getSize() > MAX_LOADING && backlog.hasDueRun(leadership.getTime());
   }
 
   private void dispatchLiveRuns() {

@@ -18,17 +18,28 @@ final class DueIndexScan {
   private final String workflow;
   private final List<SlotPosition> starts;
   private final long horizon;
+  private final long skippedDueTime;
   private final int maxEntries;
   private final List<DueIndex.Entry> entries = new ArrayList<>();
   private final List<SlotPosition> remainders = new ArrayList<>();
 
-  /** {@code starts} is ordered by slot; {@code horizon} is the largest due time to read. */
+  /**
+   * @param starts ordered by slot
+   * @param horizon the largest due time to read
+   * @param skippedDueTime the due time whose entries are left out, or -1
+   */
   DueIndexScan(
-      Table table, String workflow, List<SlotPosition> starts, long horizon, int maxEntries) {
+      Table table,
+      String workflow,
+      List<SlotPosition> starts,
+      long horizon,
+      long skippedDueTime,
+      int maxEntries) {
     this.table = table;
     this.workflow = workflow;
     this.starts = starts;
     this.horizon = horizon;
+    this.skippedDueTime = skippedDueTime;
     this.maxEntries = maxEntries;
   }
 
@@ -80,8 +91,13 @@ final class DueIndexScan {
         remainders.add(new SlotPosition(slot, entry.dueTime(), key));
         break;
       }
-      entries.add(entry);
-      key = cursor.next() ? cursor.getKey() : null;
+      if (entry.dueTime() == skippedDueTime) {
+        byte[] nextKey = DueIndex.encodeSeekKey(slot, workflow, skippedDueTime + 1);
+        key = cursor.seek(nextKey) ? cursor.getKey() : null;
+      } else {
+        entries.add(entry);
+        key = cursor.next() ? cursor.getKey() : null;
+      }
     }
     return key;
   }

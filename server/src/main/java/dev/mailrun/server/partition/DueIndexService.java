@@ -2,7 +2,9 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -17,14 +19,18 @@ abstract class DueIndexService implements Leadership.Service {
   static final int TURNS_IN_FLIGHT = 4;
 
   final Leadership leadership;
+
+  /** The source of all entries that no other source has taken over. */
+  final Source mainSource;
+
   private final Table table;
-  private final DueQueue queue;
+  private final List<Source> sources = new ArrayList<>();
   private final Set<String> runIdsInFlight = new HashSet<>();
 
   DueIndexService(Leadership leadership, Table table) {
     this.leadership = leadership;
     this.table = table;
-    this.queue = new DueQueue(leadership, table, "");
+    this.mainSource = addSource(new DueQueue(leadership, table, ""));
   }
 
   /**
@@ -33,71 +39,87 @@ abstract class DueIndexService implements Leadership.Service {
    */
   abstract void handle(RunHandle run, Completion onDone);
 
-  /** Returns how many runs this turn may start, which is at least 1. */
-  abstract int getRunsPerTurn();
-
-  /** Returns how many runs may be between their load and their result. */
-  int getMaxInFlight(int runsPerTurn) {
-    return TURNS_IN_FLIGHT * runsPerTurn;
-  }
-
   /** Ends the handling of a run. */
   interface Completion {
     void complete(boolean succeeded);
   }
 
+  /** Adds a source for the storms of {@link #mainSource}. */
+  final Source addStormSource() {
+    return addSource(mainSource.queue.createStormQueue());
+  }
+
+  private Source addSource(DueQueue queue) {
+    var source = new Source(queue);
+    sources.add(source);
+    return source;
+  }
+
   @Override
   public final void onDue(Table index, RunHandle run, long dueTime) {
     if (index == table && !runIdsInFlight.contains(run.getRunId())) {
-      queue.add(run.getSlot(), run.getRunId(), dueTime);
+      mainSource.queue.add(run.getSlot(), run.getRunId(), dueTime);
     }
-  }
-
-  @Override
-  public final void poll() {
-    long now = leadership.getTime();
-    int budget = getRunsPerTurn();
-    int maxInFlight = getMaxInFlight(budget);
-    while (runIdsInFlight.size() < maxInFlight && queue.hasDueRun(now)) {
-      if (budget-- == 0) {
-        leadership.getContext().turns().requestTurn();
-        break;
-      }
-      String runId = queue.removeFirst();
-      if (runIdsInFlight.add(runId)) {
-        leadership.loadRun(runId, this::handleIfDue);
-      }
-    }
-    if (queue.hasDueRun(now)) {
-      leadership.getPacer().markQuotaExhausted();
-    }
-    queue.refill(now);
-  }
-
-  private void handleIfDue(RunHandle run) {
-    if (leadership.isActive() && run.getDueTime(table) <= leadership.getTime()) {
-      handle(run, succeeded -> finish(run, succeeded));
-    } else {
-      finish(run, true);
-    }
-  }
-
-  private void finish(RunHandle run, boolean succeeded) {
-    runIdsInFlight.remove(run.getRunId());
-    if (leadership.isActive()) {
-      long dueTime = run.getDueTime(table);
-      if (!succeeded) {
-        queue.retry(run.getRunId(), leadership.getTime() + RETRY_DELAY_MILLIS);
-      } else if (dueTime != Long.MAX_VALUE) {
-        queue.add(run.getSlot(), run.getRunId(), dueTime);
-      }
-      leadership.getContext().turns().requestTurn();
-    }
-    run.unpin();
   }
 
   @Override
   public final void forEachQueue(Consumer<DueQueue> action) {
-    action.accept(queue);
+    sources.forEach(source -> action.accept(source.queue));
+  }
+
+  /** A queue of due runs that has its own pace. */
+  final class Source {
+    private final DueQueue queue;
+    private int inFlightCount;
+
+    private Source(DueQueue queue) {
+      this.queue = queue;
+    }
+
+    /**
+     * Starts the runs of one turn, and returns whether due runs remain.
+     *
+     * @param maxRunCount at least 1
+     * @param maxInFlightCount how many runs may be between their load and their result
+     */
+    boolean startRuns(int maxRunCount, int maxInFlightCount) {
+      long now = leadership.getTime();
+      for (int count = 0; inFlightCount < maxInFlightCount && queue.hasDueRun(now); count++) {
+        if (count == maxRunCount) {
+          leadership.getContext().turns().requestTurn();
+          break;
+        }
+        String runId = queue.removeFirst();
+        if (runIdsInFlight.add(runId)) {
+          inFlightCount++;
+          leadership.loadRun(runId, this::handleIfDue);
+        }
+      }
+      queue.refill(now);
+      return queue.hasDueRun(now);
+    }
+
+    private void handleIfDue(RunHandle run) {
+      if (leadership.isActive() && run.getDueTime(table) <= leadership.getTime()) {
+        handle(run, succeeded -> finish(run, succeeded));
+      } else {
+        finish(run, true);
+      }
+    }
+
+    private void finish(RunHandle run, boolean succeeded) {
+      runIdsInFlight.remove(run.getRunId());
+      inFlightCount--;
+      if (leadership.isActive()) {
+        long dueTime = run.getDueTime(table);
+        if (!succeeded) {
+          queue.retry(run.getRunId(), leadership.getTime() + RETRY_DELAY_MILLIS);
+        } else if (dueTime != Long.MAX_VALUE) {
+          mainSource.queue.add(run.getSlot(), run.getRunId(), dueTime);
+        }
+        leadership.getContext().turns().requestTurn();
+      }
+      run.unpin();
+    }
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Entries that are due within the lookahead sit in a heap. For all others the queue keeps only
  * the earliest due time per slot, and scans a slot when that time approaches. A scan sees only the
  * store, so the due time of a new entry counts once the checkpoint that holds it has been stored.
+ *
+ * <p>A storm is a large number of entries with one due time. A queue can leave storms to a second
+ * queue, so that its other entries do not wait behind them.
  */
 public final class DueQueue {
   private static final int HEAP_CAPACITY = 4_096;
@@ -28,6 +31,9 @@ public final class DueQueue {
    * of a slot. Other indexes often gain entries that near, and would be scanned twice.
    */
   private static final long RETENTION_EXTRA_LOOKAHEAD_MILLIS = 5_000;
+
+  /** More than one scan reads, and less than the heap holds. */
+  static final int MIN_STORM_ENTRIES = 2_500;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -56,6 +62,14 @@ public final class DueQueue {
   private boolean hasCheckpointEntries;
   private boolean scanInFlight;
 
+  /** Later entries are not this queue's. Only a storm queue has such a limit. */
+  private long lastDueTime = NEVER;
+
+  private @Nullable DueQueue stormQueue;
+
+  /** The due time whose entries belong to {@link #stormQueue}, or -1. */
+  private long stormDueTime = -1;
+
   /** Creates a queue that starts by scanning every slot. */
   public DueQueue(Leadership leadership, Table table, String workflow) {
     this.leadership = leadership;
@@ -69,9 +83,21 @@ public final class DueQueue {
     checkpointDueTimes = dirtyDueTimes.clone();
   }
 
+  /** Returns a new queue, which yields this queue's storms in its place from now on. */
+  DueQueue createStormQueue() {
+    var queue = new DueQueue(leadership, table, workflow);
+    Arrays.fill(queue.storedDueTimes, NEVER);
+    queue.earliestStoredDueTime = NEVER;
+    queue.lastDueTime = -1;
+    stormQueue = queue;
+    return queue;
+  }
+
   /** Adds an entry that the index has now, or will have after the next checkpoint. */
   public void add(int slot, String runId, long dueTime) {
-    if (heap.size() < HEAP_CAPACITY && dueTime <= leadership.getTime() + LOOKAHEAD_MILLIS) {
+    if (stormQueue != null && dueTime == stormDueTime) {
+      stormQueue.add(slot, runId, dueTime);
+    } else if (heap.size() < HEAP_CAPACITY && dueTime <= leadership.getTime() + LOOKAHEAD_MILLIS) {
       heap.add(new DueRun(dueTime, nextOrder++, runId));
       leadership.getContext().turns().requestTurn();
     } else {
@@ -161,7 +187,9 @@ public final class DueQueue {
       }
     }
     scanInFlight = true;
-    var scan = new DueIndexScan(table, workflow, starts, horizon, SCAN_ENTRIES);
+    var scan =
+        new DueIndexScan(
+            table, workflow, starts, Math.min(horizon, lastDueTime), stormDueTime, SCAN_ENTRIES);
     leadership.getContext().scanStore(scan::execute, this::completeScan);
   }
 
@@ -174,11 +202,34 @@ public final class DueQueue {
       lowerStoredDueTime(
           remainder.slot() - slots.firstSlot(), remainder.dueTime(), remainder.key());
     }
+    if (stormQueue != null && heap.size() >= MIN_STORM_ENTRIES) {
+      divertStorm(stormQueue);
+    }
     leadership.getContext().turns().requestTurn();
   }
 
+  private void divertStorm(DueQueue target) {
+    long[] dueTimes = heap.stream().mapToLong(DueRun::dueTime).sorted().toArray();
+    for (int index = 0; index + MIN_STORM_ENTRIES <= dueTimes.length; index++) {
+      if (dueTimes[index] == dueTimes[index + MIN_STORM_ENTRIES - 1]) {
+        stormDueTime = dueTimes[index];
+        heap.removeIf(run -> run.dueTime() == stormDueTime);
+        target.addAllSlots(stormDueTime);
+        return;
+      }
+    }
+  }
+
+  /** Adds every entry with {@code dueTime}. The next checkpoint makes all of them visible. */
+  private void addAllSlots(long dueTime) {
+    lastDueTime = Math.max(lastDueTime, dueTime);
+    Arrays.setAll(dirtyDueTimes, offset -> Math.min(dirtyDueTimes[offset], dueTime));
+    hasDirtyEntries = true;
+    leadership.getReplica().requestCheckpoint();
+  }
+
   private void lowerStoredDueTime(int offset, long dueTime, byte @Nullable [] resumeKey) {
-    if (dueTime <= storedDueTimes[offset]) {
+    if (dueTime <= Math.min(storedDueTimes[offset], lastDueTime)) {
       // Among entries with one due time, only a seek to that time is sure to find them all.
       resumeKeys[offset] = dueTime < storedDueTimes[offset] ? resumeKey : null;
       storedDueTimes[offset] = dueTime;

@@ -37,6 +37,8 @@ public final class Leadership {
   private final List<Service> services = new ArrayList<>();
   private boolean active = true;
   private boolean recordingTimeout;
+  private boolean checkpointInFlight;
+  private long checkpointStartNanos;
 
   /** Work that a leader derives from the due indexes. */
   public interface Service {
@@ -50,6 +52,11 @@ public final class Leadership {
     void forEachQueue(Consumer<DueQueue> action);
 
     default boolean hasHandlerBacklog() {
+      return false;
+    }
+
+    /** Returns whether many runs of {@code workflow} are waiting for a task, for any reason. */
+    default boolean hasTaskBacklog(String workflow) {
       return false;
     }
 
@@ -88,25 +95,33 @@ public final class Leadership {
     return owner.getPacer();
   }
 
-  /** Returns the pacer's quota for this turn, or much less while the store falls behind. */
-  int getBackgroundQuota() {
-    int quota = getPacer().getQuota();
+  /** Returns {@code quota}, or much less while the store falls behind. */
+  int limitByDirtyBytes(int quota) {
     return engine.getDirtyBytes() < MAX_BACKGROUND_DIRTY_BYTES ? quota : Math.ceilDiv(quota, 8);
   }
 
   /**
-   * Like {@link #getBackgroundQuota}, for timeouts and tasks. Those that fell due while the
-   * partition had no leader are late already, so a new leader does not yield to live latency.
+   * Returns this turn's quota of tasks, and of timeouts outside storms. Those that fell due while
+   * the partition had no leader are late already, so a new leader does not yield to live latency.
    */
   public int getHandlerQuota() {
     boolean isRecovering = getContext().loop().getNanoTime() - startNanos < RECOVERY_NANOS;
-    return Math.max(getBackgroundQuota(), isRecovering ? RECOVERY_QUOTA : 0);
+    return Math.max(limitByDirtyBytes(getPacer().getQuota()), isRecovering ? RECOVERY_QUOTA : 0);
   }
 
   /** Returns whether runs are becoming runnable faster than this node commits their tasks. */
   boolean hasHandlerBacklog() {
     for (Service service : services) {
       if (service.hasHandlerBacklog()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasTaskBacklog(String workflow) {
+    for (Service service : services) {
+      if (service.hasTaskBacklog(workflow)) {
         return true;
       }
     }
@@ -211,6 +226,10 @@ public final class Leadership {
   }
 
   void poll() {
+    if (checkpointInFlight) {
+      long elapsedNanos = getContext().loop().getNanoTime() - checkpointStartNanos;
+      getPacer().getSpareCapacity().recordCheckpointInFlight(elapsedNanos);
+    }
     if (!engine.isRestoring()) {
       services.forEach(Service::poll);
     }
@@ -218,11 +237,14 @@ public final class Leadership {
   }
 
   void onCheckpointStart() {
+    checkpointInFlight = true;
+    checkpointStartNanos = getContext().loop().getNanoTime();
     services.forEach(service -> service.forEachQueue(DueQueue::onCheckpointStart));
     reader.onCheckpointStart();
   }
 
   void onCheckpointStored() {
+    checkpointInFlight = false;
     services.forEach(service -> service.forEachQueue(DueQueue::onCheckpointStored));
     reader.onCheckpointStored();
     getContext().turns().requestTurn();

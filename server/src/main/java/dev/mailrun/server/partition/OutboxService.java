@@ -24,8 +24,10 @@ final class OutboxService extends DueIndexService {
 
   /** Deliveries are live traffic, so the pacer does not slow them. */
   @Override
-  int getRunsPerTurn() {
-    return RUNS_PER_TURN;
+  public void poll() {
+    if (mainSource.startRuns(RUNS_PER_TURN, TURNS_IN_FLIGHT * RUNS_PER_TURN)) {
+      leadership.getPacer().markQuotaExhausted();
+    }
   }
 
   @Override

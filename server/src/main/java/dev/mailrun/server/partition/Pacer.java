@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Sets how much background work (timeouts, backlog, purges) a partition starts per turn, so that it
- * uses the capacity that live traffic leaves.
+ * Sets how many timeouts and backlog tasks a partition starts per turn. They have time limits, and
+ * so a guaranteed share. Storms and purges are paced by {@link SpareCapacity} instead.
  *
  * <p>Live commands share log entries with that work, so the signal is the time from proposing an
  * entry to applying it. The quota grows while that latency is close to the baseline, and shrinks
@@ -28,7 +28,9 @@ public final class Pacer {
   /** The quota per send or start, which lets ordinary timeouts keep up under any overload. */
   private static final double GUARANTEED_SHARE = 0.5;
 
+  private final SpareCapacity spareCapacity = new SpareCapacity();
   private double quota = INITIAL_QUOTA;
+  private double lowestQuota = MIN_QUOTA;
   private double baselineNanos = MIN_BASELINE_NANOS;
   private boolean quotaExhausted;
   private double latencyNanos;
@@ -44,6 +46,15 @@ public final class Pacer {
   /** Returns the number of runs that one kind of background work may start per turn. */
   public int getQuota() {
     return (int) Math.round(quota);
+  }
+
+  /** Returns the part of {@link #getQuota} that is granted whatever the latency. */
+  int getGuaranteedQuota() {
+    return (int) Math.round(lowestQuota);
+  }
+
+  SpareCapacity getSpareCapacity() {
+    return spareCapacity;
   }
 
   /** Returns the mean time from proposing an entry to applying it, in the last period. */
@@ -69,7 +80,8 @@ public final class Pacer {
 
   private void endPeriod(long elapsedNanos) {
     latencyNanos = (double) latencySumNanos / entryCount;
-    double lowestQuota =
+    spareCapacity.endPeriod(latencyNanos, elapsedNanos);
+    lowestQuota =
         Math.clamp(GUARANTEED_SHARE * liveCommandCount / entryCount, MIN_QUOTA, MAX_QUOTA);
     quota = Math.clamp(computeQuota(), lowestQuota, MAX_QUOTA);
     if (!quotaExhausted || quota <= lowestQuota || latencyNanos < baselineNanos) {

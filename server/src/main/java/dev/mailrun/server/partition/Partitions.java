@@ -35,6 +35,12 @@ public final class Partitions implements StateMachine.Factory {
     this.loader = new RunLoader(context);
     this.pacer = new Pacer(context.loop().getNanoTime());
     context.metrics().addGauge("mailrun.pacer.quota", "Background runs per turn", pacer::getQuota);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.pacer.storm.quota",
+            "Timeouts of a storm per turn",
+            pacer.getSpareCapacity()::getQuota);
     this.cacheBytes = cacheBytes;
   }
 

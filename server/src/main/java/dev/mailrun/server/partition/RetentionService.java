@@ -12,9 +12,15 @@ final class RetentionService extends DueIndexService {
     super(leadership, Table.RETENTION);
   }
 
+  /** The guaranteed quota lets purges keep up with the runs that live traffic starts. */
   @Override
-  int getRunsPerTurn() {
-    return Math.ceilDiv(leadership.getBackgroundQuota(), 2);
+  public void poll() {
+    Pacer pacer = leadership.getPacer();
+    int quota = Math.max(pacer.getSpareCapacity().getQuota(), pacer.getGuaranteedQuota());
+    int runCount = Math.ceilDiv(leadership.limitByDirtyBytes(quota), 2);
+    if (mainSource.startRuns(runCount, TURNS_IN_FLIGHT * runCount)) {
+      pacer.getSpareCapacity().markBacklog(true);
+    }
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 /**
  * Records timeouts. The first entry stamped at or after a deadline decides every wait with that
  * deadline; the commands proposed here only write the outcomes, and so can be paced.
+ *
+ * <p>A storm gets only spare capacity. Other timeouts overtake it, and have a guaranteed share.
  */
 final class TimerService extends DueIndexService {
   /** Decision times are kept for the lateness metric at this resolution. */
@@ -26,7 +28,11 @@ final class TimerService extends DueIndexService {
   /** From log time to the latest bound of true time when this leader first applied it. */
   private final NavigableMap<Long, Long> decisionTimes = new TreeMap<>();
 
+  private final Source stormSource = addStormSource();
   private long lastSampledLogTime;
+
+  /** The workflow of the last timeout, which during a storm is nearly always the storm's. */
+  private String lastWorkflow = "";
 
   TimerService(Leadership leadership) {
     super(leadership, Table.TIMERS);
@@ -38,22 +44,31 @@ final class TimerService extends DueIndexService {
 
   /** A timeout that is recorded long before its task is sent costs another read and write. */
   @Override
-  int getRunsPerTurn() {
-    return leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota();
+  public void poll() {
+    int runCount = leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota();
+    if (mainSource.startRuns(runCount, computeMaxInFlight(runCount))) {
+      leadership.getPacer().markQuotaExhausted();
+    }
+    SpareCapacity spareCapacity = leadership.getPacer().getSpareCapacity();
+    boolean waitsForTasks = leadership.hasTaskBacklog(lastWorkflow);
+    int stormRunCount = waitsForTasks ? 1 : spareCapacity.getQuota();
+    if (stormSource.startRuns(stormRunCount, computeMaxInFlight(stormRunCount))) {
+      spareCapacity.markBacklog(!waitsForTasks);
+    }
   }
 
   /**
    * While the disk or the network is slow, a commit takes many turns and the CPU is idle. The limit
    * then grows with the latency, so that the rate of timeouts does not fall.
    */
-  @Override
-  int getMaxInFlight(int runsPerTurn) {
+  private int computeMaxInFlight(int runsPerTurn) {
     long turnCount = leadership.getPacer().getLatencyNanos() / TYPICAL_TURN_NANOS;
     return (int) Math.min(Math.max(turnCount, TURNS_IN_FLIGHT) * runsPerTurn, MAX_IN_FLIGHT);
   }
 
   @Override
   void handle(RunHandle run, Completion onDone) {
+    lastWorkflow = run.getWorkflow();
     long deadline = run.getDeadline();
     boolean overdue = deadline <= leadership.getTime();
     leadership.submit(

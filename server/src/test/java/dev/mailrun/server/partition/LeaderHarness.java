@@ -46,6 +46,7 @@ public final class LeaderHarness implements Replica {
   private final StateMachine machine;
   Executor scanExecutor = loop;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
+  private long checkpointDelayNanos = MILLISECONDS.toNanos(20);
   private long possibleLagMillis;
   private long lastIndex;
   private long term = 1;
@@ -92,6 +93,10 @@ public final class LeaderHarness implements Replica {
 
   public void setCommitDelayMillis(long millis) {
     commitDelayNanos = MILLISECONDS.toNanos(millis);
+  }
+
+  void setCheckpointDelayMillis(long millis) {
+    checkpointDelayNanos = MILLISECONDS.toNanos(millis);
   }
 
   public AtomicReference<CommandResult> submit(Command command) {
@@ -164,7 +169,7 @@ public final class LeaderHarness implements Replica {
     var batch = new WriteBatch();
     machine.drainWrites(batch);
     loop.schedule(
-        MILLISECONDS.toNanos(20),
+        checkpointDelayNanos,
         () -> {
           store.write(batch);
           checkpointInFlight = false;

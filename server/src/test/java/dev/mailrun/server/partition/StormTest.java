@@ -1,0 +1,126 @@
+package dev.mailrun.server.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Task;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests the separate queue and pace of waits that share a deadline. */
+class StormTest {
+  private static final int STORM_SIZE = 12_000;
+
+  private final LeaderHarness harness = new LeaderHarness();
+  private final TestWorker worker = new TestWorker(harness, "build", 60_000);
+  private final long deadline = harness.getTime() + 20_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherTimeoutsOvertakeTheStorm(boolean changesLeader) {
+    worker.openWaits(STORM_SIZE, deadline);
+    openWaits("earlier-", 50, deadline - 1);
+    openWaits("later-", 50, deadline + 1);
+    harness.advanceMillis(deadline - harness.getTime() - 2);
+    if (changesLeader) {
+      harness.reelect();
+    }
+
+    List<Task> tasks = worker.takeTasksAfter(20);
+
+    assertThat(tasks).filteredOn(task -> !task.getRunId().startsWith("run-")).hasSize(100);
+    assertThat(tasks).hasSizeLessThan(STORM_SIZE / 4);
+  }
+
+  @Test
+  void stormYieldsWhileCheckpointsAreSlow() {
+    worker.openWaits(STORM_SIZE, deadline);
+    harness.advanceMillis(deadline - harness.getTime() - 700);
+    harness.setCheckpointDelayMillis(3_000);
+    harness.advanceMillis(1_000);
+    long firstCount = countExpiries();
+
+    // A turn takes 1 ms.
+    harness.advanceMillis(1_000);
+
+    assertThat(countExpiries() - firstCount).isBetween(500L, 1_100L);
+  }
+
+  @Test
+  void stormYieldsWhileItsTasksWaitForWorkers() {
+    worker.openWaits(STORM_SIZE, deadline);
+    harness.dispatcher.detach(worker.session);
+
+    harness.advanceMillis(deadline - harness.getTime() + 1_000);
+
+    assertThat(countExpiries()).isBetween(500L, 1_500L);
+  }
+
+  /**
+   * Waits join storms until shortly before their deadlines, while checkpoints take varying times.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyWaitOfOverlappingStormsTimesOutOnce(long seed) {
+    var random = new Random(seed);
+    long[] deadlines = {deadline, deadline + 1 + random.nextInt(300), deadline + 1_500};
+    int runCount = 15_000;
+    IntStream.range(0, runCount)
+        .forEach(index -> harness.submit(TestCommands.createStart("run-" + index)));
+    List<Task> tasks = worker.takeTasksAfter(deadline - harness.getTime() - 3_000);
+    Map<String, Long> deadlinesByRunId = new HashMap<>();
+    for (Task task : tasks) {
+      int stormIndex = random.nextInt(deadlines.length);
+      long offsetMillis = random.nextInt(10) == 0 ? random.nextInt(1_000) : 0;
+      deadlinesByRunId.put(task.getRunId(), deadlines[stormIndex] + offsetMillis);
+      worker.commit(TestCommands.createWait(task, deadlines[stormIndex] + offsetMillis));
+      if (deadlinesByRunId.size() % 100 == 0) {
+        harness.setCheckpointDelayMillis(1 + random.nextInt(400));
+        harness.advanceMillis(19);
+      }
+    }
+
+    List<String> timedOutRunIds = new ArrayList<>();
+    for (int step = 0; step < 600; step++) {
+      harness.setCheckpointDelayMillis(1 + random.nextInt(400));
+      for (Task task : worker.takeTasksAfter(50)) {
+        assertThat(deadlinesByRunId.get(task.getRunId())).isLessThanOrEqualTo(harness.getTime());
+        timedOutRunIds.add(task.getRunId());
+      }
+    }
+
+    assertThat(timedOutRunIds).hasSize(runCount).doesNotHaveDuplicates();
+    assertThat(countExpiries()).isEqualTo(runCount);
+  }
+
+  @Test
+  void newLeaderFinishesTheStorm() {
+    worker.openWaits(STORM_SIZE, deadline);
+    harness.advanceMillis(deadline - harness.getTime() + 200);
+    assertThat(countExpiries()).isBetween(1L, STORM_SIZE / 2L);
+    worker.takeTasksAfter(0);
+
+    harness.reelect();
+
+    assertThat(worker.takeTasksAfter(10_000)).hasSize(STORM_SIZE);
+  }
+
+  private void openWaits(String prefix, int runCount, long waitDeadline) {
+    IntStream.range(0, runCount)
+        .forEach(index -> harness.submit(TestCommands.createStart(prefix + index)));
+    worker
+        .takeTasksAfter(100)
+        .forEach(task -> worker.commit(TestCommands.createWait(task, waitDeadline)));
+  }
+
+  private long countExpiries() {
+    return harness.appliedCommands.stream().filter(Command::hasExpire).count();
+  }
+}
