@@ -57,6 +57,11 @@ asks that member for its ID, and refuses `init` meanwhile.
 - **The stored map was the only source of addresses.** After all nodes restarted at new addresses, no
   controller could form to record them. A node that has moved now exchanges addresses with the seeds
   until the map has its own.
+- **An application had no age.** One that arrived after its node had joined and been removed added a
+  member that never answers. A list of removed disk tokens would grow without bound, and an empty node
+  has no cluster time for an expiry. IDs only grow, so an application now carries the last ID that its
+  sender has seen, and is ignored if a later ID is missing from the map (`61a86ed`). A node that is still
+  waiting needs one more poll.
 
 ## Remaining gap
 

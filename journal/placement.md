@@ -166,8 +166,8 @@ applied that log. The other survivor was current all along.
 
 In another run a machine was lost for good beforehand. With eleven nodes the planner no longer keeps the
 controllers apart, so its repair put two of them in three partitions, and killing all controllers stopped
-those. Counting dead nodes toward the twelve would avoid that, at the cost of a less even repair. It is not
-built.
+those. Dead nodes now count toward the twelve (`ab43411`). `PlannerTest` loses each of the twelve nodes in turn,
+with and without zones, and no partition gets a second controller.
 
 ## Four workers on 850 nodes
 
@@ -200,8 +200,57 @@ Two more lessons of that run:
 |---|---|
 | 3 nodes | CPU. A split on a loaded node, or snapshots beside full load, use up what is spare. |
 | 12 nodes | Leaders that have not applied the log: after a transfer, as below, and after an election, as above. |
-| 120 nodes, 400,000 sends/s | The slowest machine. The median node used 0.73 of its two cores, yet ack p99 was about 100 ms (297 ms at `09b6ef6`). Both bulk loads of 200M runs ended with one node holding all remaining work. I first blamed an uneven spread of workers. In the second load the busiest node had 4 to 10 workers and no backlog of handlers, but was on a machine so slow that it had shed all but one leadership. It kept that one, and starts were refused for over 120 s. Why it kept it is not known. |
+| 120 nodes, 400,000 sends/s | The slowest machine. The median node used 0.73 of its two cores, yet ack p99 was about 100 ms (297 ms at `09b6ef6`). Both bulk loads of 200M runs ended with one node holding all remaining work. I first blamed an uneven spread of workers. In the second load the busiest node had 4 to 10 workers and no backlog of handlers, but was on a machine so slow that it had shed all but one leadership. It kept that one, and starts were refused for over 120 s. See [below](#the-last-leadership-of-a-slow-node). |
 | 850 nodes, 40,000 sends/s | Credits with few workers, as above. At 47 sends/s a node, batching does nothing: a node used 24% of a core, or 5 ms a send. The leading controller's node used 27%, less than the spread between machines. While 89 nodes were cut off, no repair started. Some of those nodes built up hundreds of runnable runs; workers are found by gossip, and most of their gossip peers were on the other side. A partition has 4 or 5 slots at this size, so the planner moved a few replicas right after `init`. |
+
+## The last leadership of a slow node
+
+I had four guesses from reading the code, and each turned out to be a real way to keep a leadership. The
+records of the 120-node run then showed a fifth, which is the one that fits.
+
+| Cause | Reproduced by | In that run | Fix (`ec7b118`) |
+|---|---|---|---|
+| **The peers have penalties too.** A penalty stops at 8, so it cannot outweigh theirs | `PlannerTest`, with penalties 8, 6 and 8 | Fits | At the limit a node is replaced as leader by any replica below it, whatever the weights |
+| The partition is so hot that no transfer lowers the sum of squares | `PlannerTest` | Possibly, near the end | The same |
+| All other nodes are idle, so the slow node is its own median | `LeaderHandoverTest`: 3 of 4 leaderships kept | Not at first: all 480 partitions had load | An idle node keeps its last latency |
+| Followers store the leader's checkpoints, so they are as late as the leader. None is stable, and only a stable one was told to execute the log | `LeaderHandoverTest`, with 3 s of lag: 4 of 4 kept | No: the map itself named the slow node | A preferred follower is prepared after 5 s in any case |
+| A move anywhere in the cluster stopped every penalty from rising | `SlowNodeTrackerTest` | No: nothing moved for the first four minutes | Only nodes without a penalty are exempt |
+
+Node 118 had shed all four leaderships 55 s after it got them. Half a minute later the controller gave it
+partition 470 back, and did not change that for four and a half minutes. The other replicas were on
+nodes 119 and 120, which led 3 partitions and none. The balancer would have moved the partition to a node
+that leads none, unless that node's penalty was as high. Penalties were not logged, so their values are
+inferred; they are logged now. I do not know whether 119 and 120 were slow themselves, or became so when
+the closed-loop load followed the partitions to them.
+
+- **My first version made a node at the limit lead nothing at all.** Nodes 69 to 71 of the same run
+  shared their partitions and were all penalized. The last of them to reach the limit would have kept
+  all four leaderships for good. A node is now compared with the other replicas of each partition.
+- **If all three replicas are at the limit, they share the partitions again**, although one may be much
+  slower than the others. Ranking them by latency, or moving a replica away, is not built.
+- The fixes have not met a machine as slow as that one.
+
+## A leader with a nearly full disk
+
+It refused starts and sends until it had space, although the other two replicas could have stored them.
+
+| Option | Assessment |
+|---|---|
+| The leader hands over by itself, as it does after a stalled sync | Needs no controller and takes milliseconds. But it cannot see whether the successor has applied the log, and that has stalled partitions for 9 s before. The map would also keep a preferred leader that must not lead, so the cluster would never settle, and a move that waits for that leader would never end. |
+| **The node reports it, and the controller changes the preferred leader** | Chosen (`ec7b118`). It shares the rule for very slow nodes, and changes neither Raft nor replication. |
+
+Only the chosen option was built. Leaders stay if the partition has no majority with space, because any
+leader would refuse, and when all disks fill together the last one with space would lead everything. The
+controller remembers a nearly full disk for a minute, since compactions take the free space across the
+limit and back.
+
+Three processes on a busy machine took 110 to 140 sends/s over HTTP. One had a 2 GiB file system, which a
+file filled to 600 MiB free. In three trials, its four partitions refused sends for 7.8, 7.1 and 6.8 s,
+and not afterwards. The leaderships were back 72 s after the file was deleted. A successor
+asks for one partition every 2 s, and here each of the two took two.
+
+The cost is that the node now stores new data for all of its partitions, not just two thirds. Unless it is
+drained or gets space, it fills and stops sooner. Its partitions then go on with the other two replicas.
 
 ## What went wrong
 

@@ -152,7 +152,7 @@ retention, forced recovery, long steps, zones or large clusters.
 | 2 in the first 30 `lost-majority` seeds | Every run of a recovered partition was lost | Inspecting a dead node takes 4 s. Meanwhile an earlier `recover` and a pending split finished. Against the new map the survivor's old answer looked outdated, so the second command created an empty partition | The command is refused if the partition changed during the inspection |
 | 1 in 3,000 | A wait changed its outcome | Two nodes were restored from before a move, and the removed third replica had not learned of its removal. That is undetectable fault 3, reached for the first time | The budget excludes it |
 | 1 in 12,000 | A storm without faults took 1,032 commands, against a bound of 800 | The check summed the commands that nodes executed, and followers execute around a split. The log had 324 | It now sums proposed commands over all processes, in seeds with faults too |
-| 1 in 25,000 | After a power loss, two of three nodes had no cluster time | A node was removed 0.4 s after it joined, and a repeat of its application added it again under a new ID in the same round. The phantom member raised the majority of clocks to three | Applications of current members are dropped first. One that is delayed beyond the removal can still add a dead member, which an operator must remove |
+| 1 in 25,000 | After a power loss, two of three nodes had no cluster time | A node was removed 0.4 s after it joined, and a repeat of its application added it again under a new ID in the same round. The phantom member raised the majority of clocks to three | Applications of current members were dropped first. That missed one delayed beyond the removal, so the controller now [checks its age](cluster-formation.md#what-was-wrong-at-first) |
 | 1 in 25,000 | A step's result changed | The budget took a deposed leader for the surviving copy, because it skipped the terms of the nodes that it was about to empty | It compares all terms |
 | 1 in 25,000 | No progress | A write failed just before a full disk was freed, the node stopped 2 us into the healthy phase, and nothing restarted it | The end of the fault restarts it |
 | 1 in 20,000 | Log stamps 3 s ahead of true time | An isolated node's wall clock stepped back and was corrected. It kept the correction as a possible suspension, and a peer that restarted with a clock 3 s fast seemed to confirm it | A wall clock that returns to the steady clock clears that lag |
