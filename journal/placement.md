@@ -246,7 +246,7 @@ limit and back.
 
 Three processes on a busy machine took 110 to 140 sends/s over HTTP. One had a 2 GiB file system, which a
 file filled to 600 MiB free. In three trials, its four partitions refused sends for 7.8, 7.1 and 6.8 s,
-and not afterwards. The leaderships were back 72 s after the file was deleted. A successor
+and not afterwards. The leaderships were back 71 to 72 s after the file was deleted. A successor
 asks for one partition every 2 s, and here each of the two took two.
 
 The cost is that the node now stores new data for all of its partitions, not just two thirds. Unless it is
