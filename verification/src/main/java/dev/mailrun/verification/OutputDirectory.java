@@ -19,6 +19,12 @@ final class OutputDirectory {
     return directory.toAbsolutePath();
   }
 
+  OutputDirectory resolve(String name) {
+    var subdirectory = new OutputDirectory();
+    subdirectory.directory = directory.resolve(name);
+    return subdirectory;
+  }
+
   Path getTraceDirectory() {
     return getPath().resolve("trace");
   }

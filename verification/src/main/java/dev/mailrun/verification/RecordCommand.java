@@ -2,13 +2,15 @@ package dev.mailrun.verification;
 
 import dev.mailrun.verification.trace.TrueTime;
 import dev.mailrun.verification.workload.ClusterAccess;
+import dev.mailrun.verification.workload.Launcher;
 import dev.mailrun.verification.workload.WorkerPool;
 import dev.mailrun.verification.workload.Workload;
 import dev.mailrun.verification.workload.WorkloadSettings;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Run the workload against a cluster whose faults something else injects.")
 final class RecordCommand implements Callable<Integer> {
+  private static final Duration WARM_UP_DURATION = Duration.ofMinutes(1);
+
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private AccessOptions accessOptions = new AccessOptions();
   @Mixin private OutputDirectory directory = new OutputDirectory();
@@ -38,28 +42,53 @@ final class RecordCommand implements Callable<Integer> {
       description = "Kill and restart a random worker this often. Default: never.")
   private @Nullable Duration workerKillInterval;
 
+  @Option(
+      names = "--warm-up-nodes",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "First run the workload for 1m against this other cluster, with the same credentials,"
+              + " so that the recording does not measure the compilation of the senders' code.")
+  private List<String> warmUpAddresses = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    WorkloadSettings settings = workloadOptions.createSettings();
     ClusterAccess access = accessOptions.createAccess();
-    Path trace = directory.getTraceDirectory();
-    PrintWriter output = spec.commandLine().getOut();
-    int workerCount = workloadOptions.getWorkerCount();
-    try (var workers = new WorkerPool(directory.createLauncher(), access, trace, workerCount);
-        var workload = new Workload(access, settings, trace, output)) {
-      workload.waitForWorker();
-      workload.generateLoadDuring(() -> killWorkersUntilEnd(workers));
-      workload.readBack();
+    if (!Collections.disjoint(warmUpAddresses, access.httpAddresses())) {
+      throw new IllegalArgumentException(
+          "--warm-up-nodes " + warmUpAddresses + " must not contain an address of --nodes");
     }
+    Launcher launcher = directory.createLauncher();
+    if (!warmUpAddresses.isEmpty()) {
+      OutputDirectory warmUp = directory.resolve("warm-up");
+      var warmUpAccess = new ClusterAccess(warmUpAddresses, access.tokenFile(), access.caFile());
+      recordTrace(
+          warmUpAccess, warmUp.createLauncher(), warmUp.getTraceDirectory(), WARM_UP_DURATION);
+      spec.commandLine().getOut().println("The warm-up has ended; its cluster can be stopped");
+    }
+    recordTrace(access, launcher, directory.getTraceDirectory(), duration);
     return 0;
   }
 
-  private void killWorkersUntilEnd(WorkerPool workers) throws IOException, InterruptedException {
-    long endMicros = TrueTime.getMicros() + duration.toMillis() * 1_000;
+  private void recordTrace(
+      ClusterAccess access, Launcher launcher, Path trace, Duration loadDuration)
+      throws IOException, InterruptedException {
+    WorkloadSettings settings = workloadOptions.createSettings();
+    try (var workers = new WorkerPool(launcher, access, trace, workloadOptions.getWorkerCount());
+        var workload = new Workload(access, settings, trace, spec.commandLine().getOut())) {
+      workload.waitForWorker();
+      workload.generateLoadDuring(() -> killWorkersDuring(loadDuration, workers));
+      workload.readBack();
+    }
+  }
+
+  private void killWorkersDuring(Duration loadDuration, WorkerPool workers)
+      throws IOException, InterruptedException {
+    long endMicros = TrueTime.getMicros() + loadDuration.toMillis() * 1_000;
     Duration interval = workerKillInterval;
     if (interval != null && interval.isPositive()) {
       RandomGenerator random = RandomGenerator.getDefault();
-      for (long count = duration.dividedBy(interval); count > 0; count--) {
+      for (long count = loadDuration.dividedBy(interval); count > 0; count--) {
         Thread.sleep(interval);
         workers.pickWorker(random).restart();
       }

@@ -25,13 +25,6 @@ final class WorkloadOptions {
   private Map<Scenario, Double> rateOverrides = Map.of();
 
   @Option(
-      names = "--ramp-up",
-      paramLabel = "DURATION",
-      description =
-          "Raise the rates from zero over this time, with all limits in force. Default: 0.")
-  private Duration rampUp = Duration.ZERO;
-
-  @Option(
       names = "--storm-period",
       paramLabel = "DURATION",
       description = "The storm runs of one period share a deadline. Default: 30s.")
@@ -51,7 +44,7 @@ final class WorkloadOptions {
     for (Scenario scenario : Scenario.values()) {
       rates.put(scenario, rateOverrides.getOrDefault(scenario, scenario.getDefaultRate() * scale));
     }
-    return new WorkloadSettings(rates, rampUp, stormPeriod, settleTimeout);
+    return new WorkloadSettings(rates, stormPeriod, settleTimeout);
   }
 
   int getWorkerCount() {

@@ -27,13 +27,21 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Performs requests through the HTTP port of one node, whatever the state of that node. */
-record HttpEndpoint(HttpClient client, int nodeIndex, String baseUrl, String token)
+/**
+ * Performs requests through the HTTP port of one node, whatever the state of that node.
+ *
+ * @param timeout bounds a whole exchange, including the response body
+ */
+record HttpEndpoint(
+    HttpClient client, int nodeIndex, String baseUrl, String token, Duration timeout)
     implements Endpoint {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -51,7 +59,10 @@ record HttpEndpoint(HttpClient client, int nodeIndex, String baseUrl, String tok
     String token = access.readToken();
     List<String> addresses = access.httpAddresses();
     return IntStream.range(0, addresses.size())
-        .mapToObj(index -> new HttpEndpoint(client, index, scheme + addresses.get(index), token))
+        .mapToObj(
+            index ->
+                new HttpEndpoint(
+                    client, index, scheme + addresses.get(index), token, REQUEST_TIMEOUT))
         .toList();
   }
 
@@ -116,17 +127,20 @@ record HttpEndpoint(HttpClient client, int nodeIndex, String baseUrl, String tok
   private HttpRequest.Builder createRequest(String runId, String suffix) {
     var request =
         HttpRequest.newBuilder(URI.create(baseUrl + "/v1/runs/" + encodeSegment(runId) + suffix))
-            .timeout(REQUEST_TIMEOUT);
+            .timeout(timeout);
     return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
   }
 
   private Answer execute(
       HttpRequest.Builder request, BiFunction<Integer, JsonNode, Answer> successParser)
       throws InterruptedException {
+    // HttpRequest's own timeout ends when the response headers arrive.
+    var exchange = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {
-      response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-    } catch (IOException e) {
+      response = exchange.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      exchange.cancel(true);
       return Answer.ANSWER_UNKNOWN;
     }
     try {

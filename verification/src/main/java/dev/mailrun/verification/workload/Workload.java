@@ -94,7 +94,7 @@ public final class Workload implements AutoCloseable {
     long startMicros = TrueTime.getMicros();
     long startedCount = 0;
     for (long index = 0; ; index++) {
-      long dueMicros = startMicros + settings.getDueOffsetMicros(index, rate);
+      long dueMicros = startMicros + Math.round(index * 1e6 / rate);
       if (stopped.await(dueMicros - TrueTime.getMicros(), TimeUnit.MICROSECONDS)) {
         runCounts.put(scenario, startedCount);
         return;

@@ -7,12 +7,11 @@ import java.util.Map;
  * The size of a workload.
  *
  * @param rates runs per second
- * @param rampUp how long the rates take to rise linearly from zero
  * @param stormPeriod storms happen whenever true time is a multiple of this
  * @param settleTimeout how long after the workload a run may stay open or unreadable
  */
 public record WorkloadSettings(
-    Map<Scenario, Double> rates, Duration rampUp, Duration stormPeriod, Duration settleTimeout) {
+    Map<Scenario, Double> rates, Duration stormPeriod, Duration settleTimeout) {
   private static final long MIN_STORM_LEAD_MILLIS = 2_000;
 
   public WorkloadSettings {
@@ -23,16 +22,6 @@ public record WorkloadSettings(
       throw new IllegalArgumentException("rates must not be negative, but are " + rates);
     }
     rates = Map.copyOf(rates);
-  }
-
-  /** Returns how long after the start of the load run {@code index} of a scenario is due. */
-  long getDueOffsetMicros(long index, double rate) {
-    double fullRateMicros = index * 1e6 / rate;
-    double rampUpMicros = rampUp.toMillis() * 1e3;
-    return Math.round(
-        fullRateMicros < rampUpMicros / 2
-            ? Math.sqrt(2 * rampUpMicros * fullRateMicros)
-            : fullRateMicros + rampUpMicros / 2);
   }
 
   /** Returns the time of the first storm that is at least 2 s after {@code nowMillis}. */
