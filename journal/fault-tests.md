@@ -38,10 +38,13 @@ observation carries a digest of the results so far, and that must match the hist
 
 - **The recorder measured its own cold start.** Against warm servers, its 8 cores were 90 to 98% busy
   for the first 10 to 25 s, while it compiled its code and opened its TLS connections. Sends took up
-  to 2.5 s (M4) and 3.9 s (M5) then; in M5 the servers were 45 to 85% busy. `--ramp-up` raises the rate
-  over that time and exempts nothing. A model that had not written it accepted it, on three
+  to 2.5 s (M4) and 3.9 s (M5) then; in M5 the servers were 45 to 85% busy. `--ramp-up` raised the rate
+  over that time and exempted nothing. A model that had not written it accepted it, on three
   conditions: the 30 minutes come after the ramp-up, `verify faults` still runs without one, and the
-  failed runs stay listed here. Cold servers still meet the full load after each restart of all nodes.
+  failed runs stay listed here. But a ramp-up also spares cold servers, and the cause was a guess. It is
+  [replaced by a warm-up](#the-start-of-the-load).
+- **An HTTP request could wait forever.** The timeout of the JDK's client ends when the response headers
+  arrive. It now covers the body too.
 - **One waiting health check overstated a restart.** A node serves the newest TLS handshake first, so
   in M3 a check that connected once got its answer up to 8 s after the port had opened. That moved the
   end of the fault, and with it the limit. Later runs try a new connection every 0.25 s.
@@ -128,7 +131,7 @@ partitions have replicas on both. That is lenient for the other partitions.
 | M12 | 3bf0d6d | As M8, but only its first 31 faults | 1,537,858 | Clean | Passed: decisions 1.6 s, handlers 2.5 s. One completion took 4.5 s, against 5 s, when a node lost power during moves |
 | M13 | 5af9f43 | Default load, 12 min. The 17 faults that M12 lacked, closer together and with the slow disk lasting 38 s, through a storm; a joining node; a node that stayed down and was repaired | 622,777 | Clean | Passed: decisions 1.3 s, handlers 2.1 s |
 
-Runs from M6 on have a ramp-up of 10 to 30 s. The load, schedule and limits of M8 were fixed before
+M6 to M13 had a ramp-up of 10 to 30 s. The load, schedule and limits of M8 were fixed before
 it started. The load is M2's plus the new scenarios, and kept the servers 60 to 75% busy on average.
 
 M8 also reported 4,879 runs as not read back. A recording on the same cluster had been stopped before
@@ -140,6 +143,42 @@ M12 did not follow its whole schedule. The second third was submitted 8 minutes 
 had load and worker kills but no other fault, and the last 17 faults fell after the end of the load.
 No slow disk of a single node met a storm in M12, so it did not repeat the case that M8 had failed.
 The replaced machine rejoined in the last minute.
+
+### The start of the load
+
+Were the slow first seconds of M0, M4 and M5 the recorder's or the product's? `--warm-up-nodes` separates
+them: the recorder's JVM first runs the workload for a minute against a one-node cluster on its own
+machine. It then opens new connections, starts new workers, and applies the full rate to the cluster
+under test. Each run below had a newly formed cluster of new processes, with the product code of bf0ca62
+and no ramp-up. The default load had five servers, and the race six. The runs are in their order.
+
+| Run | Load | Recorder | Runs | Longest send | Longest decision | Verdict |
+|---|---|---|---|---|---|---|
+| S1 | Default, 40 s | Warm | 33,994 | 0.39 s | 0.22 s | Passed |
+| S2 | Default, 40 s | Cold | 33,990 | 0.56 s | 0.61 s | Passed |
+| S3 | Default, 40 s | Warm | 33,991 | 0.76 s | 0.25 s | Passed |
+| S4 | 6,500 races a second, 30 s | Warm | 195,002 | 2.39 s | 1.41 s | **Failed** 261 checks of sends and 70 of decisions |
+| S5 | As S4 | Warm | 195,002 | 0.33 s | 0.15 s | Passed |
+| S6 | Default, 70 s; power loss of all nodes, a nearly full disk | Cold | 59,323 | 0.92 s outside faults | 0.09 s outside faults | Passed |
+| S7 | As S4 | Cold | 195,002 | 3.03 s | 0.27 s | **Failed** 1,185 checks of sends |
+| S8 | As S4 | Warm | 195,002 | 0.23 s | 0.13 s | Passed |
+
+No answer was wrong. There were two causes, with different signatures:
+
+- **A cold recorder delays all sends.** In S7 the median send took 1.2 to 1.7 s for five seconds, and the
+  recorder's machine was 95 to 100% busy for ten. S5 and S8 differ only in the warm-up, and their medians
+  stayed below 60 ms. That supports the guess for M5.
+- **A node without its AOT cache delays a minority.** In S4 the median stayed below 50 ms, and only the
+  tail was slow, for five seconds. The creation of one node's cache had failed, so it ran S1 to S4
+  without one, and it was 97 to 100% busy. The cache was created before S5. That is one run, so the cause
+  is likely and not proved. Even with a cache, the C2 compiler takes 0.5 to 0.8 of a cold node's 2 cores.
+
+The failure at the default load (M0, M4) did not recur even with a cold recorder, so its cause stays
+unproved. The product has changed since.
+
+A rehearsal on the shared machine (L13: three nodes with TLS, a warm recorder, 15 s, 12,722 runs) failed
+25,240 time limits with sends of up to 11.6 s, and gave no wrong answer. The load average was 110 on 32
+cores.
 
 ## Bugs found
 
