@@ -26,6 +26,9 @@ public final class DevCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** A JVM that records an AOT cache prints several lines of its own after the cause. */
+  private static final int REPORTED_LOG_LINES = 10;
+
   private final ClusterLayout layout;
   private final DevDirectory directory;
   private final ApiClient client;
@@ -169,13 +172,13 @@ public final class DevCluster implements AutoCloseable {
   private boolean checkChildren() throws IOException {
     for (ChildProcess child : getChildren()) {
       if (!child.isAlive()) {
-        String lastLine =
-            new String(Files.readAllBytes(child.getLogFile()), UTF_8)
-                .lines()
-                .reduce("", (_, next) -> next);
+        List<String> lines =
+            new String(Files.readAllBytes(child.getLogFile()), UTF_8).lines().toList();
+        List<String> lastLines =
+            lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size());
         throw new CommandException(
             "%s exited during start-up; %s ends with: %s"
-                .formatted(child.getName(), child.getLogFile(), lastLine));
+                .formatted(child.getName(), child.getLogFile(), String.join(" | ", lastLines)));
       }
     }
     return true;
