@@ -186,6 +186,15 @@ Both counts may now go below 0. 24 real nodes with the same windows did not repr
 prove that every episode had this cause, and the 850 nodes were not run again. Two workers on 120 nodes
 had no late handler afterwards, but their windows are several times larger.
 
+70 real nodes later did reproduce it, with two workers patched to 80 tasks each, a storm every 10 s and
+a worker killed every 30 s. Each rule ran once, on cores with a load average above 100, so both runs
+also had stalls of 5 to 6 s in their sends.
+
+| Credit rule | Latest handler | Of about 10,000, later than 5 s |
+|---|---|---|
+| Before `0bd21bf` | 71 s | 103 |
+| After | 13 s | 35 |
+
 Two more lessons of that run:
 
 - **The machines' clocks drifted apart by up to 17 ppm.** A trace failed P6 at a tolerance of 3 ms, and
@@ -194,6 +203,70 @@ Two more lessons of that run:
 - **A cut-off tenth took no majority away.** 140 partitions had two replicas among the 89 nodes, and
   kept deciding timeouts there. They were only out of reach for the other side.
 
+## Finding another worker
+
+With few workers, referrals spread the one that a node's neighbours already have, so one worker ends
+up with most nodes, and all three sightings of a node lead to it. When it dies, news of the other must
+cross the cluster against younger, stale sightings. The model of `WorkerDiscoveryTest` killed the worker
+with the most nodes 20 times, and started a replacement 2 s later. The table gives the longest time
+until every node had a worker again, in virtual seconds. Each row adds to the one above.
+
+| Rule | 200 nodes, 2 workers | 850, 2 | 850, 4 | 850, 600 | Connections of those 600 |
+|---|---|---|---|---|---|
+| Ask one random sighting each round | 2.6 | 3.0 | 2.25 | 0.55 | 3,036 |
+| A node without a worker asks all three | 2.2 | 2.75 | 1.75 | 0.5 | 3,122 |
+| **Keep sightings of different workers** (`6e13f58`) | 0.75 | 0.65 | 0.65 | 0.5 | 3,086 |
+
+The first row left no room in P7's 5 s for the 2.5 s that it takes to notice a frozen worker. The same
+commit lets a node find a worker while the map still lists it as dead. Such a node received no gossip
+and was referred no worker, although it leads again as soon as the network returns.
+
+The cost showed in the run on 220 nodes. One node had 165 peer connections for 30 s, from about the time
+of a worker's kill. Presumably it was the only known source of the other worker, and most nodes asked it.
+That peak grows with the cluster, and needs a workflow with very few workers. Relaying requests along the
+gossip links would bound it. That is not built.
+
+## Slow sends in the large runs
+
+| Observation | First guess | What the records show |
+|---|---|---|
+| 120 nodes: a send took 5.2 s after a pause | The client's backoff | Wrong. The SDK answered nine times with a refusal, each within 0.6 s, and the recorder repeated the send. All four partitions of one paused node were refusing, under 400,000 sends/s. |
+| 120 nodes: 2.4 s without a fault | The same | Six refusals, in the first seconds of the benchmark's load, when the node had over 2,000 runs waiting. |
+| 850 nodes: 44 sends of up to 3.1 s in a cold client | Connect timeouts | Not settled. For 2 s even the mean call took over 1 s, so the delay was not that of a few nodes. The recorder's JVM was cold, and the test network sets up each pair's tunnel on first use. |
+
+The third led to one defect. The client resolved host names on at most 64 threads without a queue, and a
+rejected lookup marked its node as down for 200 ms. Of 850 simultaneous connections on one busy
+machine, 232, 0 and 193 were rejected in three trials. Lookups now wait in a queue (`95490e0`). Whether
+any was rejected in the large run is not recorded.
+
+## The fleet test on 245 machines
+
+A second run on 1,000 machines would have cost 385 core-hours, and 100 were available. The run at
+`5b49897` therefore had 220 nodes, and took 80 core-hours. It kept the full load and the same fault times,
+checker rates and limits, with 2 checker workers instead of 4 and no warm-up of the recorder. Two things
+were changed before the start. The power losses took 6 nodes each instead of 10. The benchmark ran 30 s
+longer, so that its own check would not saturate the nodes under the recorder's last runs.
+
+It ran once, and the history check passed. [Performance](../docs/performance.md#245-machines) has the figures.
+
+| Longest delay | 850 nodes, `2c60b72` | 220 nodes, `5b49897` |
+|---|---|---|
+| Handler, at a power loss | 60.3 s | 2.9 s |
+| Handler, without a fault | 4.3 s | 0.6 s |
+| Send, without a fault | 3.1 s | 1.3 s |
+| Decision, without a fault | 1.8 s | 0.2 s |
+
+This does not show that 850 nodes would pass. A worker's window per node was about four times larger,
+the network has no tunnel set-up delay at this size, and fewer machines have fewer stalls: a probe
+on each saw none above 0.3 s.
+
+- **The CPU of small nodes is not fixed cost,** as I had written. The samples of both runs show 4% of a
+  core when idle. It is 23% at 47 sends/s and 43% at 182, so it is the cost of unbatched sends.
+- **Loading was faster than feared.** Cold nodes had started 800 runs/s each, so I allowed 200 s for 20M
+  runs. They took 45 s, and the wait cost 12 core-hours.
+- **Client connections of the median node grew from 42 to 67** during the 230 s, while its workers stayed
+  at 12 or 13. I did not find out whose they were.
+
 ## The first bottleneck at each size
 
 | Size | Observation |
@@ -201,6 +274,7 @@ Two more lessons of that run:
 | 3 nodes | CPU. A split on a loaded node, or snapshots beside full load, use up what is spare. |
 | 12 nodes | Leaders that have not applied the log: after a transfer, as below, and after an election, as above. |
 | 120 nodes, 400,000 sends/s | The slowest machine. The median node used 0.73 of its two cores, yet ack p99 was about 100 ms (297 ms at `09b6ef6`). Both bulk loads of 200M runs ended with one node holding all remaining work. I first blamed an uneven spread of workers. In the second load the busiest node had 4 to 10 workers and no backlog of handlers, but was on a machine so slow that it had shed all but one leadership. It kept that one, and starts were refused for over 120 s. See [below](#the-last-leadership-of-a-slow-node). |
+| 220 nodes, 40,000 sends/s | CPU per packet. The median one-core machine was 93% busy at 182 sends/s, less than half of it in the node's process, and ack p99 was 77 ms. |
 | 850 nodes, 40,000 sends/s | Credits with few workers, as above. At 47 sends/s a node, batching does nothing: a node used 24% of a core, or 5 ms a send. The leading controller's node used 27%, less than the spread between machines. While 89 nodes were cut off, no repair started. Some of those nodes built up hundreds of runnable runs; workers are found by gossip, and most of their gossip peers were on the other side. A partition has 4 or 5 slots at this size, so the planner moved a few replicas right after `init`. |
 
 ## The last leadership of a slow node
