@@ -35,10 +35,12 @@ public final class NodeProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FATAL_EXIT_STATUS = 70;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+  private static final String STORE_THREAD = "mailrun-store";
+  private static final String FILES_THREAD = "mailrun-files";
 
   /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
   private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
-      Map.of("mailrun-store", 5, "mailrun-files", 8, "rocksdb:high", 8);
+      Map.of(STORE_THREAD, 5, FILES_THREAD, 8, "rocksdb:high", 8);
 
   /** The settings that only a real process has. */
   public record Settings(
@@ -86,9 +88,9 @@ public final class NodeProcess implements AutoCloseable {
         directory,
         storeDirectory.openStore(settings.store()),
         createExecutor("mailrun-wal"),
-        createExecutor("mailrun-store"),
+        startBackgroundExecutor(STORE_THREAD),
         createExecutor("mailrun-flush"),
-        createExecutor("mailrun-files"),
+        startBackgroundExecutor(FILES_THREAD),
         createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
         createExecutor("mailrun-scan"));
   }
@@ -143,15 +145,18 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private Executor createExecutor(String threadName, int threadCount) {
-    Executor executor =
-        Executors.newFixedThreadPool(
+    return Executors.newFixedThreadPool(
             threadCount,
             Thread.ofPlatform()
                 .name(threadName)
                 .daemon()
                 .uncaughtExceptionHandler((_, failure) -> halt(failure))
                 .factory());
-    // The thread must be running before its priority can be set.
+  }
+
+  /** Starts the thread at once, because only a running thread can be given a nice value. */
+  private Executor startBackgroundExecutor(String threadName) {
+    Executor executor = createExecutor(threadName);
     CompletableFuture.runAsync(() -> {}, executor).join();
     return executor;
   }
