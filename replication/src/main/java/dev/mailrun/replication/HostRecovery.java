@@ -94,7 +94,7 @@ final class HostRecovery {
   }
 
   private void replayRecord(long position, ByteString data) {
-    LogRecord record = Records.parse(LogRecord.parser(), data);
+    LogRecord record = Records.parseWithoutCopying(LogRecord.parser(), data);
     switch (record.getKindCase()) {
       case NODE -> nodeRecord = record.getNode();
       case GROUP -> {

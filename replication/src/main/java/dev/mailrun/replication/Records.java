@@ -1,6 +1,7 @@
 package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.mailrun.engine.store.KeyValueReader;
@@ -27,8 +28,23 @@ final class Records {
     try {
       return parser.parseFrom(data);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("invalid replication record of " + data.size() + " bytes", e);
+      throw describeInvalidRecord(data, e);
     }
+  }
+
+  /** Like {@link #parse}, but the bytes fields of the result are views of {@code data}. */
+  static <T> T parseWithoutCopying(Parser<T> parser, ByteString data) {
+    CodedInputStream input = data.newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return parser.parseFrom(input);
+    } catch (InvalidProtocolBufferException e) {
+      throw describeInvalidRecord(data, e);
+    }
+  }
+
+  private static IllegalStateException describeInvalidRecord(ByteString data, Throwable cause) {
+    return new IllegalStateException("invalid replication record of " + data.size() + " bytes", cause);
   }
 
   static StoredSlots encodeSlots(SlotRange slots) {
