@@ -9,7 +9,6 @@ import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.GroupOutline;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one instance of a group's state machine: announcements, application and checkpoints. */
@@ -39,7 +38,7 @@ final class Applier implements Replica {
   private long announcedIndex;
 
   /** The first split in the log, or {@link Long#MAX_VALUE}. This instance ends there. */
-  private long splitIndex;
+  private long splitIndex = Long.MAX_VALUE;
 
   private long leadingTerm;
   private boolean waitingForData;
@@ -63,10 +62,10 @@ final class Applier implements Replica {
     appliedIndex = state.getIndex();
     announcedIndex = appliedIndex;
     checkpoints = new CheckpointWriter(context, group, appliedIndex);
-    List<Entry> splits = group.log.findEntries(Entry.Type.HOST, appliedIndex, group.getLastIndex());
-    splitIndex = splits.isEmpty() ? Long.MAX_VALUE : splits.getFirst().index();
     inbox = new CheckpointInbox(settings, context.getNanoTime());
-    inbox.requireExecution(group.getLastIndex());
+    for (long index = appliedIndex + 1; index <= group.getLastIndex(); index++) {
+      onAppended(group.log.cache.getEntry(index));
+    }
     machine = context.factory.create(this, state.getMetadata());
   }
 
@@ -183,7 +182,7 @@ final class Applier implements Replica {
 
   /** Reads for announced entries share one queue, in which a follower must not delay a leader. */
   private long getAnnounceWindowBytes() {
-    if (!followsCheckpoints() || context.replaying) {
+    if (!followsCheckpoints() && !context.replaying) {
       return settings.announceBytes();
     }
     return settings.announceBytes() / (isLagging() ? 4 : 16);
@@ -225,26 +224,28 @@ final class Applier implements Replica {
     if (!followsCheckpoints() || reloadPending || applicableIndex < appliedIndex) {
       return;
     }
-    if (context.getNanoTime() - group.executeUntilNanos < 0) {
+    Checkpoint next = inbox.findNext(appliedIndex);
+    // A follower that is catching up stores its queued checkpoints first.
+    if (next == null && context.getNanoTime() - group.executeUntilNanos < 0) {
       inbox.requireExecution(group.getLastIndex());
     }
-    Checkpoint next = inbox.findNext(appliedIndex);
     if (next != null && checkpoints.getIndex() < appliedIndex) {
       checkpoints.requestCheckpoint();
-    } else if (next != null && !checkpoints.isWriting() && next.getIndex() <= applicableIndex) {
+    } else if (next == null || next.getIndex() > applicableIndex) {
+      EntryCache cache = group.log.cache;
+      long backlogBytes = cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(applicableIndex);
+      inbox.limitBacklog(appliedIndex, applicableIndex, backlogBytes, context.getNanoTime());
+    } else if (!checkpoints.isWriting()) {
       inbox.removeNext(context.getNanoTime());
       if (group.getTerm(next.getIndex()) == next.getTerm()) {
         adoptCheckpoint(next);
       }
-    } else {
-      EntryCache cache = group.log.cache;
-      long backlogBytes = cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(applicableIndex);
-      inbox.limitBacklog(appliedIndex, applicableIndex, backlogBytes, context.getNanoTime());
     }
   }
 
   private void adoptCheckpoint(Checkpoint checkpoint) {
     reloadPending = true;
+    group.checkpointHistory.add(checkpoint);
     AppliedState state = describeState(checkpoint.getIndex(), checkpoint.getMetadata());
     checkpoints.writeReceived(checkpoint.getRows(), state, () -> reloadMachine(state));
   }
@@ -303,14 +304,12 @@ final class Applier implements Replica {
   void startCheckpoint() {
     WriteBatch batch = new WriteBatch();
     AppliedState state = drainState(batch);
-    List<Integer> followerIds =
-        leadingTerm != 0 && machine instanceof StateMachine.Reloadable
-            ? membership.getMembers().stream().filter(id -> id != context.nodeId).toList()
-            : List.of();
+    boolean hasFollowers =
+        leadingTerm != 0 && machine instanceof StateMachine.Reloadable && membership.getMembers().size() > 1;
     checkpoints.writeLocal(
         batch,
         state,
-        followerIds,
+        hasFollowers,
         () -> {
           if (!closed) {
             group.onStored(state.getIndex());

@@ -13,23 +13,32 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointInbox {
   private static final int MAX_CHECKPOINTS = 64;
 
-  /** A follower waits for a checkpoint for this many checkpoint intervals. */
-  private static final int TIMEOUT_INTERVALS = 3;
+  /**
+   * A follower waits for a checkpoint for this many checkpoint intervals. A saturated leader's are
+   * late by seconds, and execution would then saturate its followers too.
+   */
+  private static final int TIMEOUT_INTERVALS = 8;
 
   private final ReplicationSettings.Apply settings;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private long sizeBytes;
   private long executionLimit;
+
+  /** The index up to which the follower executes for lack of checkpoints, until one arrives. */
+  private long fallbackLimit;
+
   private long lastProgressNanos;
+  private long lastCheckpointNanos;
 
   CheckpointInbox(ReplicationSettings.Apply settings, long nowNanos) {
     this.settings = settings;
     this.lastProgressNanos = nowNanos;
+    this.lastCheckpointNanos = nowNanos;
   }
 
   /** Returns the last index that must be executed, because no checkpoint may stand for it. */
   long getExecutionLimit() {
-    return executionLimit;
+    return Math.max(executionLimit, fallbackLimit);
   }
 
   void requireExecution(long index) {
@@ -41,10 +50,16 @@ final class CheckpointInbox {
    * would never reach the newest by execution, which costs several times as much.
    */
   void add(Checkpoint checkpoint) {
-    if (checkpoints.size() < MAX_CHECKPOINTS && sizeBytes < settings.maxBacklogBytes()) {
+    if (hasRoom(settings, checkpoints.size(), sizeBytes)) {
+      fallbackLimit = 0;
       checkpoints.add(checkpoint);
       sizeBytes += checkpoint.getSerializedSize();
     }
+  }
+
+  /** Returns whether an inbox with {@code count} checkpoints of {@code sizeBytes} takes another. */
+  static boolean hasRoom(ReplicationSettings.Apply settings, int count, long sizeBytes) {
+    return count < MAX_CHECKPOINTS && sizeBytes < settings.maxBacklogBytes();
   }
 
   private void removeFirst() {
@@ -75,6 +90,7 @@ final class CheckpointInbox {
   void removeNext(long nowNanos) {
     removeFirst();
     lastProgressNanos = nowNanos;
+    lastCheckpointNanos = nowNanos;
   }
 
   /**
@@ -84,11 +100,16 @@ final class CheckpointInbox {
   void limitBacklog(long appliedIndex, long commitIndex, long backlogBytes, long nowNanos) {
     if (backlogBytes == 0 || (appliedIndex < executionLimit && !checkpoints.isEmpty())) {
       lastProgressNanos = nowNanos;
-    } else if (backlogBytes > settings.maxBacklogBytes()
-        || nowNanos - lastProgressNanos
-            > TIMEOUT_INTERVALS * settings.checkpointInterval().toNanos()) {
-      requireExecution(commitIndex);
+    } else if (isOverdue(backlogBytes, nowNanos)) {
+      fallbackLimit = commitIndex;
       lastProgressNanos = nowNanos;
     }
+  }
+
+  /** A large backlog is expected while checkpoints arrive from the leader's history. */
+  private boolean isOverdue(long backlogBytes, long nowNanos) {
+    long intervalNanos = settings.checkpointInterval().toNanos();
+    return nowNanos - lastProgressNanos > TIMEOUT_INTERVALS * intervalNanos
+        || (backlogBytes > settings.maxBacklogBytes() && nowNanos - lastCheckpointNanos > 2 * intervalNanos);
   }
 }

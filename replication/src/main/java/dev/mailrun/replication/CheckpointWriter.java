@@ -1,13 +1,10 @@
 package dev.mailrun.replication;
 
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.EncodedRows;
-import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.ReplicaRecord;
-import java.util.List;
 
 /**
  * Schedules and stores the checkpoints of one {@link Applier}, at most one at a time. A checkpoint
@@ -52,9 +49,9 @@ final class CheckpointWriter {
             || dirtyBytes >= settings.checkpointBytes());
   }
 
-  /** Stores this replica's own changes, and then offers them to {@code followerIds}. */
+  /** Stores this replica's own changes, and then offers them to its followers, if it has any. */
   void writeLocal(
-      WriteBatch batch, AppliedState state, List<Integer> followerIds, Runnable onStored) {
+      WriteBatch batch, AppliedState state, boolean hasFollowers, Runnable onStored) {
     long previousIndex = index;
     long intervalNanos = settings.checkpointInterval().toNanos();
     index = state.getIndex();
@@ -64,7 +61,7 @@ final class CheckpointWriter {
     requested = false;
     writing = true;
     boolean shared =
-        !followerIds.isEmpty() && previousIndex < index && batch.getSizeBytes() <= MAX_SHARED_BYTES;
+        hasFollowers && previousIndex < index && batch.getSizeBytes() <= MAX_SHARED_BYTES;
     context.tasks.call(
         context.environment.executors().storeWriter(),
         () -> {
@@ -75,7 +72,7 @@ final class CheckpointWriter {
           writing = false;
           onStored.run();
           if (shared) {
-            sendToFollowers(followerIds, previousIndex, state, rows);
+            group.checkpointSender.publish(createCheckpoint(previousIndex, state, rows));
           }
         });
   }
@@ -92,25 +89,13 @@ final class CheckpointWriter {
         });
   }
 
-  /** A follower that is behind or congested gets none, and executes the entries. */
-  private void sendToFollowers(
-      List<Integer> followerIds, long previousIndex, AppliedState state, EncodedRows rows) {
-    Checkpoint.Builder checkpoint =
-        Checkpoint.newBuilder()
+  private static Checkpoint createCheckpoint(long previousIndex, AppliedState state, EncodedRows rows) {
+    return Checkpoint.newBuilder()
             .setPreviousIndex(previousIndex)
             .setIndex(state.getIndex())
             .setTerm(state.getTerm())
             .setMetadata(state.getMetadata())
-            .setRows(rows);
-    GroupMessage message = group.createMessage().setCheckpoint(checkpoint).build();
-    RaftNode leader = group.getLeader();
-    for (int nodeId : followerIds) {
-      if (leader != null
-          && leader.getMatchIndex(nodeId) >= previousIndex
-          && context.environment.messenger().isWritable(nodeId)) {
-        context.peers.send(nodeId, message);
-      }
-    }
+            .setRows(rows).build();
   }
 
   private WriteBatch addState(WriteBatch batch, AppliedState state) {

@@ -29,6 +29,8 @@ final class Group implements RaftHost, RaftLog {
   final DurableGroupState durable;
   final GroupLog log;
   final EntryLoader loader;
+  final CheckpointHistory checkpointHistory;
+  final CheckpointSender checkpointSender;
   final BacklogHandover handover = new BacklogHandover();
 
   /** The slots in which the member has keys, possibly those of a partial snapshot. */
@@ -64,6 +66,8 @@ final class Group implements RaftHost, RaftLog {
     this.durable = durable;
     this.log = durable.log;
     this.loader = new EntryLoader(context, log);
+    this.checkpointHistory = new CheckpointHistory(context.checkpointPages);
+    this.checkpointSender = new CheckpointSender(context, this, checkpointHistory);
     this.storedIndex = log.getBaseIndex();
     this.flushedIndex = storedIndex;
     this.executeUntilNanos = context.getNanoTime();
@@ -107,6 +111,7 @@ final class Group implements RaftHost, RaftLog {
       applier.close();
       durable.onStateDiscarded(applier.getSlots(), applier.getAppliedIndex());
       applier = null;
+      checkpointHistory.clear();
       restartRaft();
       context.markStatusChanged();
     }
@@ -216,6 +221,7 @@ final class Group implements RaftHost, RaftLog {
 
   void tick() {
     loader.tick();
+    checkpointSender.tick();
     if (raft != null) {
       raft.tick();
     }
@@ -279,8 +285,8 @@ final class Group implements RaftHost, RaftLog {
     GroupMessage.Builder wire = MessageCodec.encode(id, message);
     if (wire.hasHeartbeat() || wire.hasVoteRequest()) {
       wire.setOutline(requireNonNull(applier).getOutline());
-    } else if (wire.hasHeartbeatReply() && isElectable()) {
-      wire.getHeartbeatReplyBuilder().setAppliedIndex(requireNonNull(applier).getAppliedIndex());
+    } else if (wire.hasHeartbeatReply() && applier != null) {
+      wire.getHeartbeatReplyBuilder().setAppliedIndex(applier.getAppliedIndex()).setUnelectable(!isElectable());
     }
     context.peers.send(nodeId, wire.build());
   }

@@ -18,6 +18,7 @@ final class HostContext {
   final WriteAheadLog wal;
   final BlockingTasks tasks;
   final PeerLinks peers;
+  final PagePool checkpointPages;
 
   /** Every group that this node has a record of, including destroyed ones. */
   final NavigableMap<Integer, Group> groups = new TreeMap<>();
@@ -50,6 +51,7 @@ final class HostContext {
     this.wal = recovered.wal();
     this.tasks = new BlockingTasks(environment);
     this.peers = new PeerLinks(environment.messenger(), recovered.ledger());
+    this.checkpointPages = new PagePool(settings.apply().historyBytes());
   }
 
   long getNanoTime() {

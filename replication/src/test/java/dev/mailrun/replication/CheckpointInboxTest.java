@@ -31,6 +31,17 @@ class CheckpointInboxTest {
     assertThat(inbox.getExecutionLimit()).isEqualTo(105);
   }
 
+  @Test
+  void lateCheckpointEndsTheExecutionOfABacklog() {
+    inbox.limitBacklog(100, 2_000, Integer.MAX_VALUE, SECONDS.toNanos(1));
+    assertThat(inbox.getExecutionLimit()).isEqualTo(2_000);
+
+    inbox.add(createCheckpoint(110, 120));
+
+    assertThat(inbox.findNext(105)).isNull();
+    assertThat(inbox.getExecutionLimit()).isEqualTo(110);
+  }
+
   private static Checkpoint createCheckpoint(long previousIndex, long index) {
     return Checkpoint.newBuilder().setPreviousIndex(previousIndex).setIndex(index).build();
   }

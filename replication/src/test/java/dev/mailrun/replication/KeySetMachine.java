@@ -108,6 +108,7 @@ final class KeySetMachine implements StateMachine.Reloadable {
     }
     announced.headMap(index, true).clear();
     assertThat(replica.getSlots().contains(getSlot(data))).isTrue();
+    node.executedCount++;
     dirtyKeys.add(data);
     digest = digest * 1_000_003 + data.hashCode();
     cluster.recordDigest(replica.getGroupId(), index, digest);

@@ -44,6 +44,22 @@ class SplitTest {
   }
 
   @Test
+  void shutdownWhileASplitIsBeingStoredDoesNotMakeTheNodeSuspect() {
+    startSplit();
+    // The parent's state machine is closed from the start of the store write until its end.
+    cluster.waitUntil(() -> follower.machines.isEmpty());
+    boolean[] stopped = {false};
+    follower.host.shutDown(() -> stopped[0] = true);
+    cluster.waitUntil(() -> stopped[0]);
+    follower.losePower();
+
+    follower.start();
+
+    assertThat(follower.hasSuspectReplica()).isFalse();
+    cluster.waitForConvergence();
+  }
+
+  @Test
   void invalidSplitsAreRefused() {
     assertThat(leader.host.splitGroup(PARENT_ID, 0, CHILD_ID)).isFalse();
     assertThat(leader.host.splitGroup(PARENT_ID, Slots.COUNT, CHILD_ID)).isFalse();

@@ -28,6 +28,7 @@ final class TestNode {
   Throwable fatalError;
   boolean diskFaultInjected;
   boolean applyPaused;
+  int executedCount;
   int walDelayMicros = 1_000;
   int flushDelayMicros = 50_000;
 
