@@ -305,7 +305,9 @@ final class Applier implements Replica {
     WriteBatch batch = new WriteBatch();
     AppliedState state = drainState(batch);
     boolean hasFollowers =
-        leadingTerm != 0 && machine instanceof StateMachine.Reloadable && membership.getMembers().size() > 1;
+        leadingTerm != 0
+            && machine instanceof StateMachine.Reloadable
+            && membership.getMembers().size() > 1;
     checkpoints.writeLocal(
         batch,
         state,

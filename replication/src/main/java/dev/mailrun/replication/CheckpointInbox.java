@@ -110,6 +110,7 @@ final class CheckpointInbox {
   private boolean isOverdue(long backlogBytes, long nowNanos) {
     long intervalNanos = settings.checkpointInterval().toNanos();
     return nowNanos - lastProgressNanos > TIMEOUT_INTERVALS * intervalNanos
-        || (backlogBytes > settings.maxBacklogBytes() && nowNanos - lastCheckpointNanos > 2 * intervalNanos);
+        || (backlogBytes > settings.maxBacklogBytes()
+            && nowNanos - lastCheckpointNanos > 2 * intervalNanos);
   }
 }

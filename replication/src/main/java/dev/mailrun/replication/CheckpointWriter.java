@@ -50,8 +50,7 @@ final class CheckpointWriter {
   }
 
   /** Stores this replica's own changes, and then offers them to its followers, if it has any. */
-  void writeLocal(
-      WriteBatch batch, AppliedState state, boolean hasFollowers, Runnable onStored) {
+  void writeLocal(WriteBatch batch, AppliedState state, boolean hasFollowers, Runnable onStored) {
     long previousIndex = index;
     long intervalNanos = settings.checkpointInterval().toNanos();
     index = state.getIndex();
@@ -89,13 +88,15 @@ final class CheckpointWriter {
         });
   }
 
-  private static Checkpoint createCheckpoint(long previousIndex, AppliedState state, EncodedRows rows) {
+  private static Checkpoint createCheckpoint(
+      long previousIndex, AppliedState state, EncodedRows rows) {
     return Checkpoint.newBuilder()
-            .setPreviousIndex(previousIndex)
-            .setIndex(state.getIndex())
-            .setTerm(state.getTerm())
-            .setMetadata(state.getMetadata())
-            .setRows(rows).build();
+        .setPreviousIndex(previousIndex)
+        .setIndex(state.getIndex())
+        .setTerm(state.getTerm())
+        .setMetadata(state.getMetadata())
+        .setRows(rows)
+        .build();
   }
 
   private WriteBatch addState(WriteBatch batch, AppliedState state) {

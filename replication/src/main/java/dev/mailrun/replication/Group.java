@@ -286,7 +286,9 @@ final class Group implements RaftHost, RaftLog {
     if (wire.hasHeartbeat() || wire.hasVoteRequest()) {
       wire.setOutline(requireNonNull(applier).getOutline());
     } else if (wire.hasHeartbeatReply() && applier != null) {
-      wire.getHeartbeatReplyBuilder().setAppliedIndex(applier.getAppliedIndex()).setUnelectable(!isElectable());
+      wire.getHeartbeatReplyBuilder()
+          .setAppliedIndex(applier.getAppliedIndex())
+          .setUnelectable(!isElectable());
     }
     context.peers.send(nodeId, wire.build());
   }

@@ -149,7 +149,8 @@ final class MessageRouter implements PeerMessenger.Receiver {
   private void deliver(Group group, int senderId, GroupMessage wire) {
     if (wire.hasHeartbeatReply()) {
       GroupMessage.HeartbeatReply reply = wire.getHeartbeatReply();
-      group.handover.onHeartbeatReply(senderId, reply.getUnelectable() ? 0 : reply.getAppliedIndex());
+      group.handover.onHeartbeatReply(
+          senderId, reply.getUnelectable() ? 0 : reply.getAppliedIndex());
       group.checkpointSender.onHeartbeatReply(senderId, reply.getAppliedIndex());
     }
     Message message = MessageCodec.decode(wire);

@@ -44,7 +44,8 @@ final class Records {
   }
 
   private static IllegalStateException describeInvalidRecord(ByteString data, Throwable cause) {
-    return new IllegalStateException("invalid replication record of " + data.size() + " bytes", cause);
+    return new IllegalStateException(
+        "invalid replication record of " + data.size() + " bytes", cause);
   }
 
   static StoredSlots encodeSlots(SlotRange slots) {

@@ -12,7 +12,8 @@ import java.time.Duration;
 public record ReplicationSettings(
     Duration tickInterval, RaftSettings raft, Log log, Apply apply, Snapshots snapshots) {
   /** The JVM limits direct buffers to the size of the heap, and the network needs them too. */
-  private static final long DEFAULT_HISTORY_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+  private static final long DEFAULT_HISTORY_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   public static final ReplicationSettings DEFAULT =
       new ReplicationSettings(
@@ -55,13 +56,15 @@ public record ReplicationSettings(
    * @param maxBacklogBytes the unapplied entries at which a replica takes no more
    * @param announceBytes how far {@link StateMachine#onAppend} runs ahead of the applied index
    * @param checkpointBytes the dirty bytes that start a checkpoint before its interval has passed
-   * @param historyBytes the memory outside the heap for the recent checkpoints of all groups together
+   * @param historyBytes the memory outside the heap for the recent checkpoints of all groups
+   *     together
    */
   public record Apply(
       long maxBacklogBytes,
       long announceBytes,
       Duration checkpointInterval,
-      long checkpointBytes, long historyBytes) {}
+      long checkpointBytes,
+      long historyBytes) {}
 
   /**
    * Snapshot transfers.

@@ -27,7 +27,8 @@ class CatchUpTest {
   void checkpointsDoNotExpireWhileAMemberIsDown() {
     follower.kill();
     cluster.write(500);
-    cluster.runFor(3 * CheckpointHistory.RETENTION_TICKS * cluster.settings.tickInterval().toMillis());
+    cluster.runFor(
+        3 * CheckpointHistory.RETENTION_TICKS * cluster.settings.tickInterval().toMillis());
 
     assertThat(restartAndCountExecutions(follower)).isLessThan(MAX_EXECUTED_COUNT);
   }

@@ -146,12 +146,12 @@ public final class NodeProcess implements AutoCloseable {
 
   private Executor createExecutor(String threadName, int threadCount) {
     return Executors.newFixedThreadPool(
-            threadCount,
-            Thread.ofPlatform()
-                .name(threadName)
-                .daemon()
-                .uncaughtExceptionHandler((_, failure) -> halt(failure))
-                .factory());
+        threadCount,
+        Thread.ofPlatform()
+            .name(threadName)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> halt(failure))
+            .factory());
   }
 
   /** Starts the thread at once, because only a running thread can be given a nice value. */
