@@ -48,11 +48,8 @@ final class CommandItems {
     if (lastEntry.hasWait()) {
       return createWaitPrefetch(handle, lastEntry.getWait());
     }
-    if (lastEntry.hasCloseMailbox()) {
-      return createLongRunPrefetch(handle, CommandItems::readUndrainedEvents);
-    }
-    return commit.hasContinueAsNew()
-        ? createLongRunPrefetch(handle, copy -> copy.history.discardAll())
+    return lastEntry.hasCloseMailbox()
+        ? createLongRunPrefetch(handle, CommandItems::readUndrainedEvents)
         : null;
   }
 

@@ -128,10 +128,17 @@ final class History {
     return page;
   }
 
-  /** Empties the history. Spilled entries await {@link #deleteDiscarded}. */
+  /**
+   * Empties the history. Spilled entries await {@link #deleteDiscarded}. So do the inline ones of a
+   * run with spilled events, because they can refer to thousands of those.
+   */
   void discardAll() {
-    for (ByteString item : entries.discardAll()) {
-      deleteReferencedData(item);
+    if (mailbox.hasSpilled()) {
+      entries.spillAndDiscardAll();
+    } else {
+      for (ByteString item : entries.discardAll()) {
+        deleteReferencedData(item);
+      }
     }
     record.clearHistoryBytes().clearReadBytes().clearLastOutcomeUncommitted();
   }

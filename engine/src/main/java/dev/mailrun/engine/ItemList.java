@@ -71,6 +71,15 @@ final class ItemList {
     return inlineItems;
   }
 
+  /** Empties the list. All its items, the inline ones last, await {@link #removeDiscarded}. */
+  void spillAndDiscardAll() {
+    for (ByteString item : list.getInlineItemsList()) {
+      items.put(kind, list.getSpilledEnd(), item.toByteArray());
+      list.setSpilledEnd(list.getSpilledEnd() + 1);
+    }
+    discardAll();
+  }
+
   boolean hasDiscarded() {
     return list.getDiscardedStart() < list.getSpilledStart();
   }

@@ -169,15 +169,13 @@ class ItemPrefetchTest {
   }
 
   @Test
-  void prefetchedContinueAsNewAndItsPurgesNeedNoStoreRead() {
+  void prefetchedPurgesOfAnEarlierGenerationNeedNoStoreRead() {
     sendAndReadBatches();
-    var commit = run.addFence(Commands.createCommit().setContinueAsNew(createPayload("next")));
+    run.continueAsNew();
 
-    applyWithPrefetch(Command.newBuilder().setCommit(commit));
-
-    assertThat(partition.store.readCount).isZero();
-    assertThat(run.describe().getGeneration()).isEqualTo(1);
     purgeWithoutStoreReads();
+
+    assertThat(run.getEvent(1).hasPayload()).isFalse();
     assertThat(run.getEvent(LONG_RUN_EVENT_COUNT).hasPayload()).isFalse();
   }
 

@@ -153,6 +153,21 @@ class StoreCostTest {
   }
 
   @Test
+  void continueAsNewLeavesTheEventsOfInlineEntriesToThePurge() {
+    IntStream.range(0, 2000).forEach(index -> run.send("scan", "r" + index));
+    for (int batch = 0; batch < 20; batch++) {
+      run.openWait(createWait("scan").setMaxEvents(100));
+    }
+
+    assertCost(30, run::continueAsNew);
+    assertCost(600, run::purge);
+
+    partition.runBackgroundWork();
+    assertThat(run.getEvent(1).hasPayload()).isFalse();
+    assertThat(run.getEvent(2000).hasPayload()).isFalse();
+  }
+
+  @Test
   void largeMailboxIsDrainedInPages() {
     IntStream.range(0, 2500).forEach(index -> run.send("name-" + index % 20, "r" + index));
 
