@@ -48,6 +48,12 @@ observation carries a digest of the results so far, and that must match the hist
 - **One waiting health check overstated a restart.** A node serves the newest TLS handshake first, so
   in M3 a check that connected once got its answer up to 8 s after the port had opened. That moved the
   end of the fault, and with it the limit. Later runs try a new connection every 0.25 s.
+- **The simulator injected a fault that its budget excludes.** On an experimental build with another
+  schedule, seed 2846 of `mixed` lost a committed entry. A corruption after a kill restarts the node at
+  once, so that no power loss precedes the recovery. But the recovery runs 2 µs later, and a second
+  fault cut the power in between, with the only witness isolated. That is [undetectable fault
+  2](../docs/replication.md#undetectable-faults). A fault of that node in those 2 µs is now postponed. The
+  same seed then reports the damaged log, loses power 0.1 s later, and passes.
 
 ## Runs on one machine
 

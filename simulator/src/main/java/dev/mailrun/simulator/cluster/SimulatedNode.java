@@ -71,6 +71,11 @@ public final class SimulatedNode {
     return process;
   }
 
+  /** Returns whether the current process has opened its disk, which follows {@link #start}. */
+  public boolean hasOpenedDisk() {
+    return node != null;
+  }
+
   /** Returns null while the node is down or starting. */
   public @Nullable ClusterMember getMember() {
     return node == null ? null : node.getClusterMember();

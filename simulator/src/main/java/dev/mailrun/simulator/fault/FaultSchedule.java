@@ -231,12 +231,19 @@ public final class FaultSchedule {
       return Faults.SKIPPED;
     }
     ActiveFault fault = new ActiveFault(kind, node);
-    Runnable endAction = witnessBudget.mustPostpone(fault) ? null : tryBegin(fault, duration);
+    Runnable endAction = mustPostpone(fault) ? null : tryBegin(fault, duration);
     if (endAction == null) {
       scheduler.schedule(RETRY_DELAY, () -> inject(kind, node, duration));
       return Faults.SKIPPED;
     }
     return endAction;
+  }
+
+  /** A power loss between a corruption and its recovery is an undetectable fault. */
+  private boolean mustPostpone(ActiveFault fault) {
+    List<SimulatedNode> nodesBeforeRecovery = faults.listNodesBeforeRecovery();
+    return witnessBudget.mustPostpone(fault)
+        || (!nodesBeforeRecovery.isEmpty() && fault.canAffect(nodesBeforeRecovery));
   }
 
   /** Returns null if the fault needs a witness and none is available now. */

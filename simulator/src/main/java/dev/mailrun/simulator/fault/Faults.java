@@ -43,6 +43,7 @@ final class Faults {
       new EnumMap<>(FaultKind.class);
   private final List<SimulatedNode> destroyedNodes = new ArrayList<>();
   private final List<SimulatedNode> removedNodes = new ArrayList<>();
+  private final List<SimulatedNode> corruptedNodes = new ArrayList<>();
 
   Faults(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -76,6 +77,12 @@ final class Faults {
 
   boolean isRemovalRequested(SimulatedNode node) {
     return removedNodes.contains(node);
+  }
+
+  /** Returns the nodes whose restart after a corruption has not yet opened the disk. */
+  List<SimulatedNode> listNodesBeforeRecovery() {
+    corruptedNodes.removeIf(node -> node.getProcess() == null || node.hasOpenedDisk());
+    return corruptedNodes;
   }
 
   /** Takes the backup that a later fault of {@code kind} restores. */
@@ -324,6 +331,7 @@ final class Faults {
     node.kill();
     corruptFile(node.getStorage());
     node.start();
+    corruptedNodes.add(node);
     return Faults::keepFault;
   }
 
