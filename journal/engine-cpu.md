@@ -102,7 +102,7 @@ Sends and waits prefetch their spilled items while their entry is replicated (43
 execute on a private copy, because a wait that follows a queue through a store at another checkpoint
 would fail in arbitrary ways. Tests count the reads that remain on the loop, which are none; the gain
 in latency was not measured, since every benchmark here fits the page cache. Purges of long runs and
-the closing of a mailbox with spilled events still read on the loop.
+the closing of a mailbox [followed later](pacing-and-admission.md#a-hot-run-that-continues-as-new).
 
 ## The worker
 

@@ -1,7 +1,7 @@
 # Pacing and admission
 
-The sections up to "What failed" describe the first design. The later ones replace its signal and
-its admission limit.
+The sections up to "What failed" describe the first design. The later ones replace its signal, its
+admission limit and its pace for storms.
 
 ## Problem
 
@@ -198,8 +198,126 @@ then travelled alone and drew a bare TCP acknowledgement. A worker now keeps a n
 would pile up on one worker. Together with fewer connections for each worker, it took a node of twelve
 from 6,000 to 2,500 packets a second; it was not measured alone.
 
+## Storms on saturated nodes
+
+On twelve VMs, a storm raised the live ack p99 to about 1 s and caused refusals. Three nodes of one core
+with 10,000 to 12,000 sends/s and 250,000 waits did the same. A temporary log of each node's quota, latency,
+checkpoint time and CPU by thread, four times a second, showed four causes that feed each other:
+
+1. **The guaranteed share.** Half a timeout for each send is about 50% more load, on a node with 30% to spare.
+   The share is for each entry, so it did not fall when turns got longer.
+2. **The baseline followed the overload.** It adapts while the quota is at its floor. It went from 9 to
+   220 ms, and the quota then reached its maximum of 96 at a latency of 105 ms.
+3. **Entry latency reports saturation too late.** The store's thread has a lower priority, and ran out of CPU
+   first. Checkpoints went from 30 ms to 1.2 to 2.6 s while entries still took about 30 ms. Followers then
+   executed the log, up to 1.2 million commands a run, and young collections took up to 574 ms.
+4. **Expiries ran ahead of slow workers,** 2,300 against 200 commits in a quarter of a second. They waited
+   only for tasks that the log delayed.
+
+| Option | Verdict |
+|---|---|
+| A lower floor for all timeouts | Not built. That is [the bug of run M8](#the-lower-floor-broke-p7). |
+| Treat any large backlog as a storm | Not built. The timeouts that fall due in an outage are one too, and have 5 s. |
+| **2,500 entries of a partition with one due time get their own queue and quota** (05f9fc1) | Chosen. Everything smaller is paced as before, and no longer waits behind a storm. |
+| That quota with 10 ms of added latency, growing whenever a backlog remains | It grew to 96 while tasks waited for the worker. It now has a target of 16 ms, and grows only while it is the limit. |
+| The optimizing compiler at nice 8 | Not kept. See below. |
+| Followers wait 3.2 s for a checkpoint instead of 1.2 s (e8d95eb) | Chosen, with [the changes for restarts](restart.md). |
+
+**Other jobs used the machine at a load of 25 to 120 on 32 vCPUs, and a core's speed varied widely between
+runs.** Three alternating runs of each version were planned, but not completed. Each row of this table is
+one run at 10,000 sends/s, without the final check of every run, and with followers that wait 1.2 s.
+
+| Version | All recorded, s | Refused | Worst ack p99 of a second, ms | Commands that followers executed |
+|---|---|---|---|---|
+| Before, with a shorter warm-up | 19.7 | 10,076 | 700 | 1,073,120 |
+| Own queue, 10 ms added | 21.0 | 0 | 290 | 193,715 |
+| The same, compiler at nice 8 | 16.6 | 0 | 129 | 0 |
+| **Own queue, target of 16 ms** | 20.1 | 0 | 144 | 53,945 |
+| The same, compiler at nice 8 | 16.2 | 0 | 147 | 0 |
+
+At 12,000 sends/s, three runs of the old code refused 27,000 to 113,000 sends. The one run of the new queue
+at that rate was saturated before its storm. It refused 6,653 sends before the deadline, and none after it.
+
+Two pairs then compared 9cde89e with the same commit without the changes of this and the next two sections.
+The first pair ran side by side. In the second, the live load ended 22 s after the deadline. No answer was
+wrong.
+
+| Version | All handled, s | Refused | Live ack p50, ms | Live ack p99, ms | Ack p99 before the storm, ms |
+|---|---|---|---|---|---|
+| Without | 17.4; 14.7 | 0; 0 | 76; 53 | 444; 201 | 106 to 214; 31 to 52 |
+| **With** | 26.1; 27.5 | 0; 0 | 34; 28 | 283; 141 | 70 to 328; 69 to 218 |
+
+So the followers' longer wait also ends the refusals by itself at this rate. The new pace halves the live
+p50, and **costs 50 to 90% more time for the storm**. It does not reach a p99 of 50 ms: on one core, a young
+collection takes 12 to 30 ms, and the compiler takes up to 40% of the core for over a minute. On nodes
+of two cores, 100,000 waits took 4.2 s with it and 4.0 s without, in one run each.
+
+**The compiler's priority.** At nice 8 it took 10% of a saturated core, and both storms above were faster.
+But the event loop then needed 47% of a core instead of 33% for the same sends, 45 s after the start. With
+a killed node, one pair refused 0 sends against 16,382, and another 14,887 against 5,010. That is no
+clear gain.
+
+**Fault coverage.** The simulator's storms have 80 waits, and never reach the storm queue; `StormTest` does.
+10,000 seeds also ran with a threshold of 2, a heap of 32 and scans of 8. None lost or repeated a timeout.
+Twelve missed the fault-free handler limit, at 265 to 465 ms; of six of those, two also missed it with the small
+heap alone. One more seed found a gap in the simulator's fault budget. `mailrun verify faults --faults
+kill-in-storm,kill-all,pause-leader --scale 0.2 --rate storm=2500 --storm-period 20s` gave no wrong answer
+in 546,000 runs. It **failed its time limits** 3,001 times, on cores with a load of 55, and was not repeated
+on idle ones.
+
+The CPU of a storm's wait was not lowered.
+
+## Refusals after a takeover
+
+When one of three one-core nodes was killed, another fell behind for about a second, with its compiler and
+the scans of its new partitions on the same core. The limit then fell from 4,096 to 256 within 3 s. At 256
+to 364, the node answered 700 to 1,400 sends and starts in most quarters of a second, against 1,700 to 2,000
+with no limit, because sends arrive in bursts. Its own refusals thus kept the limit low.
+
+| Option | Verdict |
+|---|---|
+| Shrink at once only above two refusals for each answer | Three times the capacity is near that ratio. The limit went back to 2,770 in the surge, and goodput was 21,700/s, with 6,700 in the worst second. |
+| **The same above one refusal for each answer. Otherwise shrink after 2 s, and only to 100 ms** (a64f28b) | Chosen. Goodput was 25,600/s, with 16,800 in the worst second. One run each. |
+
+Each pair ran side by side for 38 s, with a kill after 3 s and a restart 15 s later. Only the last pair has the
+followers' longer wait and the final check.
+
+| Sends/s | Refused before | Refused after | Note |
+|---|---|---|---|
+| 10,000 | 0 | 0 | A quiet machine; the first option |
+| 10,500 | 56,614 | 22,923 | |
+| 9,000 | 74,166 | 39,904 | Ack p99 was above 130 ms before the kill |
+| 10,000 | 73,910 | 67,707 | Ack p99 was above 1 s before the kill |
+| 12,500 | 174,344 | 167,218 | Overloaded before the kill; the first option |
+
+One more run of 9cde89e alone refused 59,729 of 270,000 sends. The machine stalled during its counterpart.
+The limit therefore explains up to about half of these refusals, and a lack of CPU the rest. **The price is
+latency:** in the second row, the worst second while the node was down had an ack p99 of 757 ms, where the old
+limit held about 150 ms after the first 3 s. The run on six machines was not repeated.
+
+## A hot run that continues as new
+
+The purge of the old history read each event with a point read on the event loop, which was 11% of the
+loop's samples in a 15 s profile. It now prefetches them in ranges (22a8050), as do terminating a run and closing
+its mailbox. The commit that continues as new also rewrote every event of the inline entries, up to a few
+thousand; they now go to the paced purge (9cde89e). Completing and cancelling a run were already
+independent of its size. Only the search for an event to forward still reads on the loop when a run closes,
+for at most 1,000 events.
+
+| Version | Neighbours' ack p99 in the worst second, ms | The same, the second time in the process |
+|---|---|---|
+| Before | 35; 62; 50 | 30, in the last run |
+| Prefetch | 71; 60 | |
+| Prefetch, and inline entries in the purge | 49 | 21 |
+
+Other seconds had 12 to 28 ms, with single ones up to 50. The 111 to 222 ms of the earlier runs, which had
+a busy disk and not tmpfs, did not recur with any version. **I expected the reads to be the cause, and removing them did
+not lower the first peak.** The second peak is much lower with either version, so the first is probably
+code that runs for the first time; the AOT training has no purge. That was not confirmed by a profile.
+
 ## Open
 
-Ordinary timeouts that fall due during a storm wait behind it. A backlog is read slot by slot, not
-oldest first. When a hot run continues as new, its neighbours have a p99 of over 100 ms for one second;
-the purge of its history on the event loop is the likely cause, but it was not profiled.
+- A backlog is read slot by slot, not oldest first.
+- Waits whose deadlines differ by a millisecond are not one storm, and keep the guaranteed share.
+- A leader does not see that a follower's store is behind, so a storm can still overload a slow follower.
+- Purges now share the storm's quota. A mass purge was not measured with it.
