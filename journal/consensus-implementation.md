@@ -74,6 +74,14 @@ longer log could elect the restarted candidate.
 **A removed voter may campaign until its removal commits.** Otherwise {A, B, C, D} is stuck when A
 dies after sending only to C the entry that removes C: C has the longest log and refuses B and D.
 
+**A learner campaigns after it refuses an outdated candidate.** A leads {A, B, C} and sends the
+promotion of learner D only to C. A loses that entry in a power loss, is elected again by B, reaches
+only D and dies. C now needs D's vote, D has the later term and refuses, and C refuses B's shorter
+log. So D campaigns, commits one entry and hands over to a voter. This is as safe as any election:
+D's own vote does not count, and a majority of the voters in its latest membership must find its log
+at least as up to date as theirs. Letting C fall back to the committed membership was rejected,
+because C cannot tell a discarded promotion from one that was committed without its knowledge.
+
 ## Evidence
 
 `RandomizedSafetyTest` passed 10,000 seeds of 8,000 steps on its first run, which made it necessary

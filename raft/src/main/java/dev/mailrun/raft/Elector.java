@@ -18,6 +18,10 @@ final class Elector {
   private @Nullable Ballot preVotes;
   private @Nullable Ballot votes;
   private boolean electable = true;
+
+  /** Whether a pre-vote was refused for an outdated log since this replica last had a leader. */
+  private boolean refusedOutdatedCandidate;
+
   private int leaderId;
   private int elapsedTicks;
   private int timeoutTicks;
@@ -54,6 +58,9 @@ final class Elector {
     preVotes = null;
     votes = null;
     elapsedTicks = 0;
+    if (newLeaderId != 0) {
+      refusedOutdatedCandidate = false;
+    }
     if (newLeaderId != leaderId || newLeaderId == 0) {
       leaderId = newLeaderId;
       restartTimer();
@@ -94,12 +101,15 @@ final class Elector {
 
   /**
    * A replica whose removal is not yet committed may hold the longest log, so it can be the only
-   * one that is able to win.
+   * one that is able to win. So can a learner that refuses a candidate: the candidate has logged a
+   * promotion that a later leader discarded, and needs the learner's vote. Neither counts its own
+   * vote, so it needs a majority of the voters like any other candidate.
    */
   private boolean canCampaign() {
     return electable
         && (state.getMembership().isVoter(state.nodeId)
-            || state.getCommittedMembership().isVoter(state.nodeId));
+            || state.getCommittedMembership().isVoter(state.nodeId)
+            || (refusedOutdatedCandidate && state.getMembership().contains(state.nodeId)));
   }
 
   void startPreVote() {
@@ -159,6 +169,7 @@ final class Elector {
     long term = granted ? request.term() : state.getTerm();
     state.host.send(candidateId, new VoteReply(term, true, granted, state.isSuspect()));
     if (available && !logSufficient && getRole() == Role.FOLLOWER) {
+      refusedOutdatedCandidate = true;
       startPreVote();
     }
   }

@@ -322,12 +322,14 @@ public final class RaftNode {
     elector.follow(leaderId);
   }
 
+  /** A leader that is not a voter steps down once a majority of the voters holds its log. */
   private void updateLeadership() {
     if (elector.hasWon()) {
       elector.follow(state.nodeId);
       state.saveHardState(new HardState(getTerm(), state.nodeId, false));
       leader = new Leader(state);
     } else if (leader != null
+        && state.getCommitIndex() >= leader.getFirstIndex()
         && state.isMembershipCommitted()
         && !state.getMembership().isVoter(state.nodeId)) {
       leader.nominateSuccessor();

@@ -86,6 +86,67 @@ class MembershipChangeTest {
   }
 
   @Test
+  void learnerWithLatestLogRestoresGroupAfterDiscardedPromotion() {
+    discardPromotionLoggedByNode3();
+    group.isolate(1);
+    group.runUntil(() -> group.getNode(2).isLeader() || group.getNode(3).isLeader());
+    group.get(group.getLeaderIds().getLast()).propose("b");
+    group.runTicks(2);
+
+    for (int nodeId = 2; nodeId <= 4; nodeId++) {
+      assertThat(group.get(nodeId).getCommittedCommands()).containsExactly("a", "b");
+      assertThat(group.getNode(nodeId).getMembership().learners()).containsExactly(4);
+    }
+  }
+
+  @Test
+  void learnerDoesNotCountItsOwnVote() {
+    discardPromotionLoggedByNode3();
+    long term = group.getNode(4).getTerm();
+    group.isolate(1, 2);
+    group.runTicks(50);
+
+    assertThat(group.getNode(4).getRole()).isEqualTo(Role.PRE_CANDIDATE);
+    assertThat(group.getNode(4).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void learnerDoesNotCampaignOnElectionTimeout() {
+    leader.proposeMembership(leader.getMembership().withLearner(4));
+    group.runUntil(() -> leader.isFollowerResponsive(4));
+    group.isolate(4);
+    group.runTicks(50);
+
+    assertThat(group.getNode(4).getRole()).isEqualTo(Role.FOLLOWER);
+  }
+
+  /**
+   * Node 2 lacks the committed command "a", only node 3 holds the promotion of learner 4, and only
+   * nodes 1 and 4 hold an entry of the next term.
+   */
+  private void discardPromotionLoggedByNode3() {
+    leader.proposeMembership(leader.getMembership().withLearner(4));
+    group.runUntil(() -> leader.isFollowerResponsive(4));
+    group.isolate(2);
+    group.get(1).propose("a");
+    group.runUntilIdle();
+
+    group.isolate(2, 4);
+    group.get(1).diskStalled = true;
+    leader.proposeMembership(leader.getMembership().withVoter(4));
+    group.runUntilIdle();
+    group.get(1).restart();
+    group.get(1).diskStalled = false;
+
+    group.dropFilter =
+        envelope ->
+            envelope.involves(3) || (envelope.involves(2) && envelope.payload() instanceof Append);
+    group.runUntil(() -> group.get(4).log.getLastIndex() == group.get(3).log.getLastIndex());
+    assertThat(group.getNode(3).getMembership().isVoter(4)).isTrue();
+    assertThat(group.getNode(4).getMembership().isVoter(4)).isFalse();
+  }
+
+  @Test
   void forcedMembershipRestoresGroupThatLostItsMajority() {
     group.get(1).propose("a");
     group.runUntilIdle();
