@@ -126,6 +126,13 @@ up to 50 ms is simply added to the deadline.
 The wider budget then found four more clock bugs, listed in journal/simulator.md. Three had one cause:
 a forward step was trusted on the word of a single other clock. Each now has a unit test.
 
+One of 100,000 seeds on 9cde89e found another: a timeout 126 ms early. A machine resumed, and reached
+only a node that had just restarted with a wall clock 0.3 s slow. A node whose two clocks match was
+taken as proof that there is no lag, but those of a restarted node match by construction. Dropping that
+rule would give two survivors a possible lag of an hour whenever one wall clock is an hour fast. It is
+now suspended only while some node reports that a suspension may explain its own difference. A
+suspension that equals the restarted node's error to a few milliseconds remains undetectable.
+
 Waits that were open before the suspension are still late until the catch-up. Firing them sooner
 would be early after a wrong step, so P7 keeps its assumption and P6 loses it.
 

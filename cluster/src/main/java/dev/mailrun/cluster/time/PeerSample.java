@@ -8,6 +8,7 @@ import dev.mailrun.cluster.wire.ClockStatus;
  *
  * @param possibleOffsets where true time can be, as far as the peer knows
  * @param wallStepped whether the peer's wall clock differs from its steady clock
+ * @param mayLag see {@link SteadyClock#mayLag}
  */
 record PeerSample(
     long receiveTime,
@@ -15,6 +16,7 @@ record PeerSample(
     OffsetRange wallOffset,
     OffsetRange possibleOffsets,
     boolean wallStepped,
+    boolean mayLag,
     ClockStatus status) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
@@ -28,6 +30,7 @@ record PeerSample(
         OffsetRange.fromReading(reply.getWallTimeNanos(), requestTime, now).widen(margin),
         steadyOffset.widen(reply.getUncertaintyNanos()).extendUpper(reply.getPossibleLagNanos()),
         SteadyClock.isStep(reply.getWallTimeNanos() - reply.getSteadyTimeNanos()),
+        reply.getMayLag(),
         reply.getStatus());
   }
 
@@ -59,6 +62,7 @@ record PeerSample(
         sameWall ? wallOffset.intersect(previousWall) : wallOffset,
         possibleOffsets,
         wallStepped,
+        mayLag,
         status);
   }
 }

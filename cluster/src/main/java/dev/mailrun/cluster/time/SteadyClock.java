@@ -47,6 +47,9 @@ final class SteadyClock {
   private long agreementUncertainty;
   private long possibleLag;
 
+  /** Whether a peer has confirmed a suspension since this clock last matched the wall clock. */
+  private boolean wasSuspended;
+
   SteadyClock(EventLoop loop, LongSupplier wallClockMillis, ClockSettings settings) {
     this.loop = loop;
     this.wallClockMillis = wallClockMillis;
@@ -86,6 +89,12 @@ final class SteadyClock {
     return wallOffset;
   }
 
+  /** Returns whether a suspension may explain why the wall clock is ahead of this clock. */
+  boolean mayLag() {
+    long difference = wallOffset.lower() - offset;
+    return (wasSuspended || possibleLag > 0) && difference > STEP_THRESHOLD_NANOS;
+  }
+
   /** Returns a message with the current reading. */
   ClockMessage.Builder createReading() {
     long now = getMonotonicTime();
@@ -94,6 +103,7 @@ final class SteadyClock {
         .setWallTimeNanos(now + wallOffset.lower())
         .setUncertaintyNanos(Math.min(getUncertainty(now), settings.maxSkew().toNanos()))
         .setPossibleLagNanos(possibleLag)
+        .setMayLag(mayLag())
         .setStatus(status);
   }
 
@@ -122,6 +132,7 @@ final class SteadyClock {
     } else if (!isStep(difference)) {
       slewBy(Math.clamp(difference, -maxSlew, maxSlew));
       wallMatchTime = now;
+      wasSuspended = false;
     } else if (now - wallMatchTime > settings.stepQuarantine().toNanos()
         && getUncertainty(now) < settings.maxSkew().toNanos() / 2) {
       // The limit keeps two survivors with different wall clocks within maxSkew of each other.
@@ -175,6 +186,7 @@ final class SteadyClock {
    * a cold start.
    */
   void catchUpIfConfirmedBy(PeerSample peer) {
+    wasSuspended |= possibleLag > 0 && isLagConfirmedBy(peer);
     OffsetRange peerOffset = peer.steadyOffset();
     boolean trusted = peer.hasSynchronized() && !peer.wallStepped();
     if (trusted && peerOffset.lower() > offset && peerOffset.overlaps(wallOffset)) {

@@ -99,6 +99,19 @@ class SuspensionTest {
     cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS + 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {200, 420, 3_000})
+  void restartedPeerWithSlowClockDoesNotHideSuspension(long durationMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(1).kill();
+    cluster.getNode(2).kill();
+    cluster.getNode(0).suspend(ofMillis(durationMillis));
+    cluster.getNode(1).stepWallClock(ofMillis(-300));
+    cluster.getNode(1).start();
+
+    cluster.assertLagCoveredFor(ofSeconds(5));
+  }
+
   @Test
   void resumedNodeDoesNotTakeTheTimeOfPeerWithFastClock() {
     var cluster = new ClockSimulation(3, 1);
