@@ -11,6 +11,8 @@ Three failures under load had one subject, a node that is far behind:
 3. After a zone failed, a node with the whole log but 30 s of unapplied entries won elections, and
    served nothing for 13 to 35 s while the other survivor was current.
 
+A returning node now also [stores its leaders' checkpoints](checkpoint-history.md) instead of executing.
+
 ## Changes
 
 | Change | Reason |
@@ -80,3 +82,10 @@ With two followers on 1,800 MiB file systems and a third node on 4,000 MiB, 6 KB
 refused with `disk_full` from about 730 MiB free, and no node stopped in the following 45 s, which
 included a storm. A compaction briefly took the free space to 474 MiB. A store whose compactions need
 more than `min-free-disk` can still fill the disk and stop its node.
+
+That case was then provoked twice, on a single node so that no peer could hide a loss, by filling its tmpfs
+just after a compaction had started. RocksDB logged the error and discarded the output. The node stopped
+with that error some seconds later, in both runs after the space had been freed again. In the second it had
+stayed up through 9 s of a full disk, refusing sends with `disk_full`. It replayed its log in under a second
+at the next start, and the benchmark found no wrong answer in 79,458 and 54,516 runs. Nothing was changed:
+continuing would need a retry of store calls, and a restart does the same with code that the simulator covers.

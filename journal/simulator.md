@@ -46,8 +46,8 @@ Seed numbers are omitted, since any change to the code or the fault kinds gives 
 The guess was that replication would fail first, but five of the ten bugs were in cluster time. The
 last three appeared only when a new fault kind redrew all seeds, after a run of 100,000 without a bug
 in the system. One clean run of that size therefore does not show that none is left. Each clock fix
-now has a unit test that fails without it. The fix of the shutdown was checked only on its seed: an
-attempt at a test also passed without the fix.
+now has a unit test that fails without it. So has the fix of the shutdown, in `SplitTest`, after two
+attempts that also passed without the fix.
 
 ## Failures that were the simulator's own
 
