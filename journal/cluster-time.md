@@ -129,8 +129,10 @@ a forward step was trusted on the word of a single other clock. Each now has a u
 One of 100,000 seeds on 9cde89e found another: a timeout 126 ms early. A machine resumed, and reached
 only a node that had just restarted with a wall clock 0.3 s slow. A node whose two clocks match was
 taken as proof that there is no lag, but those of a restarted node match by construction. Dropping that
-rule would give two survivors a possible lag of an hour whenever one wall clock is an hour fast. It is
-now suspended only while some node reports that a suspension may explain its own difference. A
+rule would give two survivors a possible lag of an hour whenever one wall clock is an hour fast. My
+first fix (53a6429) dropped it while any node reported that a suspension may explain its own difference.
+That moved a deadline without cause in 10 seeds of about 35,000; a slow reply, whose range is wide, is the
+likely reason. The rule is now dropped only for a node that has met no other kind of peer since it started. A
 suspension that equals the restarted node's error to a few milliseconds remains undetectable.
 
 Waits that were open before the suspension are still late until the catch-up. Firing them sooner

@@ -211,6 +211,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       WallClocks walls = new WallClocks(steadyClock, samples.getAll(), now);
       possibleLagNanos = walls.getPossibleLag(agreement);
       steadyClock.onAgreement(agreement, walls.hasMajorityAt(steadyClock.getOffset()));
+      if (!walls.mayAnyLag()) {
+        steadyClock.markVerified();
+      }
       followWallMajority(agreement, elapsedNanos);
     }
     warnOfDisagreement(now);

@@ -9,6 +9,7 @@ import dev.mailrun.cluster.wire.ClockStatus;
  * @param possibleOffsets where true time can be, as far as the peer knows
  * @param wallStepped whether the peer's wall clock differs from its steady clock
  * @param mayLag see {@link SteadyClock#mayLag}
+ * @param verified see {@link SteadyClock#isVerified}
  */
 record PeerSample(
     long receiveTime,
@@ -17,6 +18,7 @@ record PeerSample(
     OffsetRange possibleOffsets,
     boolean wallStepped,
     boolean mayLag,
+    boolean verified,
     ClockStatus status) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
@@ -31,6 +33,7 @@ record PeerSample(
         steadyOffset.widen(reply.getUncertaintyNanos()).extendUpper(reply.getPossibleLagNanos()),
         SteadyClock.isStep(reply.getWallTimeNanos() - reply.getSteadyTimeNanos()),
         reply.getMayLag(),
+        reply.getVerified(),
         reply.getStatus());
   }
 
@@ -63,6 +66,7 @@ record PeerSample(
         possibleOffsets,
         wallStepped,
         mayLag,
+        verified,
         status);
   }
 }

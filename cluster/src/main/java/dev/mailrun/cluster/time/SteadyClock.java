@@ -50,6 +50,8 @@ final class SteadyClock {
   /** Whether a peer has confirmed a suspension since this clock last matched the wall clock. */
   private boolean wasSuspended;
 
+  private boolean verified;
+
   SteadyClock(EventLoop loop, LongSupplier wallClockMillis, ClockSettings settings) {
     this.loop = loop;
     this.wallClockMillis = wallClockMillis;
@@ -95,6 +97,15 @@ final class SteadyClock {
     return (wasSuspended || possibleLag > 0) && difference > STEP_THRESHOLD_NANOS;
   }
 
+  /** Returns whether this clock has been part of an agreement among clocks that could not lag. */
+  boolean isVerified() {
+    return verified;
+  }
+
+  void markVerified() {
+    verified = true;
+  }
+
   /** Returns a message with the current reading. */
   ClockMessage.Builder createReading() {
     long now = getMonotonicTime();
@@ -104,6 +115,7 @@ final class SteadyClock {
         .setUncertaintyNanos(Math.min(getUncertainty(now), settings.maxSkew().toNanos()))
         .setPossibleLagNanos(possibleLag)
         .setMayLag(mayLag())
+        .setVerified(verified)
         .setStatus(status);
   }
 

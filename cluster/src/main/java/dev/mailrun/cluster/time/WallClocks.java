@@ -11,8 +11,11 @@ import java.util.List;
 final class WallClocks {
   private final List<OffsetRange> offsets = new ArrayList<>();
 
-  /** The wall clocks that still match the steady clocks of their nodes. */
-  private final List<OffsetRange> unsteppedOffsets = new ArrayList<>();
+  /**
+   * The wall clocks that still match the steady clocks of their nodes. Those of a restarted node
+   * match even if they are wrong, so they do not count beside a node that may lag.
+   */
+  private final List<OffsetRange> trustedOffsets = new ArrayList<>();
 
   private final boolean anyMayLag;
 
@@ -21,27 +24,32 @@ final class WallClocks {
     long ownOffset = steadyClock.getWallOffset().lower();
     add(
         new OffsetRange(ownOffset, ownOffset).widen(SteadyClock.READING_ERROR_NANOS),
-        SteadyClock.isStep(ownOffset - steadyClock.getOffset()));
+        !SteadyClock.isStep(ownOffset - steadyClock.getOffset()),
+        steadyClock.isVerified());
     for (PeerSample sample : samples) {
       // A peer that has not synchronized may be about to leave its wall clock.
-      add(sample.getWallOffset(now), sample.wallStepped() || !sample.hasSynchronized());
+      boolean matches = !sample.wallStepped() && sample.hasSynchronized();
+      add(sample.getWallOffset(now), matches, sample.verified());
     }
   }
 
   /**
    * Returns how many nanoseconds true time may be beyond {@code agreement}. One node whose two
    * clocks both match the agreement was not suspended, so its wall clock is a bound by itself. That
-   * keeps the lag at 0 when one of two survivors has a wrong wall clock. It does not hold beside a
-   * suspended node, because the two clocks of a restarted node match even if they are wrong.
+   * keeps the lag at 0 when one of two survivors has a wrong wall clock.
    */
   long getPossibleLag(OffsetRange agreement) {
     long upperBound = OffsetRange.combine(offsets, getQuorum()).upper();
-    for (OffsetRange offset : unsteppedOffsets) {
-      if (!anyMayLag && offset.overlaps(agreement)) {
+    for (OffsetRange offset : trustedOffsets) {
+      if (offset.overlaps(agreement)) {
         upperBound = Math.min(upperBound, offset.upper());
       }
     }
     return Math.max(upperBound - agreement.upper(), 0);
+  }
+
+  boolean mayAnyLag() {
+    return anyMayLag;
   }
 
   boolean hasMajorityAt(long offset) {
@@ -52,10 +60,10 @@ final class WallClocks {
     return offsets.size() / 2 + 1;
   }
 
-  private void add(OffsetRange offset, boolean stepped) {
+  private void add(OffsetRange offset, boolean matchesSteadyClock, boolean verified) {
     offsets.add(offset);
-    if (!stepped) {
-      unsteppedOffsets.add(offset);
+    if (matchesSteadyClock && (verified || !anyMayLag)) {
+      trustedOffsets.add(offset);
     }
   }
 }
