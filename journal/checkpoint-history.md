@@ -100,7 +100,10 @@ too busy to tell the two apart, so it needs another comparison on an idle one.
 
 - The first follower executed whenever its inbox was empty and its backlog was above 8 MiB, which is
   normal between two ticks of a catch-up. A unit test showed 324 of 500 commands executed. That rule
-  now waits two checkpoint intervals.
+  now waits two checkpoint intervals, in the first minute after a restart.
+- That wait at first applied to every follower. In a burst, both followers then took no entries while the
+  leader waited for their reports to send the next checkpoint, and commits stopped for 0.4 s. The 100,000
+  seeds and a 30-minute fault run passed; the simulator's `busy-completion` scenario failed 4 of 10.
 - Groups with all members up at first kept their share of a full history, so a group that needed the
   memory could not grow. They now yield one checkpoint a tick.
 - A node that is preparing to lead a group executes its log. It did so even with checkpoints queued.

@@ -243,6 +243,10 @@ final class Applier implements Replica {
     }
   }
 
+  void expectCatchUp() {
+    inbox.expectCatchUp(context.getNanoTime());
+  }
+
   private void adoptCheckpoint(Checkpoint checkpoint) {
     reloadPending = true;
     group.checkpointHistory.add(checkpoint);

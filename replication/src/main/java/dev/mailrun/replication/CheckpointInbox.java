@@ -19,6 +19,9 @@ final class CheckpointInbox {
    */
   private static final int TIMEOUT_INTERVALS = 8;
 
+  /** Storing a leader's whole history takes a restarted follower less than this many intervals. */
+  private static final int CATCH_UP_INTERVALS = 150;
+
   private final ReplicationSettings.Apply settings;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private long sizeBytes;
@@ -29,11 +32,18 @@ final class CheckpointInbox {
 
   private long lastProgressNanos;
   private long lastCheckpointNanos;
+  private long catchUpEndNanos;
 
   CheckpointInbox(ReplicationSettings.Apply settings, long nowNanos) {
     this.settings = settings;
     this.lastProgressNanos = nowNanos;
     this.lastCheckpointNanos = nowNanos;
+    this.catchUpEndNanos = nowNanos;
+  }
+
+  /** Notes that the node has restarted, so that the leader will send from its history. */
+  void expectCatchUp(long nowNanos) {
+    catchUpEndNanos = nowNanos + CATCH_UP_INTERVALS * settings.checkpointInterval().toNanos();
   }
 
   /** Returns the last index that must be executed, because no checkpoint may stand for it. */
@@ -106,11 +116,15 @@ final class CheckpointInbox {
     }
   }
 
-  /** A large backlog is expected while checkpoints arrive from the leader's history. */
+  /**
+   * A full backlog is expected while checkpoints arrive from the leader's history. At other times
+   * it must not last, because the follower takes no entries, and the leader may need it to commit.
+   */
   private boolean isOverdue(long backlogBytes, long nowNanos) {
     long intervalNanos = settings.checkpointInterval().toNanos();
+    boolean isCatchingUp =
+        nowNanos - catchUpEndNanos < 0 && nowNanos - lastCheckpointNanos <= 2 * intervalNanos;
     return nowNanos - lastProgressNanos > TIMEOUT_INTERVALS * intervalNanos
-        || (backlogBytes > settings.maxBacklogBytes()
-            && nowNanos - lastCheckpointNanos > 2 * intervalNanos);
+        || (backlogBytes > settings.maxBacklogBytes() && !isCatchingUp);
   }
 }

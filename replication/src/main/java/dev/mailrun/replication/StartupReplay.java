@@ -33,6 +33,10 @@ final class StartupReplay {
     startNanos = context.getNanoTime();
     for (Group group : context.groups.values()) {
       targets.add(new Target(group, group.durable.getCommitIndex()));
+      Applier applier = group.getApplier();
+      if (applier != null) {
+        applier.expectCatchUp();
+      }
     }
     context.replaying = !targets.stream().allMatch(Target::isReached);
   }

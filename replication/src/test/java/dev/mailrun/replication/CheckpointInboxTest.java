@@ -42,6 +42,18 @@ class CheckpointInboxTest {
     assertThat(inbox.getExecutionLimit()).isEqualTo(110);
   }
 
+  @Test
+  void onlyARestartedFollowerWaitsWithAFullBacklog() {
+    var restarted = new CheckpointInbox(ReplicationSettings.DEFAULT.apply(), 0);
+    restarted.expectCatchUp(0);
+
+    inbox.limitBacklog(100, 2_000, Integer.MAX_VALUE, 1);
+    restarted.limitBacklog(100, 2_000, Integer.MAX_VALUE, 1);
+
+    assertThat(inbox.getExecutionLimit()).isEqualTo(2_000);
+    assertThat(restarted.getExecutionLimit()).isZero();
+  }
+
   private static Checkpoint createCheckpoint(long previousIndex, long index) {
     return Checkpoint.newBuilder().setPreviousIndex(previousIndex).setIndex(index).build();
   }
