@@ -262,8 +262,28 @@ clear gain.
 Twelve missed the fault-free handler limit, at 265 to 465 ms; of six of those, two also missed it with the small
 heap alone. One more seed found a gap in the simulator's fault budget. `mailrun verify faults --faults
 kill-in-storm,kill-all,pause-leader --scale 0.2 --rate storm=2500 --storm-period 20s` gave no wrong answer
-in 546,000 runs. It **failed its time limits** 3,001 times, on cores with a load of 55, and was not repeated
-on idle ones.
+in 546,000 runs. It **failed its time limits** 3,001 times, on cores with a load of 55. On 16 idle cores, 63e72d3 kept every
+limit of the three faults, but **failed one check**: outside faults, the p99 of decisions was 111 ms, against
+100, with a maximum of 125. A third of those samples are reads at the deadline of a storm of 50,000 waits.
+
+**On nodes of two cores.** The storm of 100,000 in the performance page, alternating on an idle machine:
+
+| Version | All handled, s | Live ack p50, ms | Live ack p99, ms | Worker CPU a send, µs |
+|---|---|---|---|---|
+| bf0ca62 | 1.95; 1.84; 2.49 | 19; 20; 19 | 54; 48; 46 | 103; 103; 94 |
+| 53a6429 | 2.18; 2.69; 2.88 | 17; 17; 20 | 46; 56; 52 | 115; 109; 137 |
+
+Other changes lie between those. So a second series reverted only 05f9fc1, with two benchmarks side by side
+on a busier host. One of each two had workers with the default number of compiler threads, which made no
+visible difference. These are the medians and ranges of six runs:
+
+| 63e72d3 | All handled, s | Live ack p50, ms | Live ack p99, ms | Worker CPU a send, µs |
+|---|---|---|---|---|
+| Without the storm queue | 3.0 (2.5 to 3.7) | 20 (18 to 22) | 56 (45 to 65) | 93 (92 to 95) |
+| With it | 3.1 (2.2 to 4.0) | 17 (15 to 21) | 51 (45 to 59) | 119 (104 to 128) |
+
+The queue is kept, because the promise is that a storm does not stall live sends, and it helps most where
+nodes are saturated. The price is worker CPU, and a target of 2 s that had been met in some runs.
 
 The CPU of a storm's wait was not lowered.
 
