@@ -75,6 +75,14 @@ cores, so delays are upper bounds. "Answers" means every check but the time limi
 | L11 | 1b043e1 | As L8, on an otherwise idle machine of 8 virtual cores, without the exemption of the start | 327,536 | Clean | **Failed** 1 check of P7: the same case, 5.16 s. The machine was 90 to 98% busy. The cold start passed |
 | L12 | 3bf0d6d | As L11 | 312,783 | Clean | **Failed** 4 checks of P7: the same case, 5.05 to 5.49 s |
 
+The runs after the [fix of the workers' start](worker-start.md) had 8 cores of a machine whose other
+cores were overloaded. They are otherwise as L11.
+
+| Run | Commit | Verdict | Handlers after the workers' launch |
+|---|---|---|---|
+| L14 | f899e28 | Passed | 4.0 s |
+| L15 | 9cde89e | Passed | 2.5 s |
+
 L5 started 6,500 races a second. 542,000 of 762,000 (about 4,600 a second) were within 5 ms of the
 deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so
 L5 did not show 5,000 a second. M7 and M10 do.
@@ -186,6 +194,20 @@ A rehearsal on the shared machine (L13: three nodes with TLS, a warm recorder, 1
 25,240 time limits with sends of up to 11.6 s, and gave no wrong answer. The load average was 110 on 32
 cores.
 
+### The whole schedule
+
+These runs have the load and the 48 faults of M8, a warm recorder and no ramp-up. The load lasts 1,830 s,
+and the faults begin within its first minute. Each third of the schedule started as the previous one
+ended. The load, schedule and limits were fixed before the first run.
+
+| Run | Commit | Runs | Answers | Time limits |
+|---|---|---|---|---|
+| M14 | 9cde89e | 1,550,562 | Clean | Passed. The first seconds: sends 0.3 s. One slow disk through a storm: handlers 2.5 s. After all nodes had returned: sends 1.6 s, handlers 1.5 s |
+| M15 | 63e72d3 | Not read back | Not judged | Stopped after 23 minutes, because a simulator scenario had found a commit stall in that commit. No send had missed its limit |
+
+M14 had four splits, and all its 5,533 measured clock offsets were within 0.75 ms. Fixes that the
+simulator prompted followed it, so the run was repeated.
+
 ## Bugs found
 
 None gave a wrong answer.
@@ -197,7 +219,8 @@ None gave a wrong answer.
 | One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
 | Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. M8 had none |
 | With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The other slow disk of M8 met no storm, and passed | 8b0022a | M11: 2.8 s. M13: 2.1 s |
-| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only. The same option on the test's workers would probably pass, but it would change the test after a failure | **L12 still fails** |
+| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only, after which L12 still failed. 54ca3d8 and 5b49897 give `mailrun worker` an AOT cache and two compiler threads, and the test's workers now start like it. The author of the checker accepted that, because the limit still counts from the launch, on the condition that the guarantees name these options as an assumption | L14, L15 |
+| One node of a new cluster delayed sends by 2.4 s (S4) | Probably its missing AOT cache. The training had failed with `node1 exited during start-up`, and nothing reported the missing cache. Why the training failed is unknown | A node now warns of a missing cache | S5 and S8 passed with the cache |
 
 ## Planted bugs
 
@@ -213,8 +236,7 @@ Each was compiled over the production classes of 933df19, and run once with `ver
 
 ## Not covered
 
-- No single run has both the whole schedule of 48 faults and no violation. M12 and M13 share it, and
-  M12 predates one fix of cluster time (72e1615).
+- The race at scale with faults (M7, M10) had a ramp-up, and was not repeated on later commits.
 - Failover at peak load was judged by this checker on six nodes at 20,000 sends/s. On twelve nodes at
   40,000, only `mailrun bench` measured it.
 - No disk was corrupted, and no machine was suspended, in the runs on separate machines.
