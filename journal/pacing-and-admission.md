@@ -283,7 +283,8 @@ visible difference. These are the medians and ranges of six runs:
 | With it | 3.1 (2.2 to 4.0) | 17 (15 to 21) | 51 (45 to 59) | 119 (104 to 128) |
 
 The queue is kept, because the promise is that a storm does not stall live sends, and it helps most where
-nodes are saturated. The price is worker CPU, and a target of 2 s that had been met in some runs.
+nodes are saturated. The price is worker CPU, and a target of 2 s that is met less often: 63e72d3 took
+2.56, 2.28 and 2.82 s, and 83b6980 took 1.80, 2.38 and 2.38 s on another host.
 
 The CPU of a storm's wait was not lowered.
 

@@ -124,7 +124,8 @@ follower's early acknowledgement from seed 300 to seed 7.
 | 3bf0d6d with the fix of 72e1615, same seeds | 100,000 | 0 |
 | 9cde89e, until the machine ran out of memory | 68,816 | 2: a learner's refused vote, and a restarted node's slow clock |
 | 53a6429, until its tenth failure | 34,584 | 10, all from the first fix of that clock bug |
-| 63e72d3 | 100,000 | 0 |
+| 63e72d3 | 100,000 | 0, but it failed the `busy-completion` scenario, which those seeds do not include |
+| 83b6980 | 100,000 | 0 |
 
 Each run of 100,002 covers about 2.9 million workflow runs, 13 million sends, 570,000 faults and 12 simulated days, and takes
 5 to 6 minutes on three machines of 8 cores.
