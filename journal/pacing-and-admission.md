@@ -265,6 +265,8 @@ kill-in-storm,kill-all,pause-leader --scale 0.2 --rate storm=2500 --storm-period
 in 546,000 runs. It **failed its time limits** 3,001 times, on cores with a load of 55. On 16 idle cores, 63e72d3 kept every
 limit of the three faults, but **failed one check**: outside faults, the p99 of decisions was 111 ms, against
 100, with a maximum of 125. A third of those samples are reads at the deadline of a storm of 50,000 waits.
+bf0ca62, without the storm queue, had a p99 of 91 ms but failed the limit of 1 s: ordinary timeouts waited
+behind a storm for up to 1.8 s. Each was run once.
 
 **On nodes of two cores.** The storm of 100,000 in the performance page, alternating on an idle machine:
 

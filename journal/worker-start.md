@@ -43,4 +43,7 @@ and two compiler threads. The training load is the benchmark's, so the cache hol
 runner's classes. The fault runner's workers had run with the JVM options of the recorder. They now have
 those of `mailrun worker`. No limit, timing, workload or seed changed.
 
+The whole test, with all 17 faults, then passed four times of four. The handlers ran 4.0 s after the launch
+at f899e28, 2.5 s at 9cde89e, 2.0 s at 63e72d3 and 3.3 s at 83b6980, on a machine whose other load varied.
+
 A user's worker is the user's JVM, so the SDK cannot set these options. The manual gives them.
