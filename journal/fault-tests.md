@@ -204,9 +204,12 @@ ended. The load, schedule and limits were fixed before the first run.
 |---|---|---|---|---|
 | M14 | 9cde89e | 1,550,562 | Clean | Passed. The first seconds: sends 0.3 s. One slow disk through a storm: handlers 2.5 s. After all nodes had returned: sends 1.6 s, handlers 1.5 s |
 | M15 | 63e72d3 | Not read back | Not judged | Stopped after 23 minutes, because a simulator scenario had found a commit stall in that commit. No send had missed its limit |
+| M16 | 83b6980 | 1,550,564 | Clean | Passed. The first seconds: sends 0.5 s. One slow disk: handlers 2.2 s. After all nodes had returned: sends 1.4 s, handlers 2.1 s |
 
-M14 had four splits, and all its 5,533 measured clock offsets were within 0.75 ms. Fixes that the
-simulator prompted followed it, so the run was repeated.
+The run was repeated because the simulator prompted further fixes, not because of a failure. All
+measured clock offsets of M14 and M16 were within 0.9 ms. While one disk was full, a send took 2.3 s in M14
+and 3.1 s in M16, although the node stops and decisions took under 0.9 s. That is within the limit for
+an impaired node; its cause was not examined.
 
 ## Bugs found
 
