@@ -82,6 +82,11 @@ cores were overloaded. They are otherwise as L11.
 |---|---|---|---|
 | L14 | f899e28 | Passed | 4.0 s |
 | L15 | 9cde89e | Passed | 2.5 s |
+| L16 | 63e72d3 | Passed | 2.0 s |
+| L17 | 83b6980 | Passed | 3.3 s |
+
+L18 had storms of 50,000 on 16 cores, at 63e72d3, with `kill-in-storm`, `kill-all` and `pause-leader`.
+Every limit of a fault held, but it **failed** the p99 of decisions outside faults: 111 ms against 100.
 
 L5 started 6,500 races a second. 542,000 of 762,000 (about 4,600 a second) were within 5 ms of the
 deadline, and the event won 106,000 of those. The overloaded start and the stall cost the rest, so
@@ -222,7 +227,7 @@ None gave a wrong answer.
 | One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
 | Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. M8 had none |
 | With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The other slow disk of M8 met no storm, and passed | 8b0022a | M11: 2.8 s. M13: 2.1 s |
-| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only, after which L12 still failed. 54ca3d8 and 5b49897 give `mailrun worker` an AOT cache and two compiler threads, and the test's workers now start like it. The author of the checker accepted that, because the limit still counts from the launch, on the condition that the guarantees name these options as an assumption | L14, L15 |
+| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only, after which L12 still failed. 54ca3d8 and 5b49897 give `mailrun worker` an AOT cache and two compiler threads, and the test's workers now start like it. The author of the checker accepted that, because the limit still counts from the launch, on the condition that the guarantees name these options as an assumption | L14 to L17 |
 | One node of a new cluster delayed sends by 2.4 s (S4) | Probably its missing AOT cache. The training had failed with `node1 exited during start-up`, and nothing reported the missing cache. Why the training failed is unknown | A node now warns of a missing cache | S5 and S8 passed with the cache |
 
 ## Planted bugs
