@@ -16,6 +16,11 @@ record LogContext(
     long possibleLagMillis,
     long totalCatchUpMillis,
     PartitionPolicy policy) {
+  /** Returns whether the behaviour that state machine {@code version} introduced is in effect. */
+  boolean isVersionAtLeast(int version) {
+    return policy.getStateMachineVersion() >= version;
+  }
+
   /** Returns this context with a log time of at least {@code time}. */
   LogContext advanceTo(long time) {
     return new LogContext(

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * have passed {@link CommandValidator}.
  */
 public final class PartitionEngine {
-  public static final int STATE_MACHINE_VERSION = 1;
+  public static final int STATE_MACHINE_VERSION = 2;
   public static final PartitionPolicy DEFAULT_POLICY =
       PartitionPolicy.newBuilder()
           .setStateMachineVersion(STATE_MACHINE_VERSION)
@@ -45,6 +45,10 @@ public final class PartitionEngine {
           .setHistoryRetentionMs(Duration.ofDays(3).toMillis())
           .setRunQuotaBytes(1L << 30)
           .build();
+
+  /** The policy of a partition until an entry sets one. It must be the same in every release. */
+  static final PartitionPolicy INITIAL_POLICY =
+      DEFAULT_POLICY.toBuilder().setStateMachineVersion(1).build();
 
   private final SlotRange slots;
   private final RunCache cache;
@@ -71,7 +75,7 @@ public final class PartitionEngine {
 
   PartitionEngine(SlotRange slots, ByteString metadata, RunCache cache, RunListener listener) {
     PartitionMetadata stored = StoredMessages.parse(PartitionMetadata.parser(), metadata);
-    PartitionPolicy policy = stored.hasPolicy() ? checkVersion(stored.getPolicy()) : DEFAULT_POLICY;
+    PartitionPolicy policy = stored.hasPolicy() ? checkVersion(stored.getPolicy()) : INITIAL_POLICY;
     this.slots = slots;
     this.cache = cache;
     this.listener = listener;
@@ -95,7 +99,11 @@ public final class PartitionEngine {
   /** Advances log time and adopts the policy for the commands of {@code batch}. */
   public void beginBatch(CommandBatch batch) {
     long now = Math.max(context.now(), batch.getEarliest());
-    PartitionPolicy policy = batch.hasPolicy() ? checkVersion(batch.getPolicy()) : context.policy();
+    // An absent policy has version 0. A lower version is from a leader with an outdated map.
+    PartitionPolicy policy =
+        batch.getPolicy().getStateMachineVersion() >= context.policy().getStateMachineVersion()
+            ? checkVersion(batch.getPolicy())
+            : context.policy();
     long latest = Math.max(now, batch.getLatest());
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
@@ -165,7 +173,8 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     return run == null || !run.hasHandlerWork()
         ? null
-        : Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
+        : Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition))
+            .setStateMachineVersion(context.policy().getStateMachineVersion());
   }
 
   /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */

@@ -111,8 +111,8 @@ class PartitionEngineTest {
     assertThatThrownBy(
             () ->
                 partition.setPolicy(
-                    PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2)))
-        .hasMessageContaining("state machine version 2");
+                    PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(99)))
+        .hasMessageContaining("state machine version 99");
 
     RunHandle handle = partition.engine.pinRun("a");
     handle.completeLoad(RunRecord.newBuilder().setFormatVersion(2).build().toByteArray());
@@ -138,5 +138,18 @@ class PartitionEngineTest {
 
   private boolean isLoaded(String runId) {
     return partition.callPinned(runId, RunHandle::isLoaded);
+  }
+
+  @Test
+  void stateMachineVersionSwitchesThroughTheLogAndNeverDecreases() {
+    var upgraded = new TestPartition(InlineLimits.DEFAULT, 1);
+    upgraded.restart(SlotRange.ALL);
+    assertThat(upgraded.engine.getPolicy().getStateMachineVersion()).isEqualTo(1);
+
+    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
+    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(1));
+    upgraded.restart(SlotRange.ALL);
+
+    assertThat(upgraded.engine.getPolicy().getStateMachineVersion()).isEqualTo(2);
   }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class StoredEncodingTest {
   private static final Map<Integer, Long> CHECKSUMS_BY_VERSION = Map.of(1, 1_486_924_797L);
 
-  private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
+  private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT, 1);
   private final CRC32C checksum = new CRC32C();
 
   @Test
@@ -33,8 +33,7 @@ class StoredEncodingTest {
     applyAndRecord(() -> partition.now += PartitionEngine.DEFAULT_POLICY.getHistoryRetentionMs());
     applyAndRecord(partition::runBackgroundWork);
 
-    assertThat(checksum.getValue())
-        .isEqualTo(CHECKSUMS_BY_VERSION.get(PartitionEngine.STATE_MACHINE_VERSION));
+    assertThat(checksum.getValue()).isEqualTo(CHECKSUMS_BY_VERSION.get(1));
   }
 
   /** Passes every inline limit, with events that are read at once and events that stay unread. */

@@ -52,8 +52,14 @@ final class TestPartition implements RunListener {
   private WriteBatch inFlightBatch;
 
   TestPartition(InlineLimits limits) {
+    this(limits, PartitionEngine.STATE_MACHINE_VERSION);
+  }
+
+  TestPartition(InlineLimits limits, int stateMachineVersion) {
     this.limits = limits;
     openEngine(SlotRange.ALL);
+    setPolicy(
+        PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(stateMachineVersion));
   }
 
   @Override

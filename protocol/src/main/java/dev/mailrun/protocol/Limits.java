@@ -26,5 +26,8 @@ public final class Limits {
   /** The prefix of the event names that carry a {@link ChildOutcome}. Clients cannot send them. */
   public static final String CHILD_EVENT_PREFIX = "mailrun:child:";
 
+  /** The version of the task protocol and of the history entries that this SDK understands. */
+  public static final int WORKER_PROTOCOL_VERSION = 2;
+
   private Limits() {}
 }

@@ -63,7 +63,7 @@ public final class Node {
     this.config = config;
     this.environment = environment;
     turns = new TurnScheduler(environment.loop());
-    policy = config.policy();
+    policy = config.policy().toBuilder().setStateMachineVersion(1).build();
     PartitionContext context = createPartitionContext();
     partitions = new Partitions(context, config.resources().runCacheBytes());
     context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
@@ -219,6 +219,7 @@ public final class Node {
   private void adoptMap(ClusterMap map) {
     mapVersion = map.getVersion();
     policy = policy.toBuilder().setStateMachineVersion(map.getStateMachineVersion()).build();
+    turns.requestTurn();
     client.updateMap(map);
     workerDiscovery.updateMap(map, member.getNodeId());
   }

@@ -86,7 +86,12 @@ final class LocalPartition implements RunListener {
     if (refusal != null) {
       return refusal;
     }
-    engine.beginBatch(CommandBatch.newBuilder().setEarliest(time).setLatest(time).build());
+    engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(time)
+            .setLatest(time)
+            .setPolicy(PartitionEngine.DEFAULT_POLICY)
+            .build());
     return callPinned(command.getRunId(), run -> engine.apply(run, command));
   }
 

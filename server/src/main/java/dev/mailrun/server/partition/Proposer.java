@@ -2,12 +2,15 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.engine.CommandVersions;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +29,11 @@ final class Proposer {
   private static final long MAX_BLOCKED_NANOS = SECONDS.toNanos(1);
   private static final long BLOCKED_RETRY_MILLIS = 5;
   private static final long LAG_ENTRY_INTERVAL_MILLIS = 100;
+
+  private static final CommandResult UPGRADE_IN_PROGRESS =
+      Results.create(
+          ResultCode.RESULT_CODE_UNAVAILABLE,
+          "The command needs a newer state machine version; upgrade every node first");
 
   /** A proposed entry, with one callback per command. */
   record Proposal(
@@ -47,6 +55,10 @@ final class Proposer {
   }
 
   void enqueue(Command command, Consumer<CommandResult> callback) {
+    if (CommandVersions.getRequiredVersion(command) > getNextPolicy().getStateMachineVersion()) {
+      callback.accept(UPGRADE_IN_PROGRESS);
+      return;
+    }
     if (queue.isEmpty()) {
       queuedSinceNanos = context.loop().getNanoTime();
       context.turns().requestTurn();
@@ -60,6 +72,7 @@ final class Proposer {
       queuedSinceNanos = context.loop().getNanoTime();
     }
     if (queue.isEmpty()) {
+      proposeNewerVersion();
       proposeTimeIfLagPossible();
       return;
     }
@@ -85,13 +98,31 @@ final class Proposer {
     time.requestTurnAfter(LAG_ENTRY_INTERVAL_MILLIS);
   }
 
+  /** Switches the state machine version of a partition that has no commands. */
+  private void proposeNewerVersion() {
+    if (context.policy().get().getStateMachineVersion()
+            > engine.getPolicy().getStateMachineVersion()
+        && proposalsByIndex.isEmpty()
+        && !(context.time().isConfirmed() && proposeBatch())) {
+      context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
+    }
+  }
+
+  /** Returns the policy of the next entry. The log can be ahead of this node's cluster map. */
+  private PartitionPolicy getNextPolicy() {
+    PartitionPolicy policy = context.policy().get();
+    return policy.getStateMachineVersion() < engine.getPolicy().getStateMachineVersion()
+        ? engine.getPolicy()
+        : policy;
+  }
+
   private boolean proposeBatch() {
     CommandBatch.Builder builder =
         CommandBatch.newBuilder()
             .setEarliest(context.time().getEarliest())
             .setLatest(context.time().getLatest())
             .setPossibleLagMs(context.time().getPossibleLagMillis());
-    PartitionPolicy policy = context.policy().get();
+    PartitionPolicy policy = getNextPolicy();
     if (!policy.equals(engine.getPolicy())) {
       builder.setPolicy(policy);
     }

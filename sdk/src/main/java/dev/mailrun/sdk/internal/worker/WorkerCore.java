@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.worker;
 
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.protocol.WorkerHello;
@@ -165,6 +166,7 @@ public final class WorkerCore {
         WorkerHello.newBuilder()
             .setWorkerId(settings.workerId())
             .setBuildId(settings.buildId())
+            .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
             .addAllWorkflows(context.host().getWorkflowNames());
     var session = new NodeSession(address, context, listener, hello.build(), workerHello.build());
     session.requestMap(mapVersion);

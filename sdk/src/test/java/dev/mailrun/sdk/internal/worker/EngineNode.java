@@ -68,7 +68,12 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
   }
 
   void setTime(long millis) {
-    engine.beginBatch(CommandBatch.newBuilder().setEarliest(millis).setLatest(millis).build());
+    engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(millis)
+            .setLatest(millis)
+            .setPolicy(PartitionEngine.DEFAULT_POLICY)
+            .build());
   }
 
   CommandResult apply(Command command) {
