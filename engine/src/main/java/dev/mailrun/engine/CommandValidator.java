@@ -12,8 +12,10 @@ import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListCursor;
+import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
@@ -73,15 +75,26 @@ public final class CommandValidator {
     return send.getTargetInstanceId() != 0
         || send.getRemainingForwardCount() != 0
         || send.getCommittedAt() != 0
-        || !send.getStart().getParentRunId().isEmpty()
-        || !command.getStart().getParentRunId().isEmpty();
+        || send.hasTargetGeneration()
+        || isOutboxStart(send.getStart())
+        || isOutboxStart(command.getStart());
+  }
+
+  private static boolean isOutboxStart(StartRun start) {
+    return !start.getParentRunId().isEmpty() || start.getInstanceId() != 0;
   }
 
   private static void checkCommand(Command command) {
     checkName("runId", command.getRunId());
     switch (command.getKindCase()) {
       case START -> checkStart(command.getStart());
-      case SEND -> checkSend(command.getSend());
+      case SEND -> {
+        checkSend(command.getSend());
+        check(
+            !OutboxReferenceIds.isReserved(command.getSend().getReferenceId())
+                || isOutboxCommand(command),
+            "A referenceId that starts with mailrun:<16 hex digits>: is reserved for events between runs");
+      }
       case CANCEL -> checkText("reason", command.getCancel().getReason(), MAX_REASON_BYTES);
       case TERMINATE -> checkText("reason", command.getTerminate().getReason(), MAX_REASON_BYTES);
       case COMMIT -> checkCommit(command.getCommit());
@@ -93,6 +106,7 @@ public final class CommandValidator {
             Restore.isWellFormed(command.getRunId(), command.getRestore()),
             "The restore step has an unknown action, item kind or record format");
       }
+      case RESEND_DEAD_LETTER -> checkResend(command.getResendDeadLetter());
       case RESUME, ACKNOWLEDGE_DEAD_LETTER, EXPIRE, PURGE -> {}
       case KIND_NOT_SET -> throw createInvalid("The command has no known kind");
     }
@@ -138,8 +152,9 @@ public final class CommandValidator {
     checkName("referenceId", send.getReferenceId());
     if (send.hasStart()) {
       check(
-          send.getTargetInstanceId() == 0 && send.getCommittedAt() == 0,
-          "A send with targetInstanceId or committedAt cannot start a run");
+          send.getTargetInstanceId() == 0
+              && (send.getCommittedAt() == 0 || send.getStart().getInstanceId() != 0),
+          "A send with targetInstanceId, or with committedAt but no instanceId, cannot start a run");
       checkStart(send.getStart());
     }
     if (send.getTargetInstanceId() != 0 && Mailbox.isChildOutcomeName(send.getName())) {
@@ -149,6 +164,16 @@ public final class CommandValidator {
       checkSentName(send.getName());
       checkPayload("payload", send.getPayload());
     }
+  }
+
+  private static void checkResend(ResendDeadLetter resend) {
+    checkName("The target's runId", resend.getTargetRunId());
+    check(resend.getRequestToken() != 0, "requestToken must not be 0");
+    if (!resend.getName().isEmpty()) {
+      checkSentName(resend.getName());
+    }
+    checkText("referenceId", resend.getReferenceId(), Limits.MAX_NAME_BYTES);
+    checkText("startWorkflow", resend.getStartWorkflow(), Limits.MAX_NAME_BYTES);
   }
 
   private static void checkCommit(CommitTask commit) {
@@ -184,8 +209,10 @@ public final class CommandValidator {
         checkPayload("The step result", entry.getStep().getResult());
         checkFailure(entry.getStep().getFailure());
       }
-      case MARKER ->
-          checkText("The marker name", entry.getMarker().getName(), Limits.MAX_NAME_BYTES);
+      case MARKER -> {
+        checkText("The marker name", entry.getMarker().getName(), Limits.MAX_NAME_BYTES);
+        checkFailure(entry.getMarker().getFailure());
+      }
       case START_CHILD -> {
         checkName("The child's runId", entry.getStartChild().getRunId());
         checkName("The child's workflow", entry.getStartChild().getWorkflow());

@@ -51,7 +51,14 @@ public final class RequestHandler {
           case KIND_NOT_SET -> request.hasQuery() ? handleQuery(session, request) : MALFORMED;
           case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
           case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
-          case START, SEND, CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER, RESTORE ->
+          case START,
+              SEND,
+              CANCEL,
+              TERMINATE,
+              RESUME,
+              ACKNOWLEDGE_DEAD_LETTER,
+              RESEND_DEAD_LETTER,
+              RESTORE ->
               handleCommand(session, request);
         };
     if (refusal != null) {

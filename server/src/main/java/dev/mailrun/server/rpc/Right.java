@@ -11,7 +11,7 @@ public enum Right {
   /** Executes tasks, and reads the histories that they need. */
   WORKER,
   READ,
-  /** Cancels, terminates and resumes runs, acknowledges dead letters and manages the cluster. */
+  /** Cancels, terminates and resumes runs, resolves dead letters and manages the cluster. */
   ADMIN,
   /** Delivers the commands of an outbox and the steps of a restore. Only nodes have it. */
   NODE;
@@ -20,7 +20,7 @@ public enum Right {
   public static Right forCommand(Command command) {
     return switch (command.getKindCase()) {
       case START, SEND -> CommandValidator.isOutboxCommand(command) ? NODE : SEND;
-      case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER -> ADMIN;
+      case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER, RESEND_DEAD_LETTER -> ADMIN;
       case COMMIT, FAIL_TASK -> WORKER;
       case EXPIRE, PURGE, COMPLETE_DELIVERY, RESTORE, KIND_NOT_SET -> NODE;
     };
