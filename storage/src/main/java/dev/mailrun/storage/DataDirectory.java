@@ -6,8 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's directory, locked for one process. It holds small named files, which are checksummed and
- * replaced atomically, and detects that it was restored from a copy: the {@code format} file
- * records the identity of the {@code lock} file, which is never written or replaced.
+ * replaced atomically, and detects that its files were restored from a copy.
+ *
+ * <p>The {@code lock} file is overwritten in place by {@link #touch}, so it differs from every
+ * backup and a restore cannot skip it. A restore leaves one of three traces:
+ *
+ * <ul>
+ *   <li>It replaces {@code lock}, whose identity is recorded in the {@code format} file.
+ *   <li>It overwrites {@code lock} and sets its mtime, which then differs from its ctime.
+ *   <li>It overwrites every file, and so changes the ctime of {@code format}, which is recorded in
+ *       {@code lock}.
+ * </ul>
+ *
+ * <p>A crash leaves none of them, because no check depends on which touch was the last durable one.
  *
  * <p>Methods block. Calls for different names may run concurrently.
  */
@@ -19,6 +30,9 @@ public final class DataDirectory implements AutoCloseable {
   private static final String FORMAT_NAME = "format";
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int MAX_FILE_BYTES = 64 << 20;
+
+  /** The ctime of the format file, and a counter. */
+  private static final int LOCK_BODY_BYTES = 2 * Long.BYTES;
 
   /** Where the contents of the directory come from. */
   public enum Origin {
@@ -34,6 +48,11 @@ public final class DataDirectory implements AutoCloseable {
   private final Disk.OpenFile lockFile;
   private final Origin origin;
 
+  /** Set once the files are known to be current, or are recorded as possibly stale. */
+  private volatile @Nullable Long formatChangedNanos;
+
+  private long touchCount;
+
   private DataDirectory(Disk disk, Disk.OpenFile lockFile) {
     this.disk = disk;
     this.lockFile = lockFile;
@@ -46,6 +65,8 @@ public final class DataDirectory implements AutoCloseable {
     this.origin = detectOrigin();
     if (origin == Origin.NEW) {
       recordIdentity();
+    } else if (origin == Origin.ORIGINAL) {
+      recordFormatTime();
     }
   }
 
@@ -76,6 +97,23 @@ public final class DataDirectory implements AutoCloseable {
   /** Makes later opens report ORIGINAL. First record durably that the data may be stale. */
   public void acceptCopy() {
     recordIdentity();
+  }
+
+  /** Makes later opens report COPY. */
+  public void markAsCopy() {
+    write(FORMAT_NAME, encodeFormat(new Disk.FileIdentity(0, 0)));
+  }
+
+  /**
+   * Makes every existing backup recognizable if it is restored. Call it periodically. It does
+   * nothing on a copy that is not yet accepted, where it would erase the evidence.
+   */
+  public synchronized void touch() {
+    Long changedNanos = formatChangedNanos;
+    if (changedNanos != null) {
+      ByteBuffer body = ByteBuffer.allocate(LOCK_BODY_BYTES).putLong(changedNanos);
+      lockFile.write(0, Checksums.addChecksum(body.putLong(++touchCount).flip()));
+    }
   }
 
   /**
@@ -141,7 +179,25 @@ public final class DataDirectory implements AutoCloseable {
           "data directory %s has format version %d; this release supports version %d"
               .formatted(disk, version, FORMAT_VERSION));
     }
-    return format.equals(encodeFormat()) ? Origin.ORIGINAL : Origin.COPY;
+    return hasOriginalFiles(format) ? Origin.ORIGINAL : Origin.COPY;
+  }
+
+  private synchronized boolean hasOriginalFiles(ByteString format) {
+    Disk.FileIdentity identity = disk.getIdentity(LOCK_PATH);
+    Disk.FileTimes times = disk.getTimes(LOCK_PATH);
+    if (times.modifiedNanos() != times.changedNanos()) {
+      return false;
+    }
+    ByteBuffer lockBody = Checksums.readVerified(lockFile, Checksums.BYTES + LOCK_BODY_BYTES);
+    if (lockBody == null) {
+      // The directory was never touched.
+      return format.equals(encodeFormat(identity));
+    }
+    long recordedNanos = lockBody.getLong();
+    touchCount = lockBody.getLong();
+    // Only the inode counts: where a file system has no birth time, the JDK reports the mtime.
+    return format.asReadOnlyByteBuffer().getLong(Integer.BYTES) == identity.inode()
+        && recordedNanos == disk.getTimes(getPath(FORMAT_NAME)).changedNanos();
   }
 
   private boolean hasData() {
@@ -152,11 +208,17 @@ public final class DataDirectory implements AutoCloseable {
   private void recordIdentity() {
     lockFile.sync();
     disk.syncDirectory("");
-    write(FORMAT_NAME, encodeFormat());
+    write(FORMAT_NAME, encodeFormat(disk.getIdentity(LOCK_PATH)));
+    recordFormatTime();
   }
 
-  private ByteString encodeFormat() {
-    Disk.FileIdentity identity = disk.getIdentity(LOCK_PATH);
+  private void recordFormatTime() {
+    formatChangedNanos = disk.getTimes(getPath(FORMAT_NAME)).changedNanos();
+    touch();
+    lockFile.sync();
+  }
+
+  private static ByteString encodeFormat(Disk.FileIdentity identity) {
     return ByteString.copyFrom(
         ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES)
             .putInt(FORMAT_VERSION)

@@ -9,7 +9,8 @@ import java.util.List;
  * java.io.UncheckedIOException}.
  *
  * <p>After a power loss, each 512-byte sector holds one of the versions written since its file was
- * last synced. A change to a directory is durable only after {@link #syncDirectory}.
+ * last synced. A change to a directory is durable only after {@link #syncDirectory}. After a failed
+ * sync its sectors stay readable, but no later sync covers them unless they are written again.
  */
 public interface Disk {
   /** Durably creates a directory in the root, unless it exists. */
@@ -37,6 +38,14 @@ public interface Disk {
 
   /** What distinguishes a file from its copies. */
   record FileIdentity(long inode, long birthTimeNanos) {}
+
+  FileTimes getTimes(String path);
+
+  /**
+   * A file's mtime and ctime. A write makes them equal. A program can set the first, which advances
+   * the second, as a change of the owner, the mode or the links does.
+   */
+  record FileTimes(long modifiedNanos, long changedNanos) {}
 
   /** A file handle. It stays valid when the file is renamed. */
   interface OpenFile extends AutoCloseable {

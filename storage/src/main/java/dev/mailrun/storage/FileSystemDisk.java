@@ -12,16 +12,21 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A directory of a POSIX file system. Interrupting a thread closes the file that it is using. */
 public final class FileSystemDisk implements Disk {
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private final Path root;
 
-  /** Creates {@code root} if it is missing. */
+  /** Creates {@code root}, with mode 700, if it is missing. */
   public FileSystemDisk(Path root) {
     this.root = root.toAbsolutePath();
     createDurably(this.root);
@@ -108,8 +113,20 @@ public final class FileSystemDisk implements Disk {
         file,
         () ->
             new FileIdentity(
-                (Long) Files.getAttribute(file, "unix:ino"),
-                ((FileTime) Files.getAttribute(file, "creationTime")).to(TimeUnit.NANOSECONDS)));
+                (Long) Files.getAttribute(file, "unix:ino"), readNanos(file, "creationTime")));
+  }
+
+  @Override
+  public FileTimes getTimes(String path) {
+    Path file = root.resolve(path);
+    return call(
+        "stat",
+        file,
+        () -> new FileTimes(readNanos(file, "lastModifiedTime"), readNanos(file, "unix:ctime")));
+  }
+
+  private static long readNanos(Path file, String attribute) throws IOException {
+    return ((FileTime) Files.getAttribute(file, attribute)).to(TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -121,7 +138,7 @@ public final class FileSystemDisk implements Disk {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDurably(parent);
-      run("create", directory, () -> Files.createDirectories(directory));
+      run("create", directory, () -> Files.createDirectories(directory, OWNER_ONLY));
       syncDirectory(parent);
     }
   }

@@ -19,10 +19,21 @@ import java.util.random.RandomGenerator;
 public final class MemoryDisk implements Disk {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** A command that copies a backup over an existing directory. */
+  public enum RestoreTool {
+    /** {@code rsync -a}: replaces the files that differ. */
+    RSYNC,
+    /** {@code cp -a}: overwrites every file in place, and sets its mtime. */
+    CP_ARCHIVE,
+    /** {@code cp -r}: overwrites every file in place. */
+    CP_RECURSIVE
+  }
+
   private final Map<String, Directory> directories = new TreeMap<>();
   private final Set<MemoryFile> lockedFiles = new LinkedHashSet<>();
   private long capacityBytes = 1L << 40;
   private long nextInode = 1;
+  private long lastTimestamp;
   private long operationsUntilFailure = NEVER;
   private boolean syncsFail;
   private int processGeneration;
@@ -85,6 +96,34 @@ public final class MemoryDisk implements Disk {
   /** Returns a block-level copy, as a volume snapshot is: every file keeps its identity. */
   public synchronized MemoryDisk copyBlocks() {
     return copy(file -> file.copy(file.getIdentity()));
+  }
+
+  /** Returns this disk after {@code tool} has made its files those of {@code backup}. */
+  public synchronized MemoryDisk restoreFiles(MemoryDisk backup, RestoreTool tool) {
+    MemoryDisk restored = backup.copyBlocks();
+    nextInode = Math.max(nextInode, restored.nextInode);
+    lastTimestamp = Math.max(lastTimestamp, restored.lastTimestamp);
+    for (Directory directory : restored.directories.values()) {
+      directory.files.replaceAll((path, source) -> restoreFile(path, source, tool));
+    }
+    restored.nextInode = nextInode;
+    restored.lastTimestamp = lastTimestamp;
+    return restored;
+  }
+
+  private MemoryFile restoreFile(String path, MemoryFile source, RestoreTool tool) {
+    long modifiedNanos = source.getTimes().modifiedNanos();
+    if (tool == RestoreTool.RSYNC
+        && exists(path)
+        && getFile(path).hasSameBytes(source)
+        && getTimes(path).modifiedNanos() == modifiedNanos) {
+      return getFile(path).copy(getIdentity(path));
+    }
+    boolean inPlace = tool != RestoreTool.RSYNC && exists(path);
+    MemoryFile file = source.copy(inPlace ? getIdentity(path) : createIdentity());
+    long now = ++lastTimestamp;
+    file.setTimes(new FileTimes(tool == RestoreTool.CP_RECURSIVE ? now : modifiedNanos, now));
+    return file;
   }
 
   @Override
@@ -158,6 +197,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public synchronized FileTimes getTimes(String path) {
+    return getFile(path).getTimes();
+  }
+
+  @Override
   public String toString() {
     return "memory";
   }
@@ -173,6 +217,7 @@ public final class MemoryDisk implements Disk {
         });
     copy.capacityBytes = capacityBytes;
     copy.nextInode = nextInode;
+    copy.lastTimestamp = lastTimestamp;
     return copy;
   }
 
@@ -263,6 +308,8 @@ public final class MemoryDisk implements Disk {
           throw createError("no space left on device");
         }
         file.write(Math.toIntExact(offset), buffer);
+        lastTimestamp++;
+        file.setTimes(new FileTimes(lastTimestamp, lastTimestamp));
       }
     }
 
@@ -270,6 +317,9 @@ public final class MemoryDisk implements Disk {
     public void sync() {
       synchronized (MemoryDisk.this) {
         checkOpen();
+        if (syncsFail) {
+          file.failSync();
+        }
         countSync();
         file.sync();
       }

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** The contents of one {@link MemoryDisk} file, with the older versions of its unsynced sectors. */
@@ -14,6 +16,11 @@ final class MemoryFile {
 
   private final Disk.FileIdentity identity;
   private final Map<Integer, List<byte[]>> olderVersionsBySector = new TreeMap<>();
+
+  /** The sectors that a failed sync has marked clean without writing them. */
+  private final Set<Integer> skippedSectors = new TreeSet<>();
+
+  private Disk.FileTimes times = new Disk.FileTimes(0, 0);
   private byte[] bytes = new byte[0];
   private int size;
   private int syncedSize;
@@ -26,8 +33,20 @@ final class MemoryFile {
     return identity;
   }
 
+  Disk.FileTimes getTimes() {
+    return times;
+  }
+
+  void setTimes(Disk.FileTimes newTimes) {
+    times = newTimes;
+  }
+
   int getSize() {
     return size;
+  }
+
+  boolean hasSameBytes(MemoryFile other) {
+    return Arrays.equals(bytes, 0, size, other.bytes, 0, other.size);
   }
 
   boolean read(int offset, ByteBuffer buffer) {
@@ -44,6 +63,7 @@ final class MemoryFile {
       bytes = Arrays.copyOf(bytes, Math.max(sectorCount * SECTOR_BYTES, 2 * bytes.length));
     }
     for (int sector = offset / SECTOR_BYTES; sector < sectorCount; sector++) {
+      skippedSectors.remove(sector);
       olderVersionsBySector
           .computeIfAbsent(sector, _ -> new ArrayList<>())
           .add(Arrays.copyOfRange(bytes, sector * SECTOR_BYTES, (sector + 1) * SECTOR_BYTES));
@@ -53,8 +73,12 @@ final class MemoryFile {
   }
 
   void sync() {
-    olderVersionsBySector.clear();
+    olderVersionsBySector.keySet().retainAll(skippedSectors);
     syncedSize = size;
+  }
+
+  void failSync() {
+    skippedSectors.addAll(olderVersionsBySector.keySet());
   }
 
   /** Keeps each unsynced sector with {@code survivalProbability}, or else an older version. */
@@ -68,6 +92,7 @@ final class MemoryFile {
         });
     boolean keepsSize = random.nextDouble() < survivalProbability;
     truncate(keepsSize ? size : random.nextInt(syncedSize, size + 1));
+    skippedSectors.clear();
     sync();
   }
 
@@ -85,6 +110,7 @@ final class MemoryFile {
   MemoryFile copy(Disk.FileIdentity copyIdentity) {
     MemoryFile copy = new MemoryFile(copyIdentity);
     copy.bytes = bytes.clone();
+    copy.times = times;
     copy.size = size;
     copy.syncedSize = size;
     return copy;

@@ -58,6 +58,29 @@ record WalSegment(long basePosition, Disk.OpenFile file) {
     file.write(0, Checksums.addChecksum(body.clear()));
   }
 
+  /**
+   * Writes the records from the synced position up to {@code endPosition} again. They may be only
+   * in the page cache, and if their sync failed, Linux has marked them clean: no later sync would
+   * write them.
+   */
+  void rewriteUnsyncedRecords(long endPosition) {
+    Header header = readHeader();
+    long position = header == null ? basePosition : header.syncedPosition();
+    while (position < endPosition) {
+      WalRecord record = WalRecord.read(file::read, getOffset(position), position);
+      if (record == null) {
+        // The kernel has evicted the page since the replay. The next start finds a torn tail.
+        throw new IllegalStateException(
+            "the unsynced record at position %d vanished during the recovery; start the node again"
+                .formatted(position));
+      }
+      ByteBuffer bytes = ByteBuffer.allocate((int) (record.getEndPosition() - position));
+      record.encode(bytes);
+      file.write(getOffset(position), bytes.flip());
+      position = record.getEndPosition();
+    }
+  }
+
   /** Records that the log starts here, so that it stays replayable if the newest file is lost. */
   void markAsFirst() {
     Header header = readHeader();

@@ -58,7 +58,7 @@ public final class WriteAheadLog implements AutoCloseable {
     basePositions.forEach(base -> segments.put(base, WalSegment.open(disk, base)));
     this.activeSegment = segments.isEmpty() ? createSegment() : segments.lastEntry().getValue();
     this.activeFileBytes = activeSegment.file().getSize();
-    // After a process crash, the replayed tail may be only in the page cache.
+    activeSegment.rewriteUnsyncedRecords(endPosition);
     activeSegment.file().sync();
     syncHeader();
     spares.replenish();

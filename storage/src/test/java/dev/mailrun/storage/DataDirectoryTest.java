@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -17,6 +18,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   private static final ByteString OLD_VALUE = ByteString.copyFromUtf8("old".repeat(500));
@@ -35,6 +38,48 @@ class DataDirectoryTest {
       Files.copy(moved.resolve(path), copy.resolve(path), StandardCopyOption.COPY_ATTRIBUTES);
     }
     assertThat(detectOrigin(new FileSystemDisk(copy))).isEqualTo(Origin.COPY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp -a backup/. node",
+        "cp -R backup/. node",
+        "tar -C backup -cf - . | tar -C node -xf -",
+        // What rsync does: it replaces only the files that differ.
+        "for f in lock metadata/format metadata/map; do cmp -s backup/$f node/$f"
+            + " || { cp -p backup/$f node/new && mv node/new node/$f; }; done"
+      })
+  void filesRestoredOverTheDirectoryAreACopy(String restoreCommand, @TempDir Path root)
+      throws Exception {
+    var realDisk = new FileSystemDisk(root.resolve("node"));
+    try (DataDirectory directory = DataDirectory.open(realDisk)) {
+      directory.write("map", OLD_VALUE);
+      // File times can be as coarse as the kernel's tick.
+      runShell(root, "cp -a node backup && sleep 0.03");
+      directory.write("map", NEW_VALUE);
+      directory.touch();
+    }
+    assertThat(detectOrigin(realDisk)).isEqualTo(Origin.ORIGINAL);
+
+    runShell(root, restoreCommand);
+    try (DataDirectory directory = DataDirectory.open(realDisk)) {
+      assertThat(directory.read("map")).isEqualTo(OLD_VALUE);
+      assertThat(directory.getOrigin()).isEqualTo(Origin.COPY);
+      directory.touch();
+    }
+    try (DataDirectory directory = DataDirectory.open(realDisk)) {
+      assertThat(directory.getOrigin()).as("before the copy is accepted").isEqualTo(Origin.COPY);
+      directory.acceptCopy();
+    }
+    assertThat(detectOrigin(realDisk)).isEqualTo(Origin.ORIGINAL);
+  }
+
+  @Test
+  void newDirectoryIsAccessibleOnlyToItsOwner(@TempDir Path root) throws IOException {
+    detectOrigin(new FileSystemDisk(root.resolve("node")));
+    assertThat(Files.getPosixFilePermissions(root.resolve("node")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test
@@ -110,6 +155,11 @@ class DataDirectoryTest {
     DataDirectory directory = DataDirectory.open(failingDisk);
     assertThat(directory.getOrigin()).isNotEqualTo(Origin.COPY);
     assertThat(directory.read("map")).isIn(confirmed, attempted);
+  }
+
+  private static void runShell(Path directory, String command) throws Exception {
+    Process shell = new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).start();
+    assertThat(shell.waitFor()).as(command).isZero();
   }
 
   private static Origin detectOrigin(Disk disk) {

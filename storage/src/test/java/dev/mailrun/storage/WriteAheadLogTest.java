@@ -190,6 +190,18 @@ class WriteAheadLogTest {
     assertThatThrownBy(() -> replay(disk)).hasMessageContaining("format version 2");
   }
 
+  @Test
+  void batchWhoseSyncFailedIsDurableOnceARestartHasReplayedIt() {
+    ByteString record = createRecord(2_000);
+    appendUnsyncedBatch(record);
+    openLog(disk);
+    assertThat(replayed).containsExactly(record);
+
+    disk.losePower(() -> 0); // No unsynced sector survives.
+    assertThat(replay(disk).getStatus()).isEqualTo(Status.INTACT);
+    assertThat(replayed).containsExactly(record);
+  }
+
   /** Leaves the batch in the page cache, as a process does that dies before its sync. */
   private void appendUnsyncedBatch(ByteString... records) {
     WriteAheadLog log = replay(disk).openLog(new WalSettings(1 << 20, 1), _ -> {}, random);
