@@ -5,6 +5,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import org.jspecify.annotations.Nullable;
 
 /** Builds commands from validated arguments, and interprets their results. */
@@ -15,24 +16,32 @@ final class Commands {
     return Command.newBuilder().setRunId(Names.requireValid("runId", runId));
   }
 
-  static StartRun.Builder createStart(String workflow, @Nullable Object input) {
+  static StartRun.Builder createStart(PayloadCodec codec, String workflow, @Nullable Object input) {
     var start = StartRun.newBuilder().setWorkflow(Names.requireValid("workflow", workflow));
-    return input == null ? start : start.setInput(PayloadCodec.encode(input));
+    return input == null ? start : start.setInput(Payloads.encode(codec, input, Object.class));
   }
 
   static <T> SendEvent.Builder createSend(
-      EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
+      PayloadCodec codec, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
     return SendEvent.newBuilder()
         .setName(key.name())
         .setReferenceId(referenceId.value())
-        .setPayload(PayloadCodec.encode(payload));
+        .setPayload(Payloads.encode(codec, payload, key.type().getType()));
   }
 
   static SendResult toSendResult(Command command, CommandResult result) {
     if (result.getCode() == ResultCode.RESULT_CODE_UNKNOWN) {
       throw new OutcomeUnknownException(result.getMessage(), command.getSend().getReferenceId());
     }
-    return SendResult.fromProto(result);
+    return switch (result.getCode()) {
+      case RESULT_CODE_ACCEPTED -> new SendResult.Accepted(result.getSequence());
+      case RESULT_CODE_DUPLICATE ->
+          new SendResult.Duplicate(
+              result.getSequence(),
+              result.getConflict(),
+              RunState.fromProto(result.getRunStatus()));
+      default -> new SendResult.Refused(ErrorCode.fromProto(result.getCode()), result.getMessage());
+    };
   }
 
   static StartResult toStartResult(CommandResult result) {

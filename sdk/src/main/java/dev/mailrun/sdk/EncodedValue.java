@@ -1,51 +1,88 @@
 package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.sdk.internal.codec.Payloads;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A stored input, result or event payload, which is decoded on request. */
+/**
+ * Bytes with a content type: a stored input, result or event payload. As a value or as the type of
+ * an {@link EventKey}, it bypasses the codec.
+ */
 public final class EncodedValue {
-  private final Payload payload;
+  public static final String JSON_CONTENT_TYPE = "application/json";
 
-  private EncodedValue(Payload payload) {
-    this.payload = payload;
+  private final byte[] bytes;
+  private final String contentType;
+
+  /** Takes ownership of {@code bytes}. */
+  EncodedValue(byte[] bytes, String contentType) {
+    this.bytes = bytes;
+    this.contentType = contentType.isEmpty() ? JSON_CONTENT_TYPE : contentType;
   }
 
-  /** Encodes {@code value} as the SDK does, for example to build a {@link RunInfo} in a test. */
+  /** Copies {@code bytes}. An empty {@code contentType} means JSON. */
+  public static EncodedValue ofBytes(byte[] bytes, String contentType) {
+    return new EncodedValue(bytes.clone(), contentType);
+  }
+
+  /** Encodes {@code value} with the default codec, for example for a {@link RunInfo} in a test. */
   public static EncodedValue of(@Nullable Object value) {
-    return new EncodedValue(PayloadCodec.encode(value));
+    return Payloads.toEncodedValue(Payloads.encode(value));
   }
 
   static Optional<EncodedValue> fromProto(boolean present, Payload payload) {
-    return present ? Optional.of(new EncodedValue(payload)) : Optional.empty();
+    return present ? Optional.of(Payloads.toEncodedValue(payload)) : Optional.empty();
+  }
+
+  /** Does the same as {@link #decode(TypeToken)} for a class. */
+  public <T> @Nullable T decode(Class<T> type) {
+    return decode(TypeToken.of(type));
+  }
+
+  /** Does the same as {@link #decode(TypeToken, PayloadCodec)} with the default codec. */
+  public <T> @Nullable T decode(TypeToken<T> type) {
+    return decode(type, JacksonCodec.DEFAULT);
   }
 
   /**
-   * Decodes the value. {@code byte[].class} returns the stored bytes.
+   * Decodes the value with {@code codec}.
    *
-   * @throws PayloadDecodeException if the value is not valid JSON for {@code type}
+   * @throws PayloadDecodeException if the bytes are not a value of {@code type}
    */
-  public <T> @Nullable T decode(Class<T> type) {
-    return PayloadCodec.decode(payload, type);
+  public <T> @Nullable T decode(TypeToken<T> type, PayloadCodec codec) {
+    return Payloads.decode(codec, Payloads.toPayload(this), type);
+  }
+
+  /** Returns a copy of the bytes. */
+  public byte[] getBytes() {
+    return bytes.clone();
+  }
+
+  /** Returns the bytes without a copy. The caller must not modify them. */
+  byte[] getSharedBytes() {
+    return bytes;
   }
 
   public String getContentType() {
-    return payload.getContentType().isEmpty() ? "application/json" : payload.getContentType();
+    return contentType;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof EncodedValue value && payload.equals(value.payload);
+    return other instanceof EncodedValue value
+        && Arrays.equals(bytes, value.bytes)
+        && contentType.equals(value.contentType);
   }
 
   @Override
   public int hashCode() {
-    return payload.hashCode();
+    return 31 * Arrays.hashCode(bytes) + contentType.hashCode();
   }
 
   @Override
   public String toString() {
-    return "EncodedValue[" + payload.getData().size() + " bytes]";
+    return "EncodedValue[" + bytes.length + " bytes]";
   }
 }

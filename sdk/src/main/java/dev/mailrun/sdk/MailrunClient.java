@@ -48,12 +48,14 @@ public final class MailrunClient implements AutoCloseable {
   private final RunReader reader;
   private final long timeoutNanos;
   private final Executor callbackExecutor;
+  private final PayloadCodec codec;
 
   private MailrunClient(Builder builder, RequestSession session) {
     this.session = session;
     timeoutNanos = builder.requestTimeout.toNanos();
     reader = new RunReader(session, timeoutNanos);
     callbackExecutor = builder.callbackExecutor;
+    codec = builder.codec;
   }
 
   /** Starts to configure a client of the cluster that {@code connection} names. */
@@ -63,14 +65,14 @@ public final class MailrunClient implements AutoCloseable {
 
   /** Starts a run of {@code workflow}, unless a run with this ID exists. */
   public StartResult start(String runId, String workflow, @Nullable Object input) {
-    Command command = createCommand(runId).setStart(createStart(workflow, input)).build();
+    Command command = createCommand(runId).setStart(createStart(codec, workflow, input)).build();
     return Commands.toStartResult(execute(command));
   }
 
   /** Does the same as {@link #start} without blocking. */
   public CompletableFuture<StartResult> startAsync(
       String runId, String workflow, @Nullable Object input) {
-    Command command = createCommand(runId).setStart(createStart(workflow, input)).build();
+    Command command = createCommand(runId).setStart(createStart(codec, workflow, input)).build();
     return executeAsync(command, Commands::toStartResult);
   }
 
@@ -82,7 +84,8 @@ public final class MailrunClient implements AutoCloseable {
    */
   public <T> SendResult send(
       String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
-    return executeSend(createCommand(runId).setSend(createSend(key, payload, referenceId)).build());
+    return executeSend(
+        createCommand(runId).setSend(createSend(codec, key, payload, referenceId)).build());
   }
 
   /**
@@ -98,7 +101,8 @@ public final class MailrunClient implements AutoCloseable {
    */
   public <T> CompletableFuture<SendResult> sendAsync(
       String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
-    Command command = createCommand(runId).setSend(createSend(key, payload, referenceId)).build();
+    Command command =
+        createCommand(runId).setSend(createSend(codec, key, payload, referenceId)).build();
     return executeAsync(command, result -> Commands.toSendResult(command, result));
   }
 
@@ -110,7 +114,8 @@ public final class MailrunClient implements AutoCloseable {
       ReferenceId referenceId,
       String workflow,
       @Nullable Object input) {
-    var send = createSend(key, payload, referenceId).setStart(createStart(workflow, input));
+    var send =
+        createSend(codec, key, payload, referenceId).setStart(createStart(codec, workflow, input));
     return executeSend(createCommand(runId).setSend(send).build());
   }
 
@@ -150,11 +155,17 @@ public final class MailrunClient implements AutoCloseable {
    */
   public <T> @Nullable T awaitResult(String runId, Class<T> type, Duration timeout)
       throws InterruptedException, TimeoutException {
+    return awaitResult(runId, TypeToken.of(type), timeout);
+  }
+
+  /** Does the same as {@link #awaitResult(String, Class, Duration)} for a generic type. */
+  public <T> @Nullable T awaitResult(String runId, TypeToken<T> type, Duration timeout)
+      throws InterruptedException, TimeoutException {
     RunInfo run = reader.awaitClose(runId, timeout);
     if (run.state() != RunState.COMPLETED) {
       throw new RunFailedException(run);
     }
-    return run.result().isPresent() ? run.result().get().decode(type) : null;
+    return run.result().isPresent() ? run.result().get().decode(type, codec) : null;
   }
 
   /** Lists the events of a run in sequence order, without their payloads. */
@@ -241,6 +252,7 @@ public final class MailrunClient implements AutoCloseable {
     private final ConnectionOptions connection;
     private Duration requestTimeout = Duration.ofSeconds(15);
     private Executor callbackExecutor = Thread::startVirtualThread;
+    private PayloadCodec codec = JacksonCodec.DEFAULT;
 
     private Builder(ConnectionOptions connection) {
       this.connection = connection;
@@ -263,6 +275,12 @@ public final class MailrunClient implements AutoCloseable {
      */
     public Builder callbackExecutor(Executor callbackExecutor) {
       this.callbackExecutor = callbackExecutor;
+      return this;
+    }
+
+    /** Sets the codec for inputs, events and awaited results. */
+    public Builder codec(PayloadCodec codec) {
+      this.codec = codec;
       return this;
     }
 

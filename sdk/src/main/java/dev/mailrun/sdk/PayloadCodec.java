@@ -1,76 +1,28 @@
 package dev.mailrun.sdk;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.mailrun.protocol.Payload;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts between Java values and payloads. A {@code byte[]} passes through unchanged, and every
- * other value is JSON as Jackson maps it. Unknown properties are ignored, so a sender may add
- * fields under live runs. Times are ISO 8601 strings.
+ * Converts between Java values and stored bytes. The default is {@link JacksonCodec#DEFAULT}. A
+ * codec must be thread-safe and deterministic, and must throw instead of changing a value.
+ *
+ * <p>A {@code byte[]}, an {@link EncodedValue} and the type {@link Void} never reach a codec.
  */
-public final class PayloadCodec {
-  private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
-
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .addModule(new JavaTimeModule())
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-          .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
-          .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
-          .build();
-
-  private PayloadCodec() {}
-
+public interface PayloadCodec {
   /**
    * Encodes {@code value}.
    *
-   * @throws IllegalArgumentException if the value cannot be mapped to JSON
+   * @param type the declared type, or {@code Object.class} where the API declares none
    */
-  public static Payload encode(@Nullable Object value) {
-    if (value instanceof byte[] bytes) {
-      return Payload.newBuilder()
-          .setData(ByteString.copyFrom(bytes))
-          .setContentType(BINARY_CONTENT_TYPE)
-          .build();
-    }
-    try {
-      byte[] json = MAPPER.writeValueAsBytes(value);
-      return Payload.newBuilder().setData(UnsafeByteOperations.unsafeWrap(json)).build();
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("Cannot encode as JSON: " + e.getOriginalMessage(), e);
-    }
-  }
+  EncodedValue encode(@Nullable Object value, Type type) throws IOException;
 
-  /**
-   * Decodes {@code payload}, whatever its content type. Unless {@code type} is {@code byte[]}, an
-   * empty payload and JSON {@code null} decode to null, as does anything for {@link Void}.
-   *
-   * @throws PayloadDecodeException if the payload is not valid JSON for {@code type}
-   */
-  public static <T> @Nullable T decode(Payload payload, Class<T> type) {
-    if (type == byte[].class) {
-      return type.cast(payload.getData().toByteArray());
-    }
-    if (payload.getData().isEmpty() || type == Void.class) {
-      return null;
-    }
-    try {
-      return MAPPER.readValue(payload.getData().toByteArray(), type);
-    } catch (JsonProcessingException e) {
-      throw new PayloadDecodeException(type, e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new PayloadDecodeException(type, "invalid character encoding", e);
-    }
+  /** Decodes what another program wrote, such as an event. It may ignore unknown fields. */
+  @Nullable Object decode(EncodedValue value, Type type) throws IOException;
+
+  /** Decodes an input or a step result. It should throw if {@code type} cannot hold all of it. */
+  default @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
+    return decode(value, type);
   }
 }

@@ -1,7 +1,5 @@
 package dev.mailrun.sdk;
 
-import dev.mailrun.protocol.CommandResult;
-
 /**
  * The definite answer to a send. A send without one throws {@link OutcomeUnknownException}, so
  * "never stored" and "may be stored" cannot be confused.
@@ -22,19 +20,4 @@ public sealed interface SendResult {
 
   /** This call stored nothing. {@link ErrorCode#isRetryable} tells whether to send again. */
   record Refused(ErrorCode code, String message) implements SendResult {}
-
-  /**
-   * Converts the definite answer of the wire protocol. It is public for the SDK's other packages.
-   */
-  static SendResult fromProto(CommandResult result) {
-    return switch (result.getCode()) {
-      case RESULT_CODE_ACCEPTED -> new Accepted(result.getSequence());
-      case RESULT_CODE_DUPLICATE ->
-          new Duplicate(
-              result.getSequence(),
-              result.getConflict(),
-              RunState.fromProto(result.getRunStatus()));
-      default -> new Refused(ErrorCode.fromProto(result.getCode()), result.getMessage());
-    };
-  }
 }

@@ -15,6 +15,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +67,7 @@ class MailrunClientTest {
     var run =
         RunDescription.newBuilder()
             .setStatus(status)
-            .setResult(PayloadCodec.encode(new Payment(5)))
+            .setResult(Payloads.encode(new Payment(5)))
             .build();
     node.responder = request -> answerQuery(QueryResult.newBuilder().setRun(run));
   }

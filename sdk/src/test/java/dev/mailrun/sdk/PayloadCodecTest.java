@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,34 +15,34 @@ class PayloadCodecTest {
   record Scan(String port, Instant time) {}
 
   private static Payload createPayload(String text) {
-    return PayloadCodec.encode(text.getBytes(UTF_8));
+    return Payloads.encode(text.getBytes(UTF_8));
   }
 
   @Test
   void writesTimesAsIsoStrings() {
     var scan = new Scan("Rotterdam", Instant.EPOCH);
-    Payload payload = PayloadCodec.encode(scan);
+    Payload payload = Payloads.encode(scan);
     assertThat(payload.getData().toStringUtf8()).contains("\"1970-01-01T00:00:00Z\"");
-    assertThat(PayloadCodec.decode(payload, Scan.class)).isEqualTo(scan);
+    assertThat(Payloads.decode(payload, Scan.class)).isEqualTo(scan);
   }
 
   @Test
   void passesBytesThroughUnchanged() {
     byte[] bytes = {0, -1, 2};
-    assertThat(PayloadCodec.encode(bytes).getData().toByteArray()).isEqualTo(bytes);
-    assertThat(PayloadCodec.decode(PayloadCodec.encode(bytes), byte[].class)).isEqualTo(bytes);
+    assertThat(Payloads.encode(bytes).getData().toByteArray()).isEqualTo(bytes);
+    assertThat(Payloads.decode(Payloads.encode(bytes), byte[].class)).isEqualTo(bytes);
   }
 
   @Test
   void ignoresUnknownProperties() {
-    assertThat(PayloadCodec.decode(createPayload("{\"port\":\"a\",\"added\":1}"), Scan.class))
+    assertThat(Payloads.decode(createPayload("{\"port\":\"a\",\"added\":1}"), Scan.class))
         .isEqualTo(new Scan("a", null));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"{", "{} {}", "[]", "{\"time\":\"soon\"}", " "})
   void throwsOneExceptionTypeForMalformedPayloads(String text) {
-    assertThatThrownBy(() -> PayloadCodec.decode(createPayload(text), Scan.class))
+    assertThatThrownBy(() -> Payloads.decode(createPayload(text), Scan.class))
         .isInstanceOf(PayloadDecodeException.class);
   }
 }

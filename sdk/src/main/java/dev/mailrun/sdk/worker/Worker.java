@@ -2,7 +2,7 @@ package dev.mailrun.sdk.worker;
 
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.Names;
-import dev.mailrun.sdk.PayloadCodec;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.internal.worker.WorkerCore;
 import dev.mailrun.sdk.internal.worker.WorkerSettings;
@@ -178,7 +178,7 @@ public final class Worker implements AutoCloseable {
 
     /** Loads Jackson's classes before the worker grants credits, so that no task waits for that. */
     private static void loadJsonCodec() {
-      var unused = PayloadCodec.decode(PayloadCodec.encode(new Sample("", 0)), Sample.class);
+      var unused = Payloads.decode(Payloads.encode(new Sample("", 0)), Sample.class);
     }
 
     private record Sample(String text, long number) {}

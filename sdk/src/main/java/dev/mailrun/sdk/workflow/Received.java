@@ -3,6 +3,7 @@ package dev.mailrun.sdk.workflow;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.ReferenceId;
+import dev.mailrun.sdk.TypeToken;
 import java.time.Instant;
 
 /**
@@ -25,9 +26,11 @@ public non-sealed interface Received<T> extends WaitOutcome<T> {
   Instant acceptedAt();
 
   /**
-   * Decodes the payload as the type of its {@link EventKey}. Each call decodes a new value.
+   * Decodes the payload as the type of its {@link EventKey}. Each call decodes a new value. If a
+   * replay cannot decode what an earlier execution decoded, the run parks.
    *
-   * @throws PayloadDecodeException if the bytes are not a value of the type, on every replay alike
+   * @throws PayloadDecodeException if the payload is empty, null or not a value of the type. A
+   *     caught error is recorded, is thrown on every replay, and makes the event a dead letter
    */
   T payload();
 
@@ -36,7 +39,12 @@ public non-sealed interface Received<T> extends WaitOutcome<T> {
    *
    * @throws PayloadDecodeException if the bytes are not a value of {@code type}
    */
-  <U> U payloadAs(Class<U> type);
+  default <U> U payloadAs(Class<U> type) {
+    return payloadAs(TypeToken.of(type));
+  }
+
+  /** Does the same as {@link #payloadAs(Class)} for a generic type. */
+  <U> U payloadAs(TypeToken<U> type);
 
   /** Returns whether the event has the name of {@code key}. */
   default boolean matches(EventKey<?> key) {

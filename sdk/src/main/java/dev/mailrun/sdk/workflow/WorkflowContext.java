@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.workflow;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.TypeToken;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -71,12 +72,26 @@ public interface WorkflowContext {
    * Executes a side effect at least once and records exactly one result. Everything that the
    * handler did before is durable when {@code function} starts.
    *
-   * @return the result as decoded from its recorded bytes
+   * @return the result as decoded from its recorded bytes. If that would differ from what {@code
+   *     function} returned, the run parks
    * @throws StepFailedException if the last permitted attempt failed
    */
   default <T> T step(
       String name, Class<T> resultType, StepOptions options, StepFunction<T> function) {
-    return parallel(List.of(new Step<>(name, resultType, options, function))).getFirst();
+    return step(name, TypeToken.of(resultType), options, function);
+  }
+
+  /** Does the same as {@link #step(String, Class, StepFunction)} for a generic result type. */
+  default <T> T step(String name, TypeToken<T> resultType, StepFunction<T> function) {
+    return step(name, resultType, StepOptions.DEFAULT, function);
+  }
+
+  /**
+   * Does the same as {@link #step(String, Class, StepOptions, StepFunction)} for a generic type.
+   */
+  default <T> T step(
+      String name, TypeToken<T> resultType, StepOptions options, StepFunction<T> function) {
+    return parallel(List.of(new Step<T>(name, resultType, options, function))).getFirst();
   }
 
   /** Executes a side effect that has no result, with {@link StepOptions#DEFAULT}. */
@@ -109,8 +124,14 @@ public interface WorkflowContext {
    *
    * @throws TerminalException if a run with {@code runId} already exists
    */
+  default <R> ChildRun<R> startChild(
+      String runId, String workflow, @Nullable Object input, Class<R> resultType) {
+    return startChild(runId, workflow, input, TypeToken.of(resultType));
+  }
+
+  /** Does the same as {@link #startChild(String, String, Object, Class)} for a generic type. */
   <R> ChildRun<R> startChild(
-      String runId, String workflow, @Nullable Object input, Class<R> resultType);
+      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType);
 
   /**
    * Sends an event to another run, exactly once.

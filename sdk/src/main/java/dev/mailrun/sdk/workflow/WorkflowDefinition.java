@@ -1,7 +1,10 @@
 package dev.mailrun.sdk.workflow;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.Names;
+import dev.mailrun.sdk.PayloadCodec;
+import dev.mailrun.sdk.TypeToken;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param followUpWorkflow the workflow that receives unread events, or null
  * @param discardedEventNames the event names that are discarded if unread
+ * @param codec converts the input, events, step results and result
  * @param <I> the input type
  */
 public record WorkflowDefinition<I>(
     String name,
-    Class<I> inputType,
+    TypeToken<I> inputType,
     Workflow<I, ?> handler,
     @Nullable String followUpWorkflow,
-    List<String> discardedEventNames) {
+    List<String> discardedEventNames,
+    PayloadCodec codec) {
 
   /** Validates the names. */
   public WorkflowDefinition {
@@ -33,17 +38,30 @@ public record WorkflowDefinition<I>(
   /** Defines a workflow. Use {@code Void.class} as {@code inputType} to ignore the input. */
   public static <I> WorkflowDefinition<I> of(
       String name, Class<I> inputType, Workflow<I, ?> handler) {
-    return new WorkflowDefinition<>(name, inputType, handler, null, List.of());
+    return of(name, TypeToken.of(inputType), handler);
+  }
+
+  /** Defines a workflow with a generic input type. */
+  public static <I> WorkflowDefinition<I> of(
+      String name, TypeToken<I> inputType, Workflow<I, ?> handler) {
+    return new WorkflowDefinition<>(
+        name, inputType, handler, null, List.of(), JacksonCodec.DEFAULT);
+  }
+
+  /** Replaces the default codec. {@code newCodec} must read what live runs have recorded. */
+  public WorkflowDefinition<I> withCodec(PayloadCodec newCodec) {
+    return new WorkflowDefinition<>(
+        name, inputType, handler, followUpWorkflow, discardedEventNames, newCodec);
   }
 
   /** Forwards the unread events of a closed run to a new run of {@code workflow}. */
   public WorkflowDefinition<I> forwardUnreadTo(String workflow) {
-    return new WorkflowDefinition<>(name, inputType, handler, workflow, discardedEventNames);
+    return new WorkflowDefinition<>(name, inputType, handler, workflow, discardedEventNames, codec);
   }
 
   /** Discards unread events of {@code keys}. This takes precedence over the follow-up workflow. */
   public WorkflowDefinition<I> discardUnread(EventKey<?>... keys) {
     List<String> names = Arrays.stream(keys).map(EventKey::name).toList();
-    return new WorkflowDefinition<>(name, inputType, handler, followUpWorkflow, names);
+    return new WorkflowDefinition<>(name, inputType, handler, followUpWorkflow, names, codec);
   }
 }

@@ -9,7 +9,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
-import dev.mailrun.sdk.PayloadCodec;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -96,7 +96,7 @@ public final class HistoryChecker {
     if (record.generation == state.description().getGeneration()) {
       Long stored =
           record.position < state.entries().size()
-              ? PayloadCodec.decode(
+              ? Payloads.decode(
                   state.entries().get(record.position).getStep().getResult(), Long.class)
               : null;
       run.check(Objects.equals(stored, result), "steps", "%s has the result %s", record, stored);
@@ -104,8 +104,7 @@ public final class HistoryChecker {
   }
 
   private static long decodeResult(RunDescription description) {
-    return Objects.requireNonNullElse(
-        PayloadCodec.decode(description.getResult(), Long.class), -1L);
+    return Objects.requireNonNullElse(Payloads.decode(description.getResult(), Long.class), -1L);
   }
 
   /** Every accepted event is read, forwarded or a dead letter. */

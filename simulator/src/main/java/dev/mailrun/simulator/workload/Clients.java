@@ -21,7 +21,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
-import dev.mailrun.sdk.PayloadCodec;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.simulator.cluster.Gateway;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.history.RunHistory;
@@ -189,7 +189,7 @@ public final class Clients {
   }
 
   private static StartRun createStart(RunHistory run, String workflow) {
-    Payload input = PayloadCodec.encode(new ScriptedWorkflow.Input(run.getRunId(), 0));
+    Payload input = Payloads.encode(new ScriptedWorkflow.Input(run.getRunId(), 0));
     return StartRun.newBuilder().setWorkflow(workflow).setInput(input).build();
   }
 

@@ -76,6 +76,10 @@ final class CommitBuffer {
   /** Reports a failure. Step results are committed first, so that a retry does not repeat them. */
   List<Command> drainWithFailure(int firstPosition, Failure cause, boolean park) {
     List<Command> commands = new ArrayList<>(2);
+    // A decoding error that ended the handler stays unrecorded, so that fixed code can decode.
+    while (!entries.isEmpty() && EventDecoder.isHandlerError(entries.getLast())) {
+      entries.removeLast();
+    }
     int position = firstPosition;
     if (entries.stream().anyMatch(HistoryEntry::hasStep)) {
       position += entries.size();

@@ -25,6 +25,7 @@ public final class HandlerExecution implements Runnable {
   private final Payload input;
   private final HandlerGate gate;
   private final HistoryCursor cursor;
+  private final ValueConverter values;
   private final ReplayContext context;
 
   /** Prepares an execution; {@code history} starts at position 0. */
@@ -39,7 +40,17 @@ public final class HandlerExecution implements Runnable {
     this.gate = new HandlerGate(owner, environment.canBlock(), this::reportEndlessUnwind);
     var buffer = new CommitBuffer(task, createPolicy(definition));
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
-    this.context = new ReplayContext(RunIdentity.of(task), environment, cursor, gate);
+    this.values = new ValueConverter(definition.codec(), cursor, true);
+    var decoder = new EventDecoder(values, gate, task.getStateMachineVersion() >= 2);
+    this.context =
+        new ReplayContext(
+            RunIdentity.of(task),
+            environment,
+            cursor,
+            gate,
+            values,
+            decoder,
+            definition.inputType());
   }
 
   @Override
@@ -78,13 +89,14 @@ public final class HandlerExecution implements Runnable {
   }
 
   private <I> @Nullable Object invokeHandler(WorkflowDefinition<I> workflow) throws Exception {
-    return workflow.handler().run(context, Payloads.decode(input, workflow.inputType()));
+    return workflow.handler().run(context, values.decodeInput(input, workflow.inputType()));
   }
 
-  private static Payload encodeResult(@Nullable Object result) {
+  private Payload encodeResult(@Nullable Object result) {
     try {
-      return Payloads.encode("the workflow result", result);
-    } catch (Payloads.TooLargeException e) {
+      return values.encode(
+          "the workflow result", result, result == null ? Void.class : Object.class);
+    } catch (ValueConverter.TooLargeException e) {
       throw new TerminalException(String.valueOf(e.getMessage()));
     }
   }

@@ -66,6 +66,11 @@ final class HandlerGate {
     return unwinding;
   }
 
+  /** Returns whether {@link #checkActive} would return normally. */
+  boolean isHandlerActive() {
+    return Thread.currentThread().equals(handlerThread) && !inStep && !unwinding;
+  }
+
   /** Throws unless the caller is the handler and may record something. */
   void checkActive() {
     if (inStep || !Thread.currentThread().equals(handlerThread)) {

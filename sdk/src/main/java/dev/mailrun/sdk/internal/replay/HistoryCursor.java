@@ -110,7 +110,8 @@ final class HistoryCursor {
 
   /** Fails the task, so that the node retries it and eventually parks the run. */
   Suspension crash(Throwable cause) {
-    return gate.unwind(createFailure(Failures.captureWithStackTrace(cause), false));
+    boolean park = cause instanceof ValueConverter.IncompatibleValueException;
+    return gate.unwind(createFailure(Failures.captureWithStackTrace(cause), park));
   }
 
   Decision createFailure(Failure cause, boolean park) {

@@ -2,11 +2,13 @@ package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.sdk.ReferenceId;
+import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.Received;
 import java.time.Instant;
 
 /** A view of a recorded event. */
-record ReceivedEvent<T>(MailboxEvent event, Class<? extends T> type) implements Received<T> {
+record ReceivedEvent<T>(EventDecoder decoder, MailboxEvent event, TypeToken<? extends T> type)
+    implements Received<T> {
   @Override
   public String name() {
     return event.getName();
@@ -33,8 +35,9 @@ record ReceivedEvent<T>(MailboxEvent event, Class<? extends T> type) implements 
   }
 
   @Override
-  public <U> U payloadAs(Class<U> payloadType) {
-    return Payloads.decode(event.getPayload(), payloadType);
+  public <U> U payloadAs(TypeToken<U> payloadType) {
+    return decoder.decodeEvent(
+        sequence(), event.getPayload(), payloadType, payloadType.equals(type));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.Names;
+import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.Step;
@@ -37,14 +38,26 @@ final class ReplayContext implements WorkflowContext {
   private final HandlerGate gate;
   private final WaitRunner waits;
   private final MarkerRecorder markers;
+  private final ValueConverter values;
+  private final EventDecoder decoder;
+  private final TypeToken<?> inputType;
   private @Nullable Logger logger;
 
   ReplayContext(
-      RunIdentity run, HandlerEnvironment environment, HistoryCursor cursor, HandlerGate gate) {
+      RunIdentity run,
+      HandlerEnvironment environment,
+      HistoryCursor cursor,
+      HandlerGate gate,
+      ValueConverter values,
+      EventDecoder decoder,
+      TypeToken<?> inputType) {
     this.run = run;
     this.environment = environment;
     this.cursor = cursor;
     this.gate = gate;
+    this.values = values;
+    this.decoder = decoder;
+    this.inputType = inputType;
     this.waits = new WaitRunner(run.runId(), cursor);
     this.markers = new MarkerRecorder(cursor);
   }
@@ -61,7 +74,7 @@ final class ReplayContext implements WorkflowContext {
 
   @Override
   public <T> Received<T> waitFor(EventKey<T> key) {
-    return new ReceivedEvent<>(waits.awaitEvent(key.name()), key.type());
+    return new ReceivedEvent<>(decoder, waits.awaitEvent(key.name()), key.type());
   }
 
   @Override
@@ -103,10 +116,11 @@ final class ReplayContext implements WorkflowContext {
   @Override
   public <T> List<T> parallel(List<? extends Step<? extends T>> steps) {
     gate.checkActive();
-    int keyPosition = cursor.getPosition() - markers.getVersionMarkerCount();
+    int keyPosition =
+        cursor.getPosition() - markers.getVersionMarkerCount() - decoder.getMarkerCount();
     List<StepBranch> branches = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
-      branches.add(new StepBranch(run, steps.get(index), index, keyPosition + index, 1));
+      branches.add(new StepBranch(run, values, steps.get(index), index, keyPosition + index, 1));
     }
     var runner = new StepRunner(cursor, gate, environment);
     var outcomes = new StepEntry[steps.size()];
@@ -114,25 +128,27 @@ final class ReplayContext implements WorkflowContext {
       runner.runAttempts(branches, outcomes);
       branches = awaitBackoff(branches, outcomes);
     }
+    decoder.recordStepErrors();
     List<T> results = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
-      results.add(StepBranch.decodeResult(steps.get(index), outcomes[index]));
+      results.add(StepBranch.decodeResult(values, steps.get(index), outcomes[index]));
     }
     return results;
   }
 
   @Override
   public <R> ChildRun<R> startChild(
-      String runId, String workflow, @Nullable Object input, Class<R> resultType) {
+      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
     Names.requireValid("runId", runId);
     Names.requireValid("workflow", workflow);
-    return new RunMessenger(cursor, waits).startChild(runId, workflow, input, resultType);
+    return new RunMessenger(cursor, waits, values, decoder)
+        .startChild(runId, workflow, input, resultType);
   }
 
   @Override
   public <T> long send(String runId, EventKey<T> key, T payload) {
     Names.requireValid("runId", runId);
-    return new RunMessenger(cursor, waits).send(runId, key.name(), payload);
+    return new RunMessenger(cursor, waits, values, decoder).send(runId, key, payload);
   }
 
   @Override
@@ -149,7 +165,7 @@ final class ReplayContext implements WorkflowContext {
       }
       cursor.advance();
       for (MailboxEvent event : recorded.getCloseMailbox().getEventsList()) {
-        events.add(new ReceivedEvent<>(event, byte[].class));
+        events.add(new ReceivedEvent<>(decoder, event, TypeToken.of(byte[].class)));
       }
     } while (recorded.getCloseMailbox().getHasMore());
     return events;
@@ -158,7 +174,7 @@ final class ReplayContext implements WorkflowContext {
   @Override
   @SuppressWarnings("TypeParameterUnusedInFormals")
   public <R> R continueAsNew(@Nullable Object input) {
-    Payload payload = Payloads.encode("the continueAsNew input", input);
+    Payload payload = values.encode("the continueAsNew input", input, inputType.getType());
     throw cursor.finish("continueAsNew", commit -> commit.setContinueAsNew(payload));
   }
 
@@ -196,7 +212,7 @@ final class ReplayContext implements WorkflowContext {
     gate.checkActive();
     if (!cursor.isReplaying()) {
       try {
-        cursor.setStatusValue(Payloads.encode("the status value", value));
+        cursor.setStatusValue(values.encode("the status value", value, Object.class));
       } catch (RuntimeException e) {
         // A replay skips the encoding, so the handler must not be able to catch its failure.
         throw cursor.crash(e);
@@ -234,7 +250,7 @@ final class ReplayContext implements WorkflowContext {
 
   private <T> Received<T> toReceived(
       MailboxEvent event, List<? extends EventKey<? extends T>> keys, List<String> names) {
-    return new ReceivedEvent<T>(event, keys.get(names.indexOf(event.getName())).type());
+    return new ReceivedEvent<T>(decoder, event, keys.get(names.indexOf(event.getName())).type());
   }
 
   private static List<String> getNames(List<? extends EventKey<?>> keys) {

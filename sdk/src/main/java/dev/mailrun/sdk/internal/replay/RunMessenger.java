@@ -9,6 +9,8 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEventEntry;
 import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.SendRefusedException;
@@ -17,14 +19,16 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Replays or records the operations that reach other runs through the outbox. */
-record RunMessenger(HistoryCursor cursor, WaitRunner waits) {
+record RunMessenger(
+    HistoryCursor cursor, WaitRunner waits, ValueConverter values, EventDecoder decoder) {
   <R> ChildRun<R> startChild(
-      String runId, String workflow, @Nullable Object input, Class<R> resultType) {
+      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
     var request =
         StartChildEntry.newBuilder()
             .setRunId(runId)
             .setWorkflow(workflow)
-            .setInput(Payloads.encode("the child input", input));
+            .setInput(
+                values.encode("the child input", input, input == null ? Void.class : Object.class));
     HistoryEntry attempted = HistoryEntry.newBuilder().setStartChild(request).build();
     HistoryEntry recorded = replayOrResolve(attempted);
     StartChildEntry start = recorded.getStartChild();
@@ -39,12 +43,13 @@ record RunMessenger(HistoryCursor cursor, WaitRunner waits) {
     return new Child<>(runId, resultType);
   }
 
-  long send(String runId, String eventName, @Nullable Object payload) {
+  long send(String runId, EventKey<?> key, @Nullable Object payload) {
+    String eventName = key.name();
     var request =
         SendEventEntry.newBuilder()
             .setRunId(runId)
             .setName(eventName)
-            .setPayload(Payloads.encode("the event payload", payload));
+            .setPayload(values.encode("the event payload", payload, key.type().getType()));
     HistoryEntry attempted = HistoryEntry.newBuilder().setSendEvent(request).build();
     HistoryEntry recorded = replayOrResolve(attempted);
     SendEventEntry send = recorded.getSendEvent();
@@ -69,10 +74,11 @@ record RunMessenger(HistoryCursor cursor, WaitRunner waits) {
 
   private final class Child<R> implements ChildRun<R> {
     private final String runId;
-    private final Class<R> resultType;
+    private final TypeToken<R> resultType;
     private @Nullable ChildOutcome outcome;
+    private long outcomeSequence;
 
-    Child(String runId, Class<R> resultType) {
+    Child(String runId, TypeToken<R> resultType) {
       this.runId = runId;
       this.resultType = resultType;
     }
@@ -91,11 +97,12 @@ record RunMessenger(HistoryCursor cursor, WaitRunner waits) {
         boolean cancelled = outcome.getStatus() == RunStatus.RUN_STATUS_CANCELLED;
         throw new ChildFailedException(runId, cancelled, outcome.getFailure().getMessage());
       }
-      return Payloads.decode(outcome.getResult(), resultType);
+      return decoder.decodeChildResult(outcomeSequence, outcome.getResult(), resultType);
     }
 
     private ChildOutcome awaitOutcome() {
       MailboxEvent event = waits.awaitEvent(Limits.CHILD_EVENT_PREFIX + runId);
+      outcomeSequence = event.getSequence();
       try {
         return ChildOutcome.parseFrom(event.getPayload().getData());
       } catch (InvalidProtocolBufferException e) {

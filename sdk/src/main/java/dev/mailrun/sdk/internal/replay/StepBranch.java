@@ -19,7 +19,8 @@ import java.util.UUID;
  *     deployment may insert before a step that has started but has no result yet
  * @param attempt the number of the next attempt, from 1
  */
-record StepBranch(RunIdentity run, Step<?> step, int index, int keyPosition, int attempt)
+record StepBranch(
+    RunIdentity run, ValueConverter values, Step<?> step, int index, int keyPosition, int attempt)
     implements StepContext {
 
   @Override
@@ -31,7 +32,7 @@ record StepBranch(RunIdentity run, Step<?> step, int index, int keyPosition, int
   }
 
   StepBranch toNextAttempt() {
-    return new StepBranch(run, step, index, keyPosition, attempt + 1);
+    return new StepBranch(run, values, step, index, keyPosition, attempt + 1);
   }
 
   /** Returns the backoff that follows a failure of this attempt. */
@@ -41,7 +42,7 @@ record StepBranch(RunIdentity run, Step<?> step, int index, int keyPosition, int
     return Math.min((long) backoff, Millis.roundUp(options.maxBackoff()));
   }
 
-  /** Performs the attempt. Only an {@link Error} propagates. */
+  /** Performs the attempt. Only an {@link Error} and the failure of a round trip propagate. */
   StepEntry execute() {
     Object result;
     try {
@@ -50,8 +51,10 @@ record StepBranch(RunIdentity run, Step<?> step, int index, int keyPosition, int
       return createFailure(e, !(e instanceof TerminalException));
     }
     try {
-      return startEntry().setResult(Payloads.encode("the step result", result)).build();
-    } catch (RuntimeException e) {
+      return startEntry()
+          .setResult(values.encodeStepResult(step.name(), result, step.resultType()))
+          .build();
+    } catch (ValueConverter.TooLargeException e) {
       // The side effect has happened, and repeating it would not make its result recordable.
       return createFailure(e, false);
     }
@@ -69,12 +72,12 @@ record StepBranch(RunIdentity run, Step<?> step, int index, int keyPosition, int
         .build();
   }
 
-  static <T> T decodeResult(Step<T> step, StepEntry entry) {
+  static <T> T decodeResult(ValueConverter values, Step<T> step, StepEntry entry) {
     if (entry.hasFailure()) {
       throw new StepFailedException(
           step.name(), entry.getFailure().getType(), entry.getFailure().getMessage());
     }
-    return Payloads.decode(entry.getResult(), step.resultType());
+    return values.decodeStepResult(step.name(), entry.getResult(), step.resultType());
   }
 
   private StepEntry.Builder startEntry() {

@@ -48,7 +48,7 @@ final class StepReplayTest {
     harness.run(
         (context, unused) -> {
           Object result =
-              context.step("count", Object.class, step -> (long) callCount.incrementAndGet());
+              context.step("count", Object.class, step -> List.of(callCount.incrementAndGet()));
           context.waitFor(FIRST);
           return result.getClass().getSimpleName();
         });
@@ -57,7 +57,7 @@ final class StepReplayTest {
         .extracting(CommitTask::getEntriesCount)
         .isEqualTo(2);
     harness.send(FIRST, "a");
-    assertThat(harness.getResultJson()).isEqualTo("\"Integer\"");
+    assertThat(harness.getResultJson()).isEqualTo("\"ArrayList\"");
     assertThat(callCount).hasValue(1);
   }
 

@@ -17,7 +17,7 @@ import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.EventKey;
-import dev.mailrun.sdk.PayloadCodec;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -94,7 +94,7 @@ final class WorkerHarness implements AutoCloseable {
   }
 
   void submitStart(String runId, Integer input) {
-    var start = StartRun.newBuilder().setWorkflow(WORKFLOW).setInput(PayloadCodec.encode(input));
+    var start = StartRun.newBuilder().setWorkflow(WORKFLOW).setInput(Payloads.encode(input));
     submit(Command.newBuilder().setRunId(runId).setStart(start));
   }
 
@@ -103,7 +103,7 @@ final class WorkerHarness implements AutoCloseable {
         SendEvent.newBuilder()
             .setName(key.name())
             .setReferenceId("r" + ++sendCount)
-            .setPayload(PayloadCodec.encode(payload));
+            .setPayload(Payloads.encode(payload));
     return submit(Command.newBuilder().setRunId(runId).setSend(send));
   }
 

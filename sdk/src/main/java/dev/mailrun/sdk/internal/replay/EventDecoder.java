@@ -1,0 +1,172 @@
+package dev.mailrun.sdk.internal.replay;
+
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
+
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.codec.Payloads;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes events and the results of children, so that every replay gets the same outcome.
+ *
+ * <p>An error is recorded as a marker at the position of the call, and a success records nothing. A
+ * replay that finds the marker throws without decoding. A replay that fails to decode where later
+ * entries exist, but no marker, knows that the first execution got a value, and parks the run.
+ *
+ * <p>A step is not replayed, so an error inside it needs no position. Its marker follows the step,
+ * and only makes the event a dead letter.
+ */
+final class EventDecoder {
+  private static final String KEY_TYPE_MARKER_NAME = "payload";
+  private static final String STEP_MARKER_NAME = "in step";
+  private static final int MAX_MARKER_NAME_CHARS = 128;
+
+  private record Call(long sequence, String markerName) {}
+
+  private final ValueConverter values;
+  private final HistoryCursor cursor;
+  private final HandlerGate gate;
+  private final boolean canRecordErrors;
+  private final Map<Call, Failure> recordedErrors = new ConcurrentHashMap<>();
+  private final Map<Long, Failure> stepErrorsBySequence = new ConcurrentHashMap<>();
+  private int markerCount;
+
+  EventDecoder(ValueConverter values, HandlerGate gate, boolean canRecordErrors) {
+    this.values = values;
+    this.cursor = values.cursor();
+    this.gate = gate;
+    this.canRecordErrors = canRecordErrors;
+  }
+
+  /** Returns whether {@code entry} records an error that was thrown outside of any step. */
+  static boolean isHandlerError(HistoryEntry entry) {
+    return entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE
+        && !entry.getMarker().getName().equals(STEP_MARKER_NAME);
+  }
+
+  /** Returns the number of this decoder's markers before the handler's position. */
+  int getMarkerCount() {
+    return markerCount;
+  }
+
+  /**
+   * The marker for the type of the event's key omits the type's name, which a deploy may change.
+   */
+  <T> T decodeEvent(long sequence, Payload payload, TypeToken<T> type, boolean isKeyType) {
+    var call = new Call(sequence, isKeyType ? KEY_TYPE_MARKER_NAME : formatMarkerName(type));
+    return replayOrDecode(call, payload, type, type.getType() == Void.class);
+  }
+
+  <T> T decodeChildResult(long sequence, Payload result, TypeToken<T> type) {
+    return replayOrDecode(new Call(sequence, KEY_TYPE_MARKER_NAME), result, type, true);
+  }
+
+  /** Replays or records the errors that occurred inside the steps that have just ended. */
+  void recordStepErrors() {
+    while (peekMarker() instanceof MarkerEntry marker
+        && marker.getName().equals(STEP_MARKER_NAME)) {
+      passMarker();
+    }
+    if (!stepErrorsBySequence.isEmpty() && canRecordErrors && cursor.peek() == null) {
+      new TreeMap<>(stepErrorsBySequence)
+          .forEach((sequence, error) -> appendMarker(new Call(sequence, STEP_MARKER_NAME), error));
+      stepErrorsBySequence.clear();
+    }
+  }
+
+  private <T> T replayOrDecode(Call call, Payload payload, TypeToken<T> type, boolean allowsNull) {
+    Failure recordedError = recordedErrors.isEmpty() ? null : recordedErrors.get(call);
+    if (recordedError != null) {
+      throw raiseError(call, recordedError);
+    }
+    if (!gate.isHandlerActive()) {
+      return decodeInStep(call.sequence(), payload, type, allowsNull);
+    }
+    MarkerEntry marker = peekMarker();
+    if (marker != null && call.equals(new Call(marker.getValue(), marker.getName()))) {
+      passMarker();
+      throw raiseError(call, marker.getFailure());
+    }
+    try {
+      return decode(payload, type, allowsNull);
+    } catch (PayloadDecodeException e) {
+      if (marker != null && marker.getValue() == call.sequence()) {
+        // A deploy has renamed the type.
+        passMarker();
+        throw raiseError(call, marker.getFailure());
+      }
+      if (canRecordErrors && cursor.peek() == null) {
+        Failure error = Failures.summarize(e);
+        appendMarker(call, error);
+        throw raiseError(call, error);
+      }
+      if (values.isUnrecordedError(payload, type)) {
+        throw e;
+      }
+      throw values.parkRun("event " + call.sequence() + ", which the handler has read,", e);
+    }
+  }
+
+  private <T> T decodeInStep(
+      long sequence, Payload payload, TypeToken<T> type, boolean allowsNull) {
+    try {
+      return decode(payload, type, allowsNull);
+    } catch (PayloadDecodeException e) {
+      stepErrorsBySequence.putIfAbsent(sequence, Failures.summarize(e));
+      throw e;
+    }
+  }
+
+  private <T> T decode(Payload payload, TypeToken<T> type, boolean allowsNull) {
+    T value = Payloads.decode(values.codec(), payload, type);
+    if (!allowsNull && isNull(value)) {
+      throw Payloads.createDecodeException(type, "the payload is empty or null", null);
+    }
+    return value;
+  }
+
+  private static boolean isNull(@Nullable Object value) {
+    return value == null;
+  }
+
+  private PayloadDecodeException raiseError(Call call, Failure error) {
+    recordedErrors.put(call, error);
+    return new PayloadDecodeException(error.getMessage(), null);
+  }
+
+  private @Nullable MarkerEntry peekMarker() {
+    HistoryEntry entry = cursor.peek();
+    return entry != null && entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE
+        ? entry.getMarker()
+        : null;
+  }
+
+  private void passMarker() {
+    cursor.advance();
+    markerCount++;
+  }
+
+  private void appendMarker(Call call, Failure error) {
+    var marker =
+        MarkerEntry.newBuilder()
+            .setKind(MARKER_KIND_DECODE_FAILURE)
+            .setName(call.markerName())
+            .setValue(call.sequence())
+            .setFailure(error);
+    cursor.append(HistoryEntry.newBuilder().setMarker(marker).build());
+    markerCount++;
+  }
+
+  private static String formatMarkerName(TypeToken<?> type) {
+    String name = type.toString();
+    return name.substring(Math.max(0, name.length() - MAX_MARKER_NAME_CHARS));
+  }
+}
