@@ -18,6 +18,7 @@ import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.StateMachine;
@@ -55,6 +56,22 @@ public final class ClusterMember {
   private @Nullable Closeable listener;
   private boolean stopping;
 
+  /** Creates a member that has no values with which to initialize the cluster settings. */
+  public ClusterMember(
+      MemberSettings settings,
+      MemberEnvironment environment,
+      ReplicaManagerFactory replicaManagerFactory,
+      int supportedStateMachineVersion,
+      StateMachine.Factory partitionFactory) {
+    this(
+        settings,
+        environment,
+        replicaManagerFactory,
+        supportedStateMachineVersion,
+        ClusterSettings.getDefaultInstance(),
+        partitionFactory);
+  }
+
   /**
    * Creates a member that does nothing until {@link #start}.
    *
@@ -65,12 +82,13 @@ public final class ClusterMember {
       MemberEnvironment environment,
       ReplicaManagerFactory replicaManagerFactory,
       int supportedStateMachineVersion,
+      ClusterSettings initialSettings,
       StateMachine.Factory partitionFactory) {
     this.settings = settings;
     this.environment = environment;
     this.replicaManagerFactory = replicaManagerFactory;
     this.partitionFactory = partitionFactory;
-    this.self = describeSelf(settings, supportedStateMachineVersion);
+    this.self = describeSelf(settings, supportedStateMachineVersion, initialSettings);
     this.store = new MembershipStore(environment);
     this.seedClient = new SeedClient(environment.loop(), environment.network());
     this.addressBook =
@@ -248,7 +266,8 @@ public final class ClusterMember {
     onClosed.run();
   }
 
-  private static NodeInfo describeSelf(MemberSettings settings, int stateMachineVersion) {
+  private static NodeInfo describeSelf(
+      MemberSettings settings, int stateMachineVersion, ClusterSettings initialSettings) {
     return NodeInfo.newBuilder()
         .setName(settings.name())
         .setZone(settings.zone())
@@ -256,6 +275,7 @@ public final class ClusterMember {
         .setClientAddress(settings.clientAddress())
         .setHttpAddress(settings.httpAddress())
         .setSupportedStateMachineVersion(stateMachineVersion)
+        .setInitialSettings(initialSettings)
         .build();
   }
 }

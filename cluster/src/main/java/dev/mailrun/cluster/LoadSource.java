@@ -1,6 +1,8 @@
 package dev.mailrun.cluster;
 
-/** The measurements of a node's partitions that the controller balances by. */
+import dev.mailrun.cluster.wire.SettingsReport;
+
+/** What a node reports to the controller about its partitions. */
 public interface LoadSource {
   /** Returns the cumulative command count of a local partition. The count may restart. */
   long getCommandCount(int partitionId);
@@ -11,5 +13,10 @@ public interface LoadSource {
    */
   default long pollCommitLatencyMicros() {
     return 0;
+  }
+
+  /** Returns the settings that a partition which this node leads has applied. */
+  default SettingsReport getSettingsReport(int partitionId) {
+    return SettingsReport.getDefaultInstance();
   }
 }

@@ -46,6 +46,9 @@ final class AdminService implements ClusterAdmin {
       case INIT ->
           onResponse.accept(createError(ALREADY_INITIALIZED, "This node belongs to a cluster"));
       case STATUS, SET_INTENT -> forwardToController(request, onResponse);
+      case CHANGE_SETTINGS ->
+          new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
+              .start(request.getChangeSettings().getChanges());
       case RECOVER -> recoverGroup(request.getRecover(), onResponse);
       case KIND_NOT_SET -> onResponse.accept(createError(INVALID_ARGUMENT, "The request is empty"));
     }

@@ -4,6 +4,7 @@ import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapDeltas;
 import dev.mailrun.cluster.map.MapHistory;
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.placement.Observations;
 import dev.mailrun.cluster.placement.Planner;
@@ -153,6 +154,8 @@ final class Controller {
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values());
     next = MapEdits.raiseStateMachineVersion(next);
+    next = SettingsEdits.applyReports(next, observations.reportsByGroupId().values());
+    next = SettingsEdits.initializeSettings(next);
     applicantsByName.clear();
     if (settledVersion == map.getVersion()
         && next.equals(map)

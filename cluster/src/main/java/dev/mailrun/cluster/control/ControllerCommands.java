@@ -5,12 +5,15 @@ import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
 
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.cluster.wire.SetIntentRequest;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.PartitionInfo;
@@ -28,7 +31,9 @@ final class ControllerCommands {
   }
 
   void executeAdminRequest(AdminRequest request) {
-    if (!request.hasSetIntent()) {
+    if (request.hasChangeSettings()) {
+      changeSettings(request.getChangeSettings().getChanges());
+    } else if (!request.hasSetIntent()) {
       replyWithStatus();
     } else if (controller.canPropose() && controller.isWarmedUp()) {
       setIntent(request.getSetIntent());
@@ -76,6 +81,26 @@ final class ControllerCommands {
     } else {
       controller.proposeMap(
           MapEdits.setIntent(map, node.getId(), request.getIntent()), this::replyWithStatus);
+    }
+  }
+
+  private void changeSettings(ClusterSettings changes) {
+    if (!controller.canPropose()) {
+      return;
+    }
+    ClusterMap map = controller.getTopology().getMap();
+    ClusterSettings current = map.getSettings();
+    ClusterSettings expected =
+        current.toBuilder().mergeFrom(changes).setRevision(changes.getRevision() + 1).build();
+    if (current.getRevision() == changes.getRevision()) {
+      controller.proposeMap(SettingsEdits.changeSettings(map, changes), this::replyWithStatus);
+    } else if (current.equals(expected)) {
+      replyWithStatus();
+    } else {
+      reply(
+          createError(
+              AdminError.Code.UNAVAILABLE,
+              "Another command changed the settings at the same time"));
     }
   }
 

@@ -26,6 +26,11 @@ final class MapChangeLog {
     after.listGroups().stream()
         .filter(group -> !Objects.equals(group, before.findGroup(group.getId())))
         .forEach(MapChangeLog::logGroup);
+    if (!after.getMap().getSettings().equals(before.getMap().getSettings())) {
+      LOG.info(
+          "The cluster settings are {}",
+          after.getMap().getSettings().toString().strip().replace("\n", ", "));
+    }
     int version = after.getMap().getStateMachineVersion();
     if (version != before.getMap().getStateMachineVersion()) {
       LOG.info("The state machine version is {}", version);

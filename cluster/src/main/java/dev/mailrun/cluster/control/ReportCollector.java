@@ -43,6 +43,7 @@ final class ReportCollector {
         GroupReport.Builder group = describeGroup(replica);
         if (replica.groupId() != Topology.CONTROLLER_GROUP_ID) {
           counts.put(replica.groupId(), measureLoad(replica, group));
+          group.setSettings(context.loadSource().get().getSettingsReport(replica.groupId()));
         }
         report.addGroups(group);
       }

@@ -34,6 +34,7 @@ public final class StatusBuilder {
             .setMapVersion(map.getVersion())
             .setReplicationFactor(map.getReplicationFactor())
             .setStateMachineVersion(map.getStateMachineVersion())
+            .setSettings(map.getSettings())
             .setController(describeGroup(topology, topology.getControllerGroup(), reports));
     Map<Integer, NodeStatus.Builder> nodes = new TreeMap<>();
     map.getNodesList().forEach(n -> nodes.put(n.getId(), NodeStatus.newBuilder().setInfo(n)));
@@ -90,6 +91,7 @@ public final class StatusBuilder {
           .setLeaderNodeId(leader.leaderNodeId())
           .addAllInSyncNodeIds(leader.report().getInSyncNodeIdsList())
           .setLoad(leader.report().getLoad())
+          .setSettingsRevision(leader.report().getSettings().getRevision())
           .setSizeBytes(leader.report().getSizeBytes());
     }
     return status.build();

@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.placement;
 
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
@@ -71,7 +72,7 @@ public final class InitialPlacement {
               .addAllReplicaNodeIds(
                   copysets.get(findLeaderIndex(index, partitionCount, nodeCount))));
     }
-    return map.build();
+    return SettingsEdits.initializeSettings(map.build());
   }
 
   /**

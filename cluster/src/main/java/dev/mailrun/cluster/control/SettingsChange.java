@@ -1,0 +1,84 @@
+package dev.mailrun.cluster.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.cluster.AdminErrors;
+import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.map.SettingsEdits;
+import dev.mailrun.cluster.wire.AdminError;
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.StatusRequest;
+import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.transport.EventLoop;
+import java.util.function.Consumer;
+
+/**
+ * Executes one change of the cluster settings: it reads the current revision, has the controller
+ * commit the next one, and answers once the leader of every partition reports it as applied.
+ */
+final class SettingsChange {
+  /** Long enough for an election and the report of the new leader. */
+  private static final long APPLY_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final AdminRequest STATUS =
+      AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build();
+
+  private final EventLoop loop;
+  private final ClusterAdmin controller;
+  private final Consumer<AdminResponse> onResponse;
+  private final long startNanos;
+
+  SettingsChange(EventLoop loop, ClusterAdmin controller, Consumer<AdminResponse> onResponse) {
+    this.loop = loop;
+    this.controller = controller;
+    this.onResponse = onResponse;
+    this.startNanos = loop.getNanoTime();
+  }
+
+  void start(ClusterSettings changes) {
+    controller.execute(STATUS, response -> commitChanges(changes, response.getStatus()));
+  }
+
+  private void commitChanges(ClusterSettings changes, ClusterStatus status) {
+    if (!status.getControllerAvailable()) {
+      reportError(AdminError.Code.UNAVAILABLE, "No controller answered");
+      return;
+    }
+    if (!SettingsEdits.isInitialized(status.getSettings())) {
+      reportError(
+          AdminError.Code.FAILED_PRECONDITION,
+          "Cluster settings need state machine version 2; upgrade every node first");
+      return;
+    }
+    long baseRevision = status.getSettings().getRevision();
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().setChanges(changes.toBuilder().setRevision(baseRevision));
+    controller.execute(request.build(), response -> awaitRevision(baseRevision + 1, response));
+  }
+
+  private void awaitRevision(long revision, AdminResponse response) {
+    long pendingCount =
+        response.getStatus().getPartitionsList().stream()
+            .filter(partition -> partition.getSettingsRevision() < revision)
+            .count();
+    if (response.hasError() || pendingCount == 0) {
+      onResponse.accept(response);
+    } else if (loop.getNanoTime() - startNanos > APPLY_TIMEOUT_NANOS) {
+      reportError(
+          AdminError.Code.UNAVAILABLE,
+          "The change is stored, but %d partitions have not confirmed it".formatted(pendingCount));
+    } else {
+      loop.schedule(
+          POLL_INTERVAL_NANOS,
+          () -> controller.execute(STATUS, next -> awaitRevision(revision, next)));
+    }
+  }
+
+  private void reportError(AdminError.Code code, String message) {
+    onResponse.accept(AdminErrors.createError(code, message));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.mailrun.cluster.map;
+
+import dev.mailrun.cluster.wire.GroupReport;
+import dev.mailrun.cluster.wire.SettingsReport;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
+
+/**
+ * Pure functions that change the settings in the map. None of them changes the map's version.
+ *
+ * <p>Every change raises the revision, and a partition ignores a policy with a lower revision than
+ * its own. A leader with an outdated map therefore cannot undo a change, such as a timeout hold.
+ */
+public final class SettingsEdits {
+  private static final int MIN_STATE_MACHINE_VERSION = 2;
+
+  /** Exceeds the changes by which a copied partition can be ahead of the copied map. */
+  private static final long COPY_REVISION_INCREMENT = 1L << 32;
+
+  private SettingsEdits() {}
+
+  /** Applies the fields that {@code changes} has, apart from its revision. */
+  public static ClusterMap changeSettings(ClusterMap map, ClusterSettings changes) {
+    return replaceSettings(
+        map, map.getSettings().toBuilder().mergeFrom(changes), map.getSettings().getRevision() + 1);
+  }
+
+  /** Holds the timeouts of a forked cluster, all of whose nodes run this release. */
+  public static ClusterMap holdTimeoutsOfCopy(ClusterMap map) {
+    int version = Math.max(map.getStateMachineVersion(), MIN_STATE_MACHINE_VERSION);
+    return replaceSettings(
+        map.toBuilder().setStateMachineVersion(version).build(),
+        map.getSettings().toBuilder().setTimeoutsHeld(true),
+        map.getSettings().getRevision() + COPY_REVISION_INCREMENT);
+  }
+
+  public static boolean isInitialized(ClusterSettings settings) {
+    return settings.getRunRetentionMs() > 0;
+  }
+
+  /**
+   * Gives a new or upgraded cluster the values that its nodes were configured with. Where they
+   * differ, it takes the largest, which deletes and refuses nothing that some node would keep.
+   */
+  public static ClusterMap initializeSettings(ClusterMap map) {
+    if (isInitialized(map.getSettings())
+        || map.getStateMachineVersion() < MIN_STATE_MACHINE_VERSION
+        || !map.getNodesList().stream()
+            .allMatch(
+                node ->
+                    isInitialized(node.getInitialSettings())
+                        || node.getState() == NodeState.NODE_STATE_DEAD)) {
+      return map;
+    }
+    ClusterSettings initial =
+        ClusterSettings.newBuilder()
+            .setRunRetentionMs(findMaximum(map, ClusterSettings::getRunRetentionMs))
+            .setHistoryRetentionMs(findMaximum(map, ClusterSettings::getHistoryRetentionMs))
+            .setRunQuotaBytes(findMaximum(map, ClusterSettings::getRunQuotaBytes))
+            .build();
+    return isInitialized(initial) ? changeSettings(map, initial) : map;
+  }
+
+  /**
+   * Holds timeouts for a partition that is loading a backup. The report must be of the current
+   * revision, so that one from before an operator's release does not renew the hold.
+   *
+   * <p>A partition is ahead of the map only if a recovery of the controller group has lost changes.
+   * The map then takes a higher revision, and keeps the partition's hold.
+   */
+  public static ClusterMap applyReports(ClusterMap map, Collection<GroupReport> groups) {
+    ClusterSettings settings = map.getSettings();
+    long revision = settings.getRevision();
+    boolean held = settings.getTimeoutsHeld();
+    for (GroupReport group : groups) {
+      SettingsReport report = group.getSettings();
+      if (report.getRevision() >= settings.getRevision()) {
+        revision = Math.max(revision, report.getRevision());
+        held |= report.getLoadingBackup() || report.getTimeoutsHeld();
+      }
+    }
+    return revision == settings.getRevision() && held == settings.getTimeoutsHeld()
+        ? map
+        : replaceSettings(map, settings.toBuilder().setTimeoutsHeld(held), revision + 1);
+  }
+
+  private static long findMaximum(ClusterMap map, ToLongFunction<ClusterSettings> getValue) {
+    return map.getNodesList().stream()
+        .map(NodeInfo::getInitialSettings)
+        .mapToLong(getValue)
+        .max()
+        .orElse(0);
+  }
+
+  private static ClusterMap replaceSettings(
+      ClusterMap map, ClusterSettings.Builder settings, long revision) {
+    return map.toBuilder().setSettings(settings.setRevision(revision)).build();
+  }
+}
