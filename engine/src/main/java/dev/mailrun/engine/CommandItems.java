@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * reads are repeated here. Code that reads items only by number is executed on a copy.
  */
 final class CommandItems {
-  /** A list spills when an item does not fit, and no item takes two thirds of the list's space. */
-  private static final int MIN_SPILLED_RECORD_BYTES = InlineLimits.DEFAULT.listBytes() / 3;
 
   private CommandItems() {}
 
@@ -62,8 +60,10 @@ final class CommandItems {
   }
 
   private static @Nullable ItemPrefetch createSendPrefetch(RunHandle handle, SendEvent send) {
-    // A short record is not decoded before its command is applied.
-    Run run = handle.getEncodedSize() < MIN_SPILLED_RECORD_BYTES ? null : handle.getRun();
+    // A short record is not decoded before its command is applied. A list spills when an item does
+    // not fit, and no item takes two thirds of the list's space.
+    int minSpilledRecordBytes = handle.getInlineLimits().listBytes() / 3;
+    Run run = handle.getEncodedSize() < minSpilledRecordBytes ? null : handle.getRun();
     return run != null && run.mailbox.hasSpilled()
         ? handle.createPrefetch(copy -> readSendItems(copy.mailbox, send))
         : null;

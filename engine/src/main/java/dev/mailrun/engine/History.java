@@ -20,7 +20,11 @@ final class History {
   /** Bounds the store reads of one page, counting entries and their events. */
   private static final int MAX_PAGE_ITEMS = 4096;
 
+  /** An entry is stored with its payload, so a page without payloads loads more than it returns. */
+  private static final int MAX_PAGE_LOADED_BYTES = 4 * Limits.PAGE_BYTES;
+
   private final RunRecord.Builder record;
+  private final RunItems items;
   private final PayloadStore payloads;
   private final Mailbox mailbox;
   private final ItemList entries;
@@ -32,6 +36,7 @@ final class History {
       Mailbox mailbox,
       InlineLimits limits) {
     this.record = record;
+    this.items = items;
     this.payloads = payloads;
     this.mailbox = mailbox;
     this.entries =
@@ -116,9 +121,11 @@ final class History {
     List<HistoryEntry> page = new ArrayList<>();
     int entryCount = Math.min(getLength() - fromPosition, maxEntryCount);
     long pageBytes = 0;
+    long maxLoadedBytes = items.getLoadedBytes() + MAX_PAGE_LOADED_BYTES;
     int itemCount = 0;
     while (page.size() < entryCount
         && pageBytes < Limits.PAGE_BYTES
+        && items.getLoadedBytes() < maxLoadedBytes
         && itemCount < MAX_PAGE_ITEMS) {
       HistoryEntry entry = getEntry(fromPosition + page.size(), includePayloads);
       page.add(entry);

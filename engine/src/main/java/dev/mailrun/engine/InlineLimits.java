@@ -12,6 +12,6 @@ package dev.mailrun.engine;
  *     history entries
  * @param nameCount the number of inline name queues
  */
-record InlineLimits(int valueBytes, int largePayloadBytes, int listBytes, int nameCount) {
-  static final InlineLimits DEFAULT = new InlineLimits(512, 8192, 3072, 8);
+public record InlineLimits(int valueBytes, int largePayloadBytes, int listBytes, int nameCount) {
+  public static final InlineLimits DEFAULT = new InlineLimits(512, 8192, 3072, 8);
 }

@@ -3,6 +3,7 @@ package dev.mailrun.engine;
 import dev.mailrun.engine.store.KeyValueReader;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class ItemPrefetch {
   private final byte[] encodedRecord;
   private final Consumer<Run> operation;
   private final int storedCheckpointCount;
+  private final long expectedBytes;
   private Map<ItemKey, byte @Nullable []> values = Map.of();
 
   ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
@@ -25,17 +27,31 @@ public final class ItemPrefetch {
     this.encodedRecord = encodedRecord;
     this.operation = operation;
     this.storedCheckpointCount = handle.getStoredCheckpointCount();
+    this.expectedBytes = handle.estimateItemBytes();
   }
 
-  /** Reads the items. It blocks, and may run on any thread. */
-  public void readItems(KeyValueReader store) {
-    var reader = new RecordingReader(store);
+  /** Returns an estimate of the bytes that {@link #readItems} loads. It is not a bound. */
+  public long getExpectedBytes() {
+    return expectedBytes;
+  }
+
+  /**
+   * Reads the items. It blocks, may run on any thread, and may be repeated.
+   *
+   * @param tryReserve gets the total size so far before each value is kept. If it returns false,
+   *     the read ends and keeps nothing.
+   */
+  public void readItems(KeyValueReader store, LongPredicate tryReserve) {
+    var reader = new RecordingReader(store, tryReserve);
     values = reader.getValues();
     var items = new RunItems(handle.getKey(), new WriteBuffer(reader));
     try {
-      operation.accept(Run.decode(handle.getRunId(), encodedRecord, items, InlineLimits.DEFAULT));
+      operation.accept(
+          Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
     } catch (RunItems.MissingItemException e) {
       // The store is at another checkpoint than the record. The values so far are still valid.
+    } catch (RecordingReader.ReservationRefusedException e) {
+      values = Map.of();
     }
   }
 

@@ -70,7 +70,18 @@ public final class PartitionEngine {
       KeyValueReader store,
       long cacheBytes,
       RunListener listener) {
-    this(slots, metadata, new RunCache(store, cacheBytes, InlineLimits.DEFAULT), listener);
+    this(slots, metadata, store, cacheBytes, InlineLimits.DEFAULT, listener);
+  }
+
+  /** Opens a partition with {@code limits}, which must be equal on all its replicas. */
+  public PartitionEngine(
+      SlotRange slots,
+      ByteString metadata,
+      KeyValueReader store,
+      long cacheBytes,
+      InlineLimits limits,
+      RunListener listener) {
+    this(slots, metadata, new RunCache(store, cacheBytes, limits), listener);
   }
 
   PartitionEngine(SlotRange slots, ByteString metadata, RunCache cache, RunListener listener) {

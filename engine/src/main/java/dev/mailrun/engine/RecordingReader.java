@@ -4,6 +4,7 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,26 @@ final class RecordingReader implements KeyValueReader {
   /** Bounds the unused values that scattered reads can cause. */
   private static final int MAX_RANGE_READ_COUNT = 64;
 
+  /** The heap of a kept item besides its key and value. */
+  private static final int ITEM_OVERHEAD_BYTES = 96;
+
+  /** Ends the operation whose reads are recorded. */
+  static final class ReservationRefusedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ReservationRefusedException() {
+      super(null, null, false, false);
+    }
+  }
+
   private final KeyValueReader store;
+  private final LongPredicate tryReserve;
   private final Map<ItemKey, byte @Nullable []> values = new HashMap<>();
   private int rangeReadCount;
+  private long loadedBytes;
 
-  RecordingReader(KeyValueReader store) {
+  RecordingReader(KeyValueReader store, LongPredicate tryReserve) {
+    this.tryReserve = tryReserve;
     this.store = store;
   }
 
@@ -40,7 +56,7 @@ final class RecordingReader implements KeyValueReader {
           && rangeReadCount < MAX_RANGE_READ_COUNT) {
         readRange(table, key);
       } else {
-        values.put(itemKey, store.get(table, key));
+        keepValue(table, key, store.get(table, key));
       }
     }
     return values.get(itemKey);
@@ -50,9 +66,17 @@ final class RecordingReader implements KeyValueReader {
     rangeReadCount++;
     try (Cursor cursor = openCursor(table, RunItems.advanceKey(firstKey, RANGE_ITEM_COUNT))) {
       for (boolean valid = cursor.seek(firstKey); valid; valid = cursor.next()) {
-        values.put(new ItemKey(table, cursor.getKey()), cursor.getValue());
+        keepValue(table, cursor.getKey(), cursor.getValue());
       }
     }
+  }
+
+  private void keepValue(Table table, byte[] key, byte @Nullable [] value) {
+    loadedBytes += ITEM_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    if (!tryReserve.test(loadedBytes)) {
+      throw new ReservationRefusedException();
+    }
+    values.put(new ItemKey(table, key), value);
   }
 
   @Override

@@ -88,6 +88,10 @@ final class RunCache {
     return store.get(Table.RUNS, runKey);
   }
 
+  InlineLimits getInlineLimits() {
+    return limits;
+  }
+
   RunItems openItems(RunHandle handle) {
     return new RunItems(handle.getKey(), writeBuffer);
   }

@@ -119,6 +119,35 @@ public final class RunHandle {
     return decoded == null ? Long.MAX_VALUE : Waits.getDeadline(decoded);
   }
 
+  /**
+   * Returns a typical size of what an operation on this run loads: its input, its result, and a few
+   * history entries of average size.
+   */
+  long estimateItemBytes() {
+    Run decoded = getRun();
+    if (decoded == null) {
+      return 0;
+    }
+    long historyBytes = decoded.record.getHistoryBytes() + decoded.record.getReadBytes();
+    return historyBytes / Math.max(1, decoded.history.getLength() / 2)
+        + decoded.record.getInput().getSize()
+        + decoded.record.getResult().getSize();
+  }
+
+  /** Returns the size of {@code maxEventCount} unread events of average size, or of all. */
+  public long estimateUnreadBytes(int maxEventCount) {
+    Run decoded = getRun();
+    if (decoded == null || decoded.record.getUnreadCount() == 0) {
+      return 0;
+    }
+    long unreadCount = decoded.record.getUnreadCount();
+    return decoded.record.getUnreadBytes() / unreadCount * Math.min(unreadCount, maxEventCount);
+  }
+
+  InlineLimits getInlineLimits() {
+    return cache.getInlineLimits();
+  }
+
   IndexEntries getIndexEntries() {
     if (indexEntries == null) {
       indexEntries = IndexEntries.derive(getRun());

@@ -44,10 +44,16 @@ final class RunItems {
 
   private final byte[] runKey;
   private final WriteBuffer buffer;
+  private long loadedBytes;
 
   RunItems(byte[] runKey, WriteBuffer buffer) {
     this.runKey = runKey;
     this.buffer = buffer;
+  }
+
+  /** Returns the total size of the values that {@link #get} has returned. */
+  long getLoadedBytes() {
+    return loadedBytes;
   }
 
   /** Returns an item that the record refers to, and that therefore exists. */
@@ -62,6 +68,7 @@ final class RunItems {
               + " of key "
               + HexFormat.of().formatHex(runKey));
     }
+    loadedBytes += value.length;
     return UnsafeByteOperations.unsafeWrap(value);
   }
 

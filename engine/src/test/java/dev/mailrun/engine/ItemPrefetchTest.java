@@ -63,7 +63,7 @@ class ItemPrefetchTest {
     Task expected = run.buildTask(0, 0).build();
     RunHandle handle = evictAndPin();
     ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 0);
-    prefetch.readItems(partition.store);
+    prefetch.readItems(partition.store, sizeBytes -> true);
     assertThat(partition.store.readCount).isGreaterThan(EVENT_COUNT);
     partition.store.readCount = 0;
 
@@ -82,7 +82,7 @@ class ItemPrefetchTest {
     Task expected = run.buildTask(0, 300).build();
     RunHandle handle = evictAndPin();
     ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 300);
-    prefetch.readItems(partition.store);
+    prefetch.readItems(partition.store, sizeBytes -> true);
 
     Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 300).build());
 
@@ -97,7 +97,7 @@ class ItemPrefetchTest {
     sendLargeEvents();
     RunHandle handle = evictAndPin();
     ItemPrefetch prefetch = partition.engine.createQueryPrefetch(handle, LIST_EVENTS);
-    prefetch.readItems(partition.store);
+    prefetch.readItems(partition.store, sizeBytes -> true);
     readEvents();
     if (stored) {
       partition.writeCheckpoint();
@@ -118,7 +118,7 @@ class ItemPrefetchTest {
     partition.beginCheckpoint();
     RunHandle handle = partition.engine.pinRun(run.runId());
     ItemPrefetch prefetch = partition.engine.createQueryPrefetch(handle, LIST_EVENTS);
-    prefetch.readItems(partition.store);
+    prefetch.readItems(partition.store, sizeBytes -> true);
 
     assertThat(
             prefetch
@@ -205,7 +205,7 @@ class ItemPrefetchTest {
     run.purge();
     partition.writeCheckpoint();
 
-    prefetch.readItems(partition.store);
+    prefetch.readItems(partition.store, sizeBytes -> true);
     prefetch.callWithItems(() -> partition.engine.apply(handle, PURGE));
     partition.runBackgroundWork();
 
@@ -266,7 +266,7 @@ class ItemPrefetchTest {
   private ItemPrefetch loadAndPrefetch(RunHandle handle, Command command) {
     handle.completeLoad(partition.store.get(Table.RUNS, handle.getKey()));
     ItemPrefetch prefetch = partition.engine.createCommandPrefetch(handle, command);
-    prefetch.readItems(partition.store);
+    prefetch.readItems(partition.store, sizeBytes -> true);
     return prefetch;
   }
 

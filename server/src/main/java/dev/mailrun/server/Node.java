@@ -21,6 +21,7 @@ import dev.mailrun.server.partition.IndexGauges;
 import dev.mailrun.server.partition.NodeTime;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.server.partition.ReadBudget;
 import dev.mailrun.server.rpc.AdmissionControl;
 import dev.mailrun.server.rpc.ClientService;
 import dev.mailrun.server.rpc.LoopbackNetwork;
@@ -151,7 +152,9 @@ public final class Node {
         environment.storage().prefetcher(),
         environment.storage().scanner(),
         () -> policy,
-        new NodeMetrics(environment.meterRegistry()));
+        new NodeMetrics(environment.meterRegistry()),
+        config.limits(),
+        new ReadBudget(environment.loop(), turns, config.limits().readBudgetBytes()));
   }
 
   private ClusterMember createMember(StateMachine.Factory stateMachines) {

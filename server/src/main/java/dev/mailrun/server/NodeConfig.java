@@ -16,7 +16,17 @@ public record NodeConfig(
     String clientListenAddress,
     PartitionPolicy policy,
     ReplicationSettings replication,
-    Resources resources) {
+    Resources resources,
+    NodeLimits limits) {
+  /** Creates a configuration with the limits of production. */
+  public NodeConfig(
+      MemberSettings member,
+      String clientListenAddress,
+      PartitionPolicy policy,
+      ReplicationSettings replication,
+      Resources resources) {
+    this(member, clientListenAddress, policy, replication, resources, NodeLimits.DEFAULT);
+  }
 
   /** Creates a configuration with the default policy and tuning. */
   public NodeConfig(MemberSettings member, String clientListenAddress) {

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log entry between its append and its application. It pins the runs of its commands, and loads
  * their records and then their items off the loop, while the entry is being replicated.
+ *
+ * <p>An entry never waits for the read budget, which later entries may hold. A command whose items
+ * do not fit reads them when it is applied, one command at a time.
  */
 final class AnnouncedEntry {
   final long index;
@@ -16,17 +19,24 @@ final class AnnouncedEntry {
   private final PartitionEngine engine;
   private final RunLoader loader;
   private final RunHandle[] runs;
-  private final @Nullable ItemPrefetch[] itemPrefetches;
+  private final @Nullable ItemRead[] itemReads;
+  private final ReadBudget.Share budget;
   private boolean loaded;
   private boolean discarded;
 
-  AnnouncedEntry(long index, CommandBatch batch, PartitionEngine engine, RunLoader loader) {
+  AnnouncedEntry(
+      long index,
+      CommandBatch batch,
+      PartitionEngine engine,
+      RunLoader loader,
+      ReadBudget readBudget) {
     this.index = index;
     this.batch = batch;
     this.engine = engine;
     this.loader = loader;
     runs = new RunHandle[batch.getCommandsCount()];
-    itemPrefetches = new ItemPrefetch[runs.length];
+    itemReads = new ItemRead[runs.length];
+    budget = readBudget.getShare(ReadBudget.Purpose.COMMAND);
   }
 
   void startLoading() {
@@ -52,13 +62,30 @@ final class AnnouncedEntry {
       ItemPrefetch prefetch =
           engine.createCommandPrefetch(runs[position], batch.getCommands(position));
       if (prefetch != null) {
-        itemPrefetches[position] = prefetch;
-        loader.prefetchItems(prefetch);
+        var read = new ItemRead(prefetch, budget.createEmptyReservation());
+        itemReads[position] = read;
+        loader.prefetchItems(read);
         loaded = false;
       }
     }
     if (!loaded) {
-      loader.afterLoads(() -> loaded = true);
+      loader.afterLoads(this::onItemsLoaded);
+    }
+  }
+
+  private void onItemsLoaded() {
+    loaded = true;
+    if (discarded) {
+      releaseItems();
+    }
+  }
+
+  /** Returns the items' bytes to the budget, once the entry has been applied. */
+  void releaseItems() {
+    for (ItemRead read : itemReads) {
+      if (read != null) {
+        read.reservation.releaseBytes();
+      }
     }
   }
 
@@ -72,12 +99,16 @@ final class AnnouncedEntry {
   }
 
   @Nullable ItemPrefetch getItemPrefetch(int position) {
-    return itemPrefetches[position];
+    ItemRead read = itemReads[position];
+    return read == null ? null : read.prefetch;
   }
 
   /** Unpins the runs of an entry that will not be applied. */
   void discard() {
     discarded = true;
+    if (loaded) {
+      releaseItems();
+    }
     for (RunHandle run : runs) {
       run.unpin();
     }

@@ -1,11 +1,12 @@
 package dev.mailrun.server.partition;
 
+import static dev.mailrun.server.partition.SlotPositions.NEVER;
+
 import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.server.partition.DueIndexScan.SlotPosition;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  * store, so the due time of a new entry counts once the checkpoint that holds it has been stored.
  *
  * <p>A storm is a large number of entries with one due time. A queue can leave storms to a second
- * queue, so that its other entries do not wait behind them.
+ * queue, so that its other entries do not wait behind them. The second queue finds them again by
+ * scanning the index from that due time. A retry is stored under an earlier time than it has in the
+ * heap, so such a scan would miss it: it never leaves the heap except by being yielded.
  */
 public final class DueQueue {
-  private static final int HEAP_CAPACITY = 4_096;
-  private static final int SCAN_ENTRIES = 2_048;
+
   private static final long LOOKAHEAD_MILLIS = 1_000;
 
   /**
@@ -32,12 +34,8 @@ public final class DueQueue {
    */
   private static final long RETENTION_EXTRA_LOOKAHEAD_MILLIS = 5_000;
 
-  /** More than one scan reads, and less than the heap holds. */
-  static final int MIN_STORM_ENTRIES = 2_500;
-
-  private static final long NEVER = Long.MAX_VALUE;
-
-  private record DueRun(long dueTime, long order, String runId) implements Comparable<DueRun> {
+  private record DueRun(long dueTime, long order, String runId, boolean isRetry)
+      implements Comparable<DueRun> {
     @Override
     public int compareTo(DueRun other) {
       int comparison = Long.compare(dueTime, other.dueTime);
@@ -52,14 +50,16 @@ public final class DueQueue {
   private final PriorityQueue<DueRun> heap = new PriorityQueue<>();
   private long nextOrder;
 
-  // Indexed by slot offset: the earliest entry outside the heap, by where the entry is.
-  private final long[] dirtyDueTimes;
-  private final long[] checkpointDueTimes;
-  private final long[] storedDueTimes;
-  private final byte[] @Nullable [] resumeKeys;
-  private long earliestStoredDueTime;
-  private boolean hasDirtyEntries;
-  private boolean hasCheckpointEntries;
+  private final int heapCapacity;
+
+  // The earliest entries outside the heap, by where they are.
+  private final SlotPositions dirty;
+  private final SlotPositions inCheckpoint;
+  private final SlotPositions stored;
+
+  /** Whether the first scan, which covers every slot, has yet to start. */
+  private boolean needsFullScan = true;
+
   private boolean scanInFlight;
 
   /** Later entries are not this queue's. Only a storm queue has such a limit. */
@@ -76,18 +76,16 @@ public final class DueQueue {
     this.table = table;
     this.workflow = workflow;
     this.slots = leadership.getReplica().getSlots();
-    storedDueTimes = new long[slots.size()];
-    resumeKeys = new byte[slots.size()][];
-    dirtyDueTimes = new long[slots.size()];
-    Arrays.fill(dirtyDueTimes, NEVER);
-    checkpointDueTimes = dirtyDueTimes.clone();
+    heapCapacity = leadership.getContext().limits().queueCapacity();
+    dirty = new SlotPositions(slots);
+    inCheckpoint = new SlotPositions(slots);
+    stored = new SlotPositions(slots);
   }
 
   /** Returns a new queue, which yields this queue's storms in its place from now on. */
   DueQueue createStormQueue() {
     var queue = new DueQueue(leadership, table, workflow);
-    Arrays.fill(queue.storedDueTimes, NEVER);
-    queue.earliestStoredDueTime = NEVER;
+    queue.needsFullScan = false;
     queue.lastDueTime = -1;
     stormQueue = queue;
     return queue;
@@ -97,16 +95,14 @@ public final class DueQueue {
   public void add(int slot, String runId, long dueTime) {
     if (stormQueue != null && dueTime == stormDueTime) {
       stormQueue.add(slot, runId, dueTime);
-    } else if (heap.size() < HEAP_CAPACITY && dueTime <= leadership.getTime() + LOOKAHEAD_MILLIS) {
-      heap.add(new DueRun(dueTime, nextOrder++, runId));
+    } else if (heap.size() < heapCapacity && dueTime <= leadership.getTime() + LOOKAHEAD_MILLIS) {
+      heap.add(new DueRun(dueTime, nextOrder++, runId, false));
       leadership.getContext().turns().requestTurn();
     } else {
-      int offset = slot - slots.firstSlot();
-      dirtyDueTimes[offset] = Math.min(dirtyDueTimes[offset], dueTime);
-      if (!hasDirtyEntries) {
-        hasDirtyEntries = true;
+      if (dirty.isEmpty()) {
         leadership.getContext().turns().requestTurn();
       }
+      dirty.lowerPosition(slot, dueTime, null);
     }
   }
 
@@ -115,7 +111,7 @@ public final class DueQueue {
    * stays in memory, where it takes the space that it had before.
    */
   public void retry(String runId, long retryTime) {
-    heap.add(new DueRun(retryTime, nextOrder++, runId));
+    heap.add(new DueRun(retryTime, nextOrder++, runId, true));
     leadership.getContext().turns().requestTurn();
   }
 
@@ -140,17 +136,23 @@ public final class DueQueue {
 
   /** Returns whether every entry that was stored has been yielded. */
   public boolean isExhausted() {
-    return heap.isEmpty() && !scanInFlight && earliestStoredDueTime == NEVER;
+    return heap.isEmpty() && !scanInFlight && !needsFullScan && stored.isEmpty();
+  }
+
+  /** Returns whether the queue has no entry, and needs no {@link #refill} until it gets one. */
+  public boolean isIdle() {
+    return isExhausted() && dirty.isEmpty() && inCheckpoint.isEmpty();
   }
 
   /** Starts a scan if one is needed, and sets the alarm. It is called once per turn. */
   public void refill(long now) {
     NodeTime time = leadership.getContext().time();
     requestCheckpointIfIdle();
+    long earliestStoredDueTime = needsFullScan ? 0 : stored.getEarliestDueTime();
     if (!scanInFlight && earliestStoredDueTime != NEVER) {
       if (earliestStoredDueTime - LOOKAHEAD_MILLIS > now) {
         time.requestTurnAt(earliestStoredDueTime - LOOKAHEAD_MILLIS);
-      } else if (heap.size() <= HEAP_CAPACITY / 2) {
+      } else if (heap.size() <= heapCapacity / 2) {
         long spanMillis =
             LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
         startScan(Math.min(now, NEVER - 1 - spanMillis) + spanMillis);
@@ -168,52 +170,73 @@ public final class DueQueue {
 
   /** An entry can be added while the partition has no dirty state to cause a checkpoint. */
   private void requestCheckpointIfIdle() {
-    if (hasDirtyEntries && leadership.getEngine().getDirtyBytes() == 0) {
+    if (!dirty.isEmpty() && leadership.getEngine().getDirtyBytes() == 0) {
       leadership.getReplica().requestCheckpoint();
     }
   }
 
   private void startScan(long horizon) {
-    List<SlotPosition> starts = new ArrayList<>();
-    earliestStoredDueTime = NEVER;
-    for (int offset = 0; offset < storedDueTimes.length; offset++) {
-      long dueTime = storedDueTimes[offset];
-      if (dueTime <= horizon) {
-        starts.add(new SlotPosition(slots.firstSlot() + offset, dueTime, resumeKeys[offset]));
-        storedDueTimes[offset] = NEVER;
-        resumeKeys[offset] = null;
-      } else {
-        earliestStoredDueTime = Math.min(earliestStoredDueTime, dueTime);
-      }
+    List<SlotPosition> starts = stored.removeUpTo(horizon);
+    if (needsFullScan) {
+      needsFullScan = false;
+      starts = listSlotStarts();
     }
     scanInFlight = true;
     var scan =
         new DueIndexScan(
-            table, workflow, starts, Math.min(horizon, lastDueTime), stormDueTime, SCAN_ENTRIES);
+            table,
+            workflow,
+            starts,
+            Math.min(horizon, lastDueTime),
+            stormDueTime,
+            heapCapacity / 2);
     leadership.getContext().scanStore(scan::execute, this::completeScan);
+  }
+
+  /** Returns a view, because the queues of many workflows can wait for their scans at once. */
+  private List<SlotPosition> listSlotStarts() {
+    return new AbstractList<>() {
+      @Override
+      public SlotPosition get(int offset) {
+        return new SlotPosition(slots.firstSlot() + offset, 0, null);
+      }
+
+      @Override
+      public int size() {
+        return slots.size();
+      }
+    };
   }
 
   private void completeScan(DueIndexScan scan) {
     scanInFlight = false;
     for (DueIndex.Entry entry : scan.getEntries()) {
-      heap.add(new DueRun(entry.dueTime(), nextOrder++, entry.runId()));
+      heap.add(new DueRun(entry.dueTime(), nextOrder++, entry.runId(), false));
     }
     for (SlotPosition remainder : scan.getRemainders()) {
-      lowerStoredDueTime(
-          remainder.slot() - slots.firstSlot(), remainder.dueTime(), remainder.key());
+      if (remainder.dueTime() <= lastDueTime) {
+        stored.lowerPosition(remainder.slot(), remainder.dueTime(), remainder.key());
+      }
     }
-    if (stormQueue != null && heap.size() >= MIN_STORM_ENTRIES) {
+    if (stormQueue != null && heap.size() >= getMinStormSize()) {
       divertStorm(stormQueue);
     }
     leadership.getContext().turns().requestTurn();
   }
 
+  /** Returns more than one scan reads, and at most what the heap holds: 2,500 of 4,096. */
+  private int getMinStormSize() {
+    return Math.ceilDiv(heapCapacity * 625, 1_024);
+  }
+
   private void divertStorm(DueQueue target) {
-    long[] dueTimes = heap.stream().mapToLong(DueRun::dueTime).sorted().toArray();
-    for (int index = 0; index + MIN_STORM_ENTRIES <= dueTimes.length; index++) {
-      if (dueTimes[index] == dueTimes[index + MIN_STORM_ENTRIES - 1]) {
+    int minStormSize = getMinStormSize();
+    long[] dueTimes =
+        heap.stream().filter(run -> !run.isRetry()).mapToLong(DueRun::dueTime).sorted().toArray();
+    for (int index = 0; index + minStormSize <= dueTimes.length; index++) {
+      if (dueTimes[index] == dueTimes[index + minStormSize - 1]) {
         stormDueTime = dueTimes[index];
-        heap.removeIf(run -> run.dueTime() == stormDueTime);
+        heap.removeIf(run -> !run.isRetry() && run.dueTime() == stormDueTime);
         target.addAllSlots(stormDueTime);
         return;
       }
@@ -223,37 +246,23 @@ public final class DueQueue {
   /** Adds every entry with {@code dueTime}. The next checkpoint makes all of them visible. */
   private void addAllSlots(long dueTime) {
     lastDueTime = Math.max(lastDueTime, dueTime);
-    Arrays.setAll(dirtyDueTimes, offset -> Math.min(dirtyDueTimes[offset], dueTime));
-    hasDirtyEntries = true;
+    for (int slot = slots.firstSlot(); slot < slots.endSlot(); slot++) {
+      dirty.lowerPosition(slot, dueTime, null);
+    }
     leadership.getReplica().requestCheckpoint();
   }
 
-  private void lowerStoredDueTime(int offset, long dueTime, byte @Nullable [] resumeKey) {
-    if (dueTime <= Math.min(storedDueTimes[offset], lastDueTime)) {
-      // Among entries with one due time, only a seek to that time is sure to find them all.
-      resumeKeys[offset] = dueTime < storedDueTimes[offset] ? resumeKey : null;
-      storedDueTimes[offset] = dueTime;
-      earliestStoredDueTime = Math.min(earliestStoredDueTime, dueTime);
-    }
+  /** Yields every entry of the index again, after the next checkpoint. */
+  void rescan() {
+    stormDueTime = -1;
+    addAllSlots(0);
   }
 
   void onCheckpointStart() {
-    if (hasDirtyEntries) {
-      System.arraycopy(dirtyDueTimes, 0, checkpointDueTimes, 0, dirtyDueTimes.length);
-      Arrays.fill(dirtyDueTimes, NEVER);
-      hasDirtyEntries = false;
-      hasCheckpointEntries = true;
-    }
+    dirty.moveAllTo(inCheckpoint);
   }
 
   void onCheckpointStored() {
-    if (hasCheckpointEntries) {
-      hasCheckpointEntries = false;
-      for (int offset = 0; offset < checkpointDueTimes.length; offset++) {
-        if (checkpointDueTimes[offset] != NEVER) {
-          lowerStoredDueTime(offset, checkpointDueTimes[offset], null);
-        }
-      }
-    }
+    inCheckpoint.moveAllTo(stored);
   }
 }

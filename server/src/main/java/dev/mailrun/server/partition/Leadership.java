@@ -72,7 +72,7 @@ public final class Leadership {
     this.term = term;
     this.startNanos = owner.getContext().loop().getNanoTime();
     this.proposer = new Proposer(owner.getContext(), replica, engine);
-    this.reader = new PartitionReader(this, owner.getQueryLimiter());
+    this.reader = new PartitionReader(this);
   }
 
   public PartitionContext getContext() {
@@ -87,7 +87,7 @@ public final class Leadership {
     return engine;
   }
 
-  public PartitionReader getReader() {
+  PartitionReader getReader() {
     return reader;
   }
 
@@ -180,16 +180,40 @@ public final class Leadership {
 
   /**
    * Runs {@code action} once the items of a task are in memory, which is at once if {@code
-   * prefetch} is null. The run must stay pinned until then, and the leadership may have ended.
+   * prefetch} is null. They are charged to the read budget until it returns. The run must stay
+   * pinned until then, and the leadership may have ended.
    */
   public void loadItems(@Nullable ItemPrefetch prefetch, Runnable action) {
     if (prefetch == null) {
       action.run();
-    } else {
-      owner.getLoader().prefetchItems(prefetch);
-      owner.getLoader().afterLoads(() -> prefetch.runWithItems(action));
-      owner.requestLoads();
+      return;
     }
+    loadItems(
+        ReadBudget.Purpose.TASK,
+        prefetch,
+        reservation -> {
+          action.run();
+          reservation.releaseBytes();
+        });
+  }
+
+  /** Runs {@code action} with the items in memory. It must release the reservation. */
+  void loadItems(
+      ReadBudget.Purpose purpose, ItemPrefetch prefetch, Consumer<ReadBudget.Reservation> action) {
+    new ItemRead.Loader(
+            getContext().readBudget().getShare(purpose), this::startRead, this::isActive)
+        .loadItems(prefetch, action);
+  }
+
+  private void startRead(ItemRead read, Runnable callback) {
+    owner.getLoader().prefetchItems(read);
+    owner.getLoader().afterLoads(callback);
+    owner.requestLoads();
+  }
+
+  /** Returns false while tasks wait for the read budget. A turn follows when that ends. */
+  public boolean canLoadTask() {
+    return !getContext().readBudget().getShare(ReadBudget.Purpose.TASK).hasWaiters();
   }
 
   Proposer getProposer() {

@@ -42,10 +42,15 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
 
   @Override
   public void reload(ByteString metadata) {
-    announced.clear();
+    discardAnnouncedEntries();
     engine =
         new PartitionEngine(
-            replica.getSlots(), metadata, owner.getContext().store(), cacheBytes, this);
+            replica.getSlots(),
+            metadata,
+            owner.getContext().store(),
+            cacheBytes,
+            owner.getContext().limits().inline(),
+            this);
   }
 
   public Replica getReplica() {
@@ -80,7 +85,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     } else {
       owner.countProposedCommands(batch.getCommandsCount());
     }
-    var entry = new AnnouncedEntry(index, batch, engine, loader);
+    var entry = new AnnouncedEntry(index, batch, engine, loader, owner.getContext().readBudget());
     entry.startLoading();
     announced.add(entry);
     owner.requestLoads();
@@ -108,6 +113,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
           "The leader of term " + leadership.getTerm() + " applies an entry of term " + term);
     }
     applyCommands(entry);
+    entry.releaseItems();
     return true;
   }
 
@@ -206,6 +212,12 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   @Override
   public void close() {
     closed = true;
+    discardAnnouncedEntries();
     owner.remove(this);
+  }
+
+  private void discardAnnouncedEntries() {
+    announced.forEach(AnnouncedEntry::discard);
+    announced.clear();
   }
 }

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.NodeMetrics;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.EventLoop;
@@ -26,12 +27,53 @@ public record PartitionContext(
     Executor prefetchExecutor,
     Executor scanExecutor,
     Supplier<PartitionPolicy> policy,
-    NodeMetrics metrics) {
+    NodeMetrics metrics,
+    NodeLimits limits,
+    ReadBudget readBudget) {
   /** How many tasks {@code prefetchExecutor} may get at once. */
   public static final int PREFETCH_THREADS = 4;
 
-  /** Runs {@code scan} on a snapshot off the loop, then {@code callback} on it. */
+  /** Covers the 2,048 entries that a scan of a due index returns, with typical run IDs. */
+  private static final int INDEX_SCAN_BYTES = 256 << 10;
+
+  /**
+   * Runs {@code scan} on a snapshot off the loop, then {@code callback} on it. The scan's result
+   * holds a bounded number of index entries, and no payloads.
+   */
   public <T> void scanStore(Function<KeyValueReader, T> scan, Consumer<T> callback) {
+    scanStore(ReadBudget.Purpose.INDEX_SCAN, INDEX_SCAN_BYTES, scan, callback);
+  }
+
+  /** Runs a scan that limits its own result to {@code sizeBytes}, once those are reserved. */
+  <T> void scanStore(
+      ReadBudget.Purpose purpose,
+      long sizeBytes,
+      Function<KeyValueReader, T> scan,
+      Consumer<T> callback) {
+    readBudget
+        .getShare(purpose)
+        .reserveBytes(
+            sizeBytes,
+            reservation ->
+                executeScan(
+                    scan,
+                    result -> {
+                      callback.accept(result);
+                      reservation.releaseBytes();
+                    }));
+  }
+
+  /** Executes {@code read} without delaying the reads that commands wait for. */
+  void scanItems(ItemRead read, Runnable callback) {
+    executeScan(
+        snapshot -> {
+          read.readItems(snapshot);
+          return read;
+        },
+        _ -> callback.run());
+  }
+
+  private <T> void executeScan(Function<KeyValueReader, T> scan, Consumer<T> callback) {
     scanExecutor.execute(
         () -> {
           try (StateStore.Snapshot snapshot = store.openSnapshot()) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Partitions implements StateMachine.Factory {
   private final PartitionContext context;
   private final RunLoader loader;
-  private final QueryLimiter queryLimiter = new QueryLimiter();
+
   private final Pacer pacer;
   private final long cacheBytes;
   private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
@@ -41,6 +41,12 @@ public final class Partitions implements StateMachine.Factory {
             "mailrun.pacer.storm.quota",
             "Timeouts of a storm per turn",
             pacer.getSpareCapacity()::getQuota);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.read.reserved.bytes",
+            "Heap reserved for store reads",
+            context.readBudget()::getReservedBytes);
     this.cacheBytes = cacheBytes;
   }
 
@@ -116,10 +122,6 @@ public final class Partitions implements StateMachine.Factory {
 
   Pacer getPacer() {
     return pacer;
-  }
-
-  QueryLimiter getQueryLimiter() {
-    return queryLimiter;
   }
 
   RunLoader getLoader() {

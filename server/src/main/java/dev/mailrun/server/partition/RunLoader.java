@@ -1,6 +1,5 @@
 package dev.mailrun.server.partition;
 
-import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ final class RunLoader {
 
   private final PartitionContext context;
   private List<RunHandle> runs = new ArrayList<>();
-  private List<ItemPrefetch> itemPrefetches = new ArrayList<>();
+  private List<ItemRead> itemReads = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private @Nullable Batch currentBatch;
 
@@ -34,9 +33,9 @@ final class RunLoader {
     }
   }
 
-  /** Starts to read the items of {@code prefetch}. The caller then calls {@link #afterLoads}. */
-  void prefetchItems(ItemPrefetch prefetch) {
-    itemPrefetches.add(prefetch);
+  /** Starts {@code read}. The caller then calls {@link #afterLoads}. */
+  void prefetchItems(ItemRead read) {
+    itemReads.add(read);
   }
 
   /** Runs {@code callback} once every run and item that was prefetched so far is loaded. */
@@ -57,9 +56,9 @@ final class RunLoader {
     if (!hasQueuedWork()) {
       return;
     }
-    var batch = new Batch(runs, itemPrefetches, callbacks);
+    var batch = new Batch(runs, itemReads, callbacks);
     runs = new ArrayList<>();
-    itemPrefetches = new ArrayList<>();
+    itemReads = new ArrayList<>();
     callbacks = new ArrayList<>();
     currentBatch = batch;
     batch.start();
@@ -67,13 +66,13 @@ final class RunLoader {
 
   private final class Batch {
     private final List<RunHandle> batchRuns;
-    private final List<ItemPrefetch> batchPrefetches;
+    private final List<ItemRead> batchReads;
     private final List<Runnable> batchCallbacks;
     private int openPartCount;
 
-    Batch(List<RunHandle> runs, List<ItemPrefetch> prefetches, List<Runnable> callbacks) {
+    Batch(List<RunHandle> runs, List<ItemRead> reads, List<Runnable> callbacks) {
       batchRuns = runs;
-      batchPrefetches = prefetches;
+      batchReads = reads;
       batchCallbacks = callbacks;
     }
 
@@ -84,11 +83,11 @@ final class RunLoader {
       for (int part = 0; part < partCount; part++) {
         readPart(
             batchRuns.subList(part * size / partCount, (part + 1) * size / partCount),
-            part == 0 ? batchPrefetches : List.of());
+            part == 0 ? batchReads : List.of());
       }
     }
 
-    private void readPart(List<RunHandle> partRuns, List<ItemPrefetch> prefetches) {
+    private void readPart(List<RunHandle> partRuns, List<ItemRead> reads) {
       List<byte[]> keys = new ArrayList<>(partRuns.size());
       for (RunHandle run : partRuns) {
         keys.add(run.getKey());
@@ -98,7 +97,7 @@ final class RunLoader {
           .execute(
               () -> {
                 List<byte @Nullable []> values = context.store().getAll(Table.RUNS, keys);
-                prefetches.forEach(prefetch -> prefetch.readItems(context.store()));
+                reads.forEach(read -> read.readItems(context.store()));
                 context.loop().execute(() -> completePart(partRuns, values));
               });
     }

@@ -2,6 +2,7 @@ package dev.mailrun.server.rpc;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.EventLoop;
@@ -14,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionControl {
   private static final long MAX_COMMAND_BYTES = 32 << 20;
-  private static final int MAX_READS = 4_096;
-  private static final int MAX_WAITING_READS = 65_536;
 
+  private final NodeLimits limits;
   private final CommandLimit commandLimit;
   private int commandCount;
   private long commandBytes;
@@ -25,11 +25,22 @@ public final class AdmissionControl {
 
   public AdmissionControl(PartitionContext context) {
     EventLoop loop = context.loop();
-    commandLimit = new CommandLimit(loop.getNanoTime());
+    limits = context.limits();
+    commandLimit = new CommandLimit(limits.maxCommandCount(), loop.getNanoTime());
     context.turns().addStage(Phase.SEND, () -> commandLimit.recordTurn(loop.getNanoTime()));
     context
         .metrics()
         .addGauge("mailrun.admission.limit", "Commands admitted at once", commandLimit::getLimit);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.requests.admitted",
+            "Unanswered commands and queries, without long polls",
+            () -> commandCount + readCount);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.long.polls", "Queries that wait for a run to close", () -> waitingReadCount);
   }
 
   /**
@@ -57,7 +68,9 @@ public final class AdmissionControl {
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */
   boolean admitRead(boolean waitsForClose) {
-    if (waitsForClose ? waitingReadCount >= MAX_WAITING_READS : readCount >= MAX_READS) {
+    if (waitsForClose
+        ? waitingReadCount >= limits.maxLongPollCount()
+        : readCount >= limits.maxQueryCount()) {
       return false;
     }
     countRead(waitsForClose, 1);

@@ -16,16 +16,24 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.partition.QueryCaller;
+import dev.mailrun.server.partition.QueryExecution;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The node's end of one client or worker connection. Its output leaves as one frame per turn. */
-final class ClientSession implements ConnectionHandler, WorkerSession.Link {
+final class ClientSession implements ConnectionHandler, WorkerSession.Link, QueryCaller {
   private final ClientService service;
   private final Dispatcher dispatcher;
+  private final Map<Long, QueryExecution> queriesByRequestId = new LinkedHashMap<>();
+  private final Set<Runnable> writableListeners = new LinkedHashSet<>();
   private @Nullable Connection connection;
   private @Nullable WorkerSession worker;
   private Set<Right> rights = Set.of();
@@ -94,6 +102,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
     for (Request request : frame.getRequestsList()) {
       service.getRequestHandler().handle(this, request);
     }
+
     if (attached != null) {
       frame.getReleasedTasksList().forEach(token -> dispatcher.release(attached, token));
       if (frame.getCredits() != 0) {
@@ -157,11 +166,44 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
       if (worker != null) {
         dispatcher.detach(worker);
       }
+      List.copyOf(queriesByRequestId.values()).forEach(QueryExecution::cancel);
+      notifyWritableListeners();
     }
   }
 
-  boolean isWritable() {
+  /** Starts {@code query}, which is cancelled if the session closes before {@link #endQuery}. */
+  void startQuery(long requestId, QueryExecution query) {
+    queriesByRequestId.put(requestId, query);
+    query.start();
+  }
+
+  void endQuery(long requestId) {
+    queriesByRequestId.remove(requestId);
+  }
+
+  @Override
+  public boolean isWritable() {
     return !closed && Objects.requireNonNull(connection).isWritable();
+  }
+
+  @Override
+  public void addWritableListener(Runnable listener) {
+    if (closed || isWritable()) {
+      listener.run();
+    } else {
+      writableListeners.add(listener);
+    }
+  }
+
+  @Override
+  public void removeWritableListener(Runnable listener) {
+    writableListeners.remove(listener);
+  }
+
+  private void notifyWritableListeners() {
+    List<Runnable> listeners = List.copyOf(writableListeners);
+    writableListeners.clear();
+    listeners.forEach(Runnable::run);
   }
 
   void respond(Response response) {
@@ -219,6 +261,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link {
   @Override
   public void onWritable(Connection connection) {
     connection.setReading(true);
+    notifyWritableListeners();
     service.requestTurn();
   }
 

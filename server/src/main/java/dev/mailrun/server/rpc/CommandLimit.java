@@ -16,8 +16,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * journal/pacing-and-admission.md.
  */
 final class CommandLimit {
-  static final int MAX_LIMIT = 4_096;
-  static final int MIN_LIMIT = 256;
+  private static final int MAX_SHRINK_FACTOR = 16;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
   private static final long SATURATED_TURN_NANOS = MILLISECONDS.toNanos(6);
   private static final Policy HEAVY = new Policy(3, MILLISECONDS.toNanos(50));
@@ -26,7 +25,8 @@ final class CommandLimit {
   /** After how many periods with refusals the limit shrinks, and down to which mean latency. */
   private record Policy(int toleratedPeriodCount, long targetLatencyNanos) {}
 
-  private int limit = MAX_LIMIT;
+  private final int maxLimit;
+  private int limit;
   private long periodStartNanos;
   private int overloadedPeriodCount;
   private int refusalCount;
@@ -34,7 +34,9 @@ final class CommandLimit {
   private int answerCount;
   private long latencySumNanos;
 
-  CommandLimit(long nowNanos) {
+  CommandLimit(int maxLimit, long nowNanos) {
+    this.maxLimit = maxLimit;
+    limit = maxLimit;
     periodStartNanos = nowNanos;
   }
 
@@ -55,7 +57,9 @@ final class CommandLimit {
     turnCount++;
     long elapsedNanos = nowNanos - periodStartNanos;
     if (elapsedNanos >= PERIOD_NANOS) {
-      limit = Math.clamp(computeLimit(elapsedNanos), MIN_LIMIT, MAX_LIMIT);
+      limit =
+          Math.clamp(
+              computeLimit(elapsedNanos), Math.ceilDiv(maxLimit, MAX_SHRINK_FACTOR), maxLimit);
       periodStartNanos = nowNanos;
       refusalCount = 0;
       turnCount = 0;
@@ -74,6 +78,6 @@ final class CommandLimit {
     boolean isLasting = overloadedPeriodCount > policy.toleratedPeriodCount();
     boolean isSlow = latencySumNanos > answerCount * policy.targetLatencyNanos();
     boolean isSaturated = elapsedNanos > turnCount * SATURATED_TURN_NANOS;
-    return isLasting && isSlow && isSaturated ? limit * 4 / 5 : limit * 9 / 8;
+    return isLasting && isSlow && isSaturated ? limit * 4 / 5 : Math.max(limit + 1, limit * 9 / 8);
   }
 }

@@ -4,6 +4,7 @@ import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -16,7 +17,9 @@ import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.Partition;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.server.partition.QueryExecution;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ public final class RequestHandler {
   private final Partitions partitions;
   private final Dispatcher dispatcher;
   private final AdmissionControl admission;
+  private final OutcomeLimiter outcomeLimiter;
   private final LongSupplier mapVersion;
 
   public RequestHandler(
@@ -42,6 +46,7 @@ public final class RequestHandler {
     this.partitions = partitions;
     this.dispatcher = dispatcher;
     this.admission = admission;
+    this.outcomeLimiter = new OutcomeLimiter(partitions);
     this.mapVersion = mapVersion;
   }
 
@@ -123,7 +128,17 @@ public final class RequestHandler {
       dispatcher.release(worker, request.getTaskToken());
       return refusal;
     }
-    dispatcher.submit(worker, request, result -> respond(session, request, result));
+    outcomeLimiter.admitCommand(
+        session,
+        request.getCommand(),
+        onAnswered ->
+            dispatcher.submit(
+                worker,
+                request,
+                result -> {
+                  respond(session, request, result);
+                  onAnswered.run();
+                }));
     return null;
   }
 
@@ -149,24 +164,23 @@ public final class RequestHandler {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
     boolean waitsForClose = query.getDescribe().getWaitMs() > 0;
-    if (!session.isWritable() || !admission.admitRead(waitsForClose)) {
+    if (!admission.admitRead(waitsForClose)) {
       return NodeResults.OVERLOADED;
     }
-    leadership
-        .getReader()
-        .read(
-            query,
-            result -> {
-              admission.releaseRead(waitsForClose);
-              if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
-                respond(session, request, NodeResults.NOT_LEADER);
-              } else if (!session.isWritable()) {
-                respond(session, request, NodeResults.OVERLOADED);
-              } else {
-                session.respond(
-                    Response.newBuilder().setId(request.getId()).setQueryResult(result).build());
-              }
-            });
+    Consumer<QueryResult> onResult =
+        result -> {
+          session.endQuery(request.getId());
+          admission.releaseRead(waitsForClose);
+          if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
+            respond(session, request, NodeResults.NOT_LEADER);
+          } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
+            respond(session, request, NodeResults.OVERLOADED);
+          } else {
+            session.respond(
+                Response.newBuilder().setId(request.getId()).setQueryResult(result).build());
+          }
+        };
+    session.startQuery(request.getId(), new QueryExecution(leadership, query, session, onResult));
     return null;
   }
 

@@ -17,6 +17,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
+import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.NodeMetrics;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.storage.MemoryStateStore;
@@ -31,10 +32,27 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** The leader of one partition on virtual time, over a log whose commits the test can delay. */
 public final class LeaderHarness implements Replica {
+  public static final int READ_BUDGET_BYTES = 64 << 20;
+
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
   private static final long CHECKPOINT_PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
   private record LogEntry(long index, ByteString data, long commitNanos) {}
+
+  private static final class WritableCaller implements QueryCaller {
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void addWritableListener(Runnable listener) {
+      throw new AssertionError("A query waits although its caller is writable");
+    }
+
+    @Override
+    public void removeWritableListener(Runnable listener) {}
+  }
 
   public final ManualEventLoop loop = new ManualEventLoop();
   public final Dispatcher dispatcher;
@@ -45,6 +63,7 @@ public final class LeaderHarness implements Replica {
   public final Partitions partitions;
   private final StateMachine machine;
   Executor scanExecutor = loop;
+  boolean refusesProposals;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
   private long checkpointDelayNanos = MILLISECONDS.toNanos(20);
   private long possibleLagMillis;
@@ -64,7 +83,9 @@ public final class LeaderHarness implements Replica {
                 loop,
                 task -> scanExecutor.execute(task),
                 () -> PartitionEngine.DEFAULT_POLICY,
-                metrics),
+                metrics,
+                NodeLimits.DEFAULT,
+                new ReadBudget(loop, turns, READ_BUDGET_BYTES)),
             1 << 16);
     dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
@@ -112,7 +133,7 @@ public final class LeaderHarness implements Replica {
 
   AtomicReference<QueryResult> read(Query query) {
     var result = new AtomicReference<QueryResult>();
-    getLeadership().getReader().read(query, result::set);
+    new QueryExecution(getLeadership(), query, new WritableCaller(), result::set).start();
     return result;
   }
 
@@ -129,6 +150,9 @@ public final class LeaderHarness implements Replica {
 
   @Override
   public long propose(ByteString data) {
+    if (refusesProposals) {
+      return 0;
+    }
     var entry = new LogEntry(++lastIndex, data, loop.getNanoTime() + commitDelayNanos);
     unapplied.add(entry);
     loop.execute(() -> machine.onAppend(entry.index(), term, data));

@@ -1,15 +1,17 @@
 package dev.mailrun.server.partition;
 
-import static dev.mailrun.server.partition.QueryLimiter.MAX_RUNNING_QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.GetEvent;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.Task;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** The scan thread must not load results without bound while the event loop is busy. */
 class PartitionReaderTest {
-  private static final int QUERY_COUNT = 3 * MAX_RUNNING_QUERIES;
+  private static final int QUERY_COUNT = 48;
   private static final ByteString PAYLOAD = ByteString.copyFrom(new byte[Limits.MAX_PAYLOAD_BYTES]);
 
   private final LeaderHarness harness = new LeaderHarness();
@@ -50,6 +52,36 @@ class PartitionReaderTest {
     assertThat(readWithBusyLoop(query.build())).allMatch(result -> result.getRunsCount() == 1);
   }
 
+  @Test
+  void historyPageWithoutPayloadsIsLimitedByTheBytesThatItLoads() {
+    var worker = new TestWorker(harness, "build", 1);
+    Task task = worker.takeTasksAfter(100).getFirst();
+    var entry = HistoryEntry.newBuilder();
+    entry.getStepBuilder().setName("step").getResultBuilder().setData(PAYLOAD);
+    for (int position = 0; position < 20; position++) {
+      Command.Builder commit = Command.newBuilder().setRunId("run");
+      commit
+          .getCommitBuilder()
+          .setInstanceId(task.getInstanceId())
+          .setPosition(position)
+          .addEntries(entry);
+      harness.submit(commit.build());
+    }
+    harness.advanceMillis(1_000);
+
+    var result =
+        harness.read(
+            Query.newBuilder()
+                .setRunId("run")
+                .setReadHistory(ReadHistory.getDefaultInstance())
+                .build());
+    harness.advanceMillis(50);
+
+    assertThat(result.get().getRun().getHistoryLength()).isEqualTo(20);
+    assertThat(result.get().getHistoryCount()).isEqualTo(4);
+    assertThat(result.get().getHasMore()).isTrue();
+  }
+
   /** Lets the scan thread do all that it can while the loop stands still, and then the loop. */
   private List<QueryResult> readWithBusyLoop(Query query) {
     Queue<Runnable> scans = new ArrayDeque<>();
@@ -58,14 +90,13 @@ class PartitionReaderTest {
         Stream.generate(() -> harness.read(query)).limit(QUERY_COUNT).toList();
     harness.advanceMillis(50);
 
-    int scanCount = 0;
-    for (; !scans.isEmpty(); scanCount++) {
-      scans.remove().run();
-    }
-    assertThat(scanCount).isEqualTo(MAX_RUNNING_QUERIES);
+    scans.forEach(Runnable::run);
+    ReadBudget budget = harness.partitions.getContext().readBudget();
+    assertThat(budget.getReservedBytes()).isBetween(8L << 20, LeaderHarness.READ_BUDGET_BYTES / 4L);
 
     harness.scanExecutor = harness.loop;
     harness.advanceMillis(50);
+    assertThat(budget.getReservedBytes()).isZero();
     return results.stream().map(AtomicReference::get).toList();
   }
 }

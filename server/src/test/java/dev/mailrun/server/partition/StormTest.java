@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
@@ -110,6 +111,21 @@ class StormTest {
     harness.reelect();
 
     assertThat(worker.takeTasksAfter(10_000)).hasSize(STORM_SIZE);
+  }
+
+  /** The refused timeouts are retried about 1,100 ms after their deadline. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_100, 1_102, 1_104, 1_106})
+  void refusedTimeoutsAreRetriedAtTheDeadlineOfAStorm(long leadMillis) {
+    worker.openWaits(3_000, deadline);
+    openWaits("earlier-", 50, deadline - leadMillis);
+    harness.advanceMillis(deadline - leadMillis - harness.getTime() - 1);
+    harness.scanExecutor = scan -> harness.loop.schedule(MILLISECONDS.toNanos(475), scan);
+    harness.refusesProposals = true;
+    harness.advanceMillis(1_200);
+    harness.refusesProposals = false;
+
+    assertThat(worker.takeTasksAfter(20_000).size()).isEqualTo(3_050);
   }
 
   private void openWaits(String prefix, int runCount, long waitDeadline) {

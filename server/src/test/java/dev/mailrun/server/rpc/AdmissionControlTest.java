@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class AdmissionControlTest {
 
   @Test
   void delayedRunsAndCommandsShareOneLimit() {
-    int delayedRunCount = CommandLimit.MAX_LIMIT - 1;
+    int delayedRunCount = NodeLimits.DEFAULT.maxCommandCount() - 1;
 
     assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
     assertThat(admission.admitCommand(send, delayedRunCount))

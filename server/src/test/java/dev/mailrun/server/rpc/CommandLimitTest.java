@@ -11,7 +11,10 @@ class CommandLimitTest {
   private static final int SHORT_TURN_MILLIS = 3;
   private static final int HEAVY_REFUSAL_COUNT = 3;
 
-  private final CommandLimit limit = new CommandLimit(0);
+  private static final int MAX_LIMIT = 4_096;
+  private static final int MIN_LIMIT = 256;
+
+  private final CommandLimit limit = new CommandLimit(MAX_LIMIT, 0);
   private long nowMillis;
 
   @Test
@@ -21,13 +24,13 @@ class CommandLimitTest {
     assertThat(limit.getLimit()).isBetween(640, 920);
 
     runTurns(400, LONG_TURN_MILLIS, 0, () -> 10);
-    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+    assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
   }
 
   @Test
   void mildOverloadShrinksTheLimitLaterAndLess() {
     runTurns(2_000, LONG_TURN_MILLIS, 1, () -> limit.getLimit() / 16);
-    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+    assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
 
     runTurns(3_000, LONG_TURN_MILLIS, 1, () -> limit.getLimit() / 16);
     assertThat(limit.getLimit()).isBetween(1_280, 1_840);
@@ -39,28 +42,28 @@ class CommandLimitTest {
 
     runTurns(1_000, LONG_TURN_MILLIS, 1, () -> 60);
 
-    assertThat(limit.getLimit()).isGreaterThan(3 * CommandLimit.MIN_LIMIT);
+    assertThat(limit.getLimit()).isGreaterThan(3 * MIN_LIMIT);
   }
 
   @Test
   void shortBurstKeepsTheLimit() {
     runTurns(300, LONG_TURN_MILLIS, HEAVY_REFUSAL_COUNT, () -> 300);
 
-    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+    assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
   }
 
   @Test
   void slowDiskKeepsTheLimit() {
     runTurns(3_000, SHORT_TURN_MILLIS, HEAVY_REFUSAL_COUNT, () -> 500);
 
-    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MAX_LIMIT);
+    assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
   }
 
   @Test
   void latencyThatNoLimitCuresLeavesTheMinimum() {
     runTurns(5_000, LONG_TURN_MILLIS, HEAVY_REFUSAL_COUNT, () -> 500);
 
-    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MIN_LIMIT);
+    assertThat(limit.getLimit()).isEqualTo(MIN_LIMIT);
   }
 
   private void runTurns(
