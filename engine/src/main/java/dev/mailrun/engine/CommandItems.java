@@ -71,6 +71,14 @@ final class CommandItems {
 
   private static @Nullable ItemPrefetch createWaitPrefetch(RunHandle handle, WaitEntry wait) {
     Run run = handle.getRun();
+    if (run != null && LastReads.hasEventsToUpdate(run) && run.mailbox.hasSpilled()) {
+      return createLongRunPrefetch(
+          handle,
+          copy -> {
+            readWaitItems(copy.mailbox, wait);
+            LastReads.beginWait(copy, wait);
+          });
+    }
     // Each wait moves the head of a queue, so the last encoding would lead to events already read.
     return run != null && run.record.getUnreadCount() > 0 && run.hasExternalItems()
         ? new ItemPrefetch(handle, run.encode(), copy -> readWaitItems(copy.mailbox, wait))
@@ -84,7 +92,7 @@ final class CommandItems {
       NameQueue queue = mailbox.getQueue(send.getName());
       sequence = queue.getUnreadCount() == 0 ? 0 : queue.getTailSequence();
     }
-    if (hasEvent(mailbox, sequence)) {
+    if (mailbox.hasEvent(sequence)) {
       mailbox.getEvent(sequence);
     }
   }
@@ -101,7 +109,7 @@ final class CommandItems {
     for (NameQueue queue : queues) {
       long eventCount = Math.min(maxEventCount, queue.getUnreadCount());
       long sequence = queue.getHeadSequence();
-      for (; eventCount > 0 && remainingBytes > 0 && hasEvent(mailbox, sequence); eventCount--) {
+      for (; eventCount > 0 && remainingBytes > 0 && mailbox.hasEvent(sequence); eventCount--) {
         StoredEvent event = mailbox.getEvent(sequence);
         remainingBytes -=
             mailbox.toMailboxEvent(sequence, event, true).getPayload().getData().size();
@@ -117,16 +125,12 @@ final class CommandItems {
     long endSequence = sequence + Limits.MAX_OUTCOME_EVENTS;
     long remainingBytes = Limits.PAGE_BYTES;
     for (;
-        sequence < endSequence && remainingBytes > 0 && hasEvent(mailbox, sequence);
+        sequence < endSequence && remainingBytes > 0 && mailbox.hasEvent(sequence);
         sequence++) {
       StoredEvent event = mailbox.getEvent(sequence);
       boolean isUnread = event.getState() == EVENT_STATE_UNREAD;
       remainingBytes -=
           mailbox.toMailboxEvent(sequence, event, isUnread).getPayload().getData().size();
     }
-  }
-
-  private static boolean hasEvent(Mailbox mailbox, long sequence) {
-    return sequence > 0 && sequence <= mailbox.getEventCount();
   }
 }

@@ -1,5 +1,8 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.protocol.CommitTask;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Command;
 
 /**
@@ -11,10 +14,26 @@ public final class CommandVersions {
 
   public static int getRequiredVersion(Command command) {
     return switch (command.getKindCase()) {
-      case START, SEND, CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER -> 1;
-      case COMMIT, FAIL_TASK -> 1;
+      case START -> command.getStart().getInstanceId() == 0 ? 1 : 2;
+      case SEND -> getRequiredVersion(command.getSend());
+      case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER -> 1;
+      case COMMIT -> hasDecodeFailure(command.getCommit()) ? 2 : 1;
+      case FAIL_TASK -> 1;
       case EXPIRE, PURGE, COMPLETE_DELIVERY, RESTORE -> 1;
       default -> 2;
     };
+  }
+
+  private static int getRequiredVersion(SendEvent send) {
+    return send.hasTargetGeneration() || send.getStart().getInstanceId() != 0 ? 2 : 1;
+  }
+
+  private static boolean hasDecodeFailure(CommitTask commit) {
+    for (int index = 0; index < commit.getEntriesCount(); index++) {
+      if (commit.getEntries(index).getMarker().getKind() == MARKER_KIND_DECODE_FAILURE) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -48,14 +48,14 @@ final class DeadLetterListing {
 
   /** Returns the sequence at which the page became full, or 0 at the end of the mailbox. */
   private long addDeadLetters(Run run, long startSequence) {
-    long sequence = Math.max(startSequence, run.record.getReadPrefixLength() + 1);
+    long sequence = Math.max(startSequence, DeadLetters.getFirstSequence(run));
     for (; sequence <= run.mailbox.getEventCount(); sequence++) {
       if (page.getDeadLettersCount() == pageSize
           || ++operationCount > Listings.MAX_STORE_OPERATIONS) {
         return sequence;
       }
       StoredEvent event = run.mailbox.getEvent(sequence);
-      if (UnreadEvents.isUnacknowledgedDeadLetter(run, event)) {
+      if (DeadLetters.isUnacknowledged(run, sequence, event)) {
         page.addDeadLetters(
             DeadLetter.newBuilder()
                 .setRunId(run.runId)

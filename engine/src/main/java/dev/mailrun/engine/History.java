@@ -167,10 +167,7 @@ final class History {
     StoredEntry stored = StoredMessages.parse(StoredEntry.parser(), item);
     release(stored);
     for (long sequence : stored.getEventSequencesList()) {
-      StoredEvent event = mailbox.getEvent(sequence);
-      if (event.getState() == EVENT_STATE_READ) {
-        mailbox.purgePayload(sequence, event);
-      }
+      mailbox.releaseReadPayload(sequence);
     }
     return stored.getEventSequencesCount();
   }

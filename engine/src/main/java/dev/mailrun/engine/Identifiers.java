@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.protocol.OutboxReferenceIds;
 import java.util.HexFormat;
 
 /** Derives identifiers from replicated state, so that every replica computes the same ones. */
@@ -10,6 +11,9 @@ final class Identifiers {
   /** Leaves room for the infix and the instance ID at four bytes per code point. */
   private static final int MAX_FOLLOW_UP_PREFIX_CODE_POINTS = 120;
 
+  /** Leaves room for the instance ID and the sequence at four bytes per code point. */
+  private static final int MAX_RESEND_SUFFIX_CODE_POINTS = 110;
+
   private Identifiers() {}
 
   /**
@@ -17,11 +21,16 @@ final class Identifiers {
    * never decreases, so two runs with one run ID get different values.
    */
   static long computeInstanceId(String runId, long logTime, long startedRunCount) {
-    long hash = 0xCBF29CE484222325L;
-    for (int index = 0; index < runId.length(); index++) {
-      hash = (hash ^ runId.charAt(index)) * 0x100000001B3L;
-    }
-    return mixToNonZero(mixToNonZero(hash) + (logTime << START_COUNT_BITS) + startedRunCount);
+    return mixToNonZero(hashRunId(runId) + (logTime << START_COUNT_BITS) + startedRunCount);
+  }
+
+  /**
+   * Returns the non-zero instance ID of a run that the outbox of {@code sourceInstanceId} starts.
+   *
+   * @param number positive for a child, 0 for the follow-up run, and negative for a re-send
+   */
+  static long deriveInstanceId(long sourceInstanceId, String runId, long number) {
+    return mixToNonZero(mixToNonZero(mixToNonZero(sourceInstanceId) ^ hashRunId(runId)) + number);
   }
 
   static long computeDeliveryToken(long instanceId, long deliveryId) {
@@ -29,15 +38,34 @@ final class Identifiers {
   }
 
   static String formatDeliveryReferenceId(long instanceId, long deliveryId) {
-    return "mailrun:" + HexFormat.of().toHexDigits(instanceId) + ":" + deliveryId;
+    return OutboxReferenceIds.formatPrefix(instanceId) + deliveryId;
+  }
+
+  static String formatOutcomeReferenceId(long childInstanceId) {
+    return OutboxReferenceIds.formatPrefix(childInstanceId) + "outcome";
+  }
+
+  static String formatResendReferenceId(long instanceId, long sequence, String suffix) {
+    return OutboxReferenceIds.formatPrefix(instanceId) + "resend:" + sequence + ":" + truncateText(suffix, MAX_RESEND_SUFFIX_CODE_POINTS);
   }
 
   static String formatFollowUpRunId(String runId, long instanceId) {
-    int codePointCount =
-        Math.min(runId.codePointCount(0, runId.length()), MAX_FOLLOW_UP_PREFIX_CODE_POINTS);
-    return runId.substring(0, runId.offsetByCodePoints(0, codePointCount))
+    return truncateText(runId, MAX_FOLLOW_UP_PREFIX_CODE_POINTS)
         + FOLLOW_UP_INFIX
         + HexFormat.of().toHexDigits(instanceId);
+  }
+
+  static String truncateText(String text, int maxCodePointCount) {
+    int codePointCount = Math.min(text.codePointCount(0, text.length()), maxCodePointCount);
+    return text.substring(0, text.offsetByCodePoints(0, codePointCount));
+  }
+
+  private static long hashRunId(String runId) {
+    long hash = 0xCBF29CE484222325L;
+    for (int index = 0; index < runId.length(); index++) {
+      hash = (hash ^ runId.charAt(index)) * 0x100000001B3L;
+    }
+    return mixToNonZero(hash);
   }
 
   /** The SplitMix64 finalizer, a bijection, with 0 replaced because it means "absent". */

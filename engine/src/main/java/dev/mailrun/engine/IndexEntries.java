@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import com.google.protobuf.ByteString;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
@@ -21,6 +22,7 @@ record IndexEntries(
     RunStatus status,
     long startedAt,
     long deadLetterCount,
+    @Nullable ByteString deadLetterValue,
     long timerTime,
     long dispatchTime,
     long outboxTime,
@@ -31,7 +33,7 @@ record IndexEntries(
 
   /** The entries of a run that does not exist. */
   static final IndexEntries NONE =
-      new IndexEntries("", RUN_STATUS_UNSPECIFIED, 0, 0, ABSENT, ABSENT, ABSENT, ABSENT);
+      new IndexEntries("", RUN_STATUS_UNSPECIFIED, 0, 0, null, ABSENT, ABSENT, ABSENT, ABSENT);
 
   private static final byte[] EMPTY_VALUE = {};
 
@@ -44,6 +46,7 @@ record IndexEntries(
         run.isVisible() ? run.getStatus() : RUN_STATUS_UNSPECIFIED,
         run.record.getStartedAt(),
         run.record.getDeadLetterCount(),
+        DeadLetterIndex.encodeValue(run),
         TimerEntry.getDueTime(run),
         run.hasHandlerWork() ? run.record.getDispatchAt() : ABSENT,
         Outbox.hasMessage(run) ? run.record.getOutboxSince() : ABSENT,
@@ -79,9 +82,9 @@ record IndexEntries(
     if (replaced || stored.status != status) {
       replaceKey(Table.LISTING, stored.encodeListingKey(runKey), encodeListingKey(runKey), batch);
     }
-    if (stored.deadLetterCount == 0 && deadLetterCount > 0) {
-      batch.put(Table.DEAD_LETTERS, runKey, EMPTY_VALUE);
-    } else if (stored.deadLetterCount > 0 && deadLetterCount == 0) {
+    if (deadLetterValue != null && !deadLetterValue.equals(stored.deadLetterValue)) {
+      batch.put(Table.DEAD_LETTERS, runKey, deadLetterValue.toByteArray());
+    } else if (deadLetterValue == null && stored.deadLetterValue != null) {
       batch.delete(Table.DEAD_LETTERS, runKey);
     }
   }

@@ -26,22 +26,35 @@ final class Lifecycle {
   static void initializeRun(Run run, StartRun start, long instanceId, long now) {
     run.record
         .setWorkflow(start.getWorkflow())
-        .setInstanceId(instanceId)
+        .setInstanceId(start.getInstanceId() == 0 ? instanceId : start.getInstanceId())
         .setStartedAt(now)
         .setDispatchAt(now)
         .setRequestToken(start.getRequestToken())
         .setParentRunId(start.getParentRunId())
         .setParentInstanceId(start.getParentInstanceId());
+    if (start.hasParentGeneration() && start.getInstanceId() != 0) {
+      run.record.setParentGeneration(start.getParentGeneration());
+    }
     if (start.hasInput()) {
       run.record.setInput(run.payloads.store(start.getInput()));
     }
   }
 
   /** Answers a start of a run that exists. */
-  static CommandResult repeatStart(Run run, StartRun start) {
+  static CommandResult repeatStart(Run run, StartRun start, LogContext context) {
     boolean isRetry =
         start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
-    return RunResults.createBuilder(isRetry ? RESULT_CODE_STARTED : RESULT_CODE_ALREADY_EXISTS, run)
+    return isRetry
+        ? createStarted(run, start)
+        : RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
+            .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start))
+            .build();
+  }
+
+  /** Answers the start that created {@code run}. */
+  static CommandResult createStarted(Run run, StartRun start) {
+    return RunResults.createBuilder(RESULT_CODE_STARTED, run)
+        .setInstanceId(start.getInstanceId() == 0 ? 0 : run.record.getInstanceId())
         .build();
   }
 
@@ -66,11 +79,12 @@ final class Lifecycle {
       return RunResults.createRunClosed(run);
     }
     UnreadEvents.reclaimUncommittedEvents(run);
+    LastReads.abandonRead(run);
     cancelOpenWait(run, now);
     run.record.setTerminated(true);
     setFailure(
         run, Failure.newBuilder().setType("Terminated").setMessage(terminate.getReason()).build());
-    closeRun(run, RUN_STATUS_CANCELLED, now);
+    recordClose(run, RUN_STATUS_CANCELLED, now);
     return RunResults.createSuccess(run);
   }
 
@@ -86,12 +100,19 @@ final class Lifecycle {
   }
 
   static void failRun(Run run, Failure failure, long now) {
+    LastReads.abandonRead(run);
     setFailure(run, failure);
-    closeRun(run, isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED, now);
+    recordClose(run, isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED, now);
   }
 
   /** Starts the next generation with an empty history and the same mailbox. */
-  static void continueAsNew(Run run, Payload input, long now) {
+  static void continueAsNew(Run run, Payload input, LogContext context) {
+    long now = context.now();
+    if (context.isVersionAtLeast(2)) {
+      LastReads.recordContinueAsNew(run);
+      Children.recordContinueAsNew(run);
+    }
+    StartConflicts.retainInputDigest(run, context);
     run.history.discardAll();
     run.record
         .setGeneration(run.record.getGeneration() + 1)
@@ -102,7 +123,13 @@ final class Lifecycle {
     }
   }
 
+  /** Closes a run whose handler has finished with every event that it read. */
   static void closeRun(Run run, RunStatus status, long now) {
+    LastReads.endFinalRead(run);
+    recordClose(run, status, now);
+  }
+
+  private static void recordClose(Run run, RunStatus status, long now) {
     Parking.clearFailures(run);
     run.record
         .setFinalStatus(status)

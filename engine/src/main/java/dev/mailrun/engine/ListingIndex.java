@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 
 /**
@@ -24,11 +25,18 @@ final class ListingIndex {
     return key[STATUS_OFFSET];
   }
 
-  static DueIndex.Entry decodeEntry(byte[] key) {
-    return DueIndex.decodeKey(
-        ByteBuffer.allocate(key.length - 1)
+  /** Returns the {@link DueIndex} key of a whole or partial {@code key}. */
+  static byte[] removeStatus(byte[] key) {
+    return key.length == STATUS_OFFSET
+        ? key
+        : ByteBuffer.allocate(key.length - 1)
             .put(key, 0, STATUS_OFFSET)
             .put(key, STATUS_OFFSET + 1, key.length - STATUS_OFFSET - 1)
-            .array());
+            .array();
+  }
+
+  /** Compares two keys of one slot by workflow, start time and run ID. */
+  static int compareAfterStatus(byte[] left, byte[] right) {
+    return Arrays.compareUnsigned(left, STATUS_OFFSET + 1, left.length, right, STATUS_OFFSET + 1, right.length);
   }
 }

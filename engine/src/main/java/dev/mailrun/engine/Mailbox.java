@@ -1,5 +1,7 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
+import dev.mailrun.engine.format.StoredEventOrBuilder;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 
@@ -45,6 +47,10 @@ final class Mailbox {
         send.getName(), send.getReferenceId(), send.getPayload().getData().size());
   }
 
+  static long computeQuotaBytes(StoredEventOrBuilder event) {
+    return computeQuotaBytes(event.getName(), event.getReferenceId(), PayloadStore.getSize(event.getPayload()));
+  }
+
   private static long computeQuotaBytes(String name, String referenceId, int payloadSize) {
     return (long) EVENT_OVERHEAD_BYTES + name.length() + referenceId.length() + payloadSize;
   }
@@ -55,6 +61,10 @@ final class Mailbox {
 
   boolean hasSpilled() {
     return events.getSpilledCount() > 0;
+  }
+
+  boolean hasEvent(long sequence) {
+    return sequence > 0 && sequence <= getEventCount();
   }
 
   StoredEvent getEvent(long sequence) {
@@ -92,6 +102,14 @@ final class Mailbox {
     return sequence;
   }
 
+  /** Appends an event that no wait can read, without its payload, and returns its sequence. */
+  long appendDiscarded(SendEvent send, long now) {
+    long sequence = append(send, EVENT_STATE_DISCARDED, now);
+    purgePayload(sequence, getEvent(sequence));
+    recordRead(sequence, 0);
+    return sequence;
+  }
+
   /** Appends an event to the queue of its name, and returns its sequence. */
   long appendUnread(SendEvent send, long now) {
     long sequence = append(send, EVENT_STATE_UNREAD, now);
@@ -110,19 +128,18 @@ final class Mailbox {
   /** Marks the first event of a non-empty queue as read, and returns its quota bytes. */
   long readHead(NameQueue queue) {
     long sequence = queue.getHeadSequence();
-    StoredEvent event = getEvent(sequence);
-    setEvent(sequence, event.toBuilder().setState(EVENT_STATE_READ).clearNextSequence());
-    queues.put(
-        queue.toBuilder()
-            .setHeadSequence(event.getNextSequence())
-            .setUnreadCount(queue.getUnreadCount() - 1)
-            .build());
-    long quotaBytes =
-        computeQuotaBytes(
-            event.getName(), event.getReferenceId(), PayloadStore.getSize(event.getPayload()));
-    addUnread(event.getName(), -1, -quotaBytes);
+    long quotaBytes = removeHead(queue, sequence, getEvent(sequence).toBuilder().setState(EVENT_STATE_READ));
     recordRead(sequence, quotaBytes);
     return quotaBytes;
+  }
+
+  /** Discards {@code event}, which is the first of its queue, and deletes its payload. */
+  void discardHead(long sequence, StoredEvent event) {
+    removeHead(
+        queues.get(event.getName()),
+        sequence,
+        event.toBuilder().setState(EVENT_STATE_DISCARDED).setPayload(payloads.purge(event.getPayload())));
+    recordRead(sequence, 0);
   }
 
   void closeName(String name) {
@@ -138,6 +155,18 @@ final class Mailbox {
   void purgePayload(long sequence, StoredEvent event) {
     if (!event.getPayload().getPurged()) {
       setEvent(sequence, event.toBuilder().setPayload(payloads.purge(event.getPayload())));
+    }
+  }
+
+  /** Purges the payload of an event of a deleted history entry, unless a re-send may need it. */
+  void releaseReadPayload(long sequence) {
+    StoredEvent event = getEvent(sequence);
+    boolean isUnused =
+        event.getState() == EVENT_STATE_READ
+            ? !LastReads.containsEvent(record.getLastReadOrBuilder(), sequence, event)
+            : event.hasDecodeFailure() && event.getAcknowledged();
+    if (isUnused) {
+      purgePayload(sequence, event);
     }
   }
 
@@ -170,6 +199,19 @@ final class Mailbox {
       }
     }
     return false;
+  }
+
+  /** Stores {@code event} and removes it from its queue. Returns its quota bytes. */
+  private long removeHead(NameQueue queue, long sequence, StoredEvent.Builder event) {
+    queues.put(
+        queue.toBuilder()
+            .setHeadSequence(event.getNextSequence())
+            .setUnreadCount(queue.getUnreadCount() - 1)
+            .build());
+    setEvent(sequence, event.clearNextSequence());
+    long quotaBytes = computeQuotaBytes(event);
+    addUnread(event.getName(), -1, -quotaBytes);
+    return quotaBytes;
   }
 
   private long append(SendEvent send, EventState state, long now) {

@@ -24,12 +24,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The messages of a run for other runs. They are derived from its state instead of queued: first
  * the open history entry, then the outcome for the parent, then the events for the follow-up run.
- * The first message stays the same until its answer is recorded.
+ * The first message stays the same until its answer is recorded. {@link Resends} are sent while no
+ * derived message is pending.
  */
 final class Outbox {
   private Outbox() {}
 
   static boolean hasMessage(Run run) {
+    return hasDerivedMessage(run) || run.record.getPendingResendsCount() > 0;
+  }
+
+  private static boolean hasDerivedMessage(Run run) {
     return run.record.hasOpenDelivery()
         || run.record.getParentNotificationPending()
         || run.record.getForwarding().getNextFound();
@@ -44,33 +49,41 @@ final class Outbox {
     }
   }
 
-  static @Nullable Delivery getNextDelivery(Run run) {
+  static @Nullable Delivery getNextDelivery(Run run, LogContext context) {
     if (!hasMessage(run)) {
       return null;
+    }
+    if (!hasDerivedMessage(run)) {
+      return new Delivery(run.record.getInstanceId(), Resends.getDeliveryId(run), Resends.buildCommand(run));
     }
     Command.Builder command;
     if (run.record.hasOpenDelivery()) {
       HistoryEntry entry = run.history.getOpenDelivery();
       command =
           entry.hasStartChild()
-              ? buildChildStart(run, entry.getStartChild())
+              ? buildChildStart(run, entry.getStartChild(), context)
               : buildSend(run, entry.getSendEvent());
     } else if (run.record.getParentNotificationPending()) {
       command = buildParentNotification(run);
     } else {
-      command = buildForward(run);
+      command = buildForward(run, context);
     }
     return new Delivery(run.record.getInstanceId(), getDeliveryId(run), command.build());
   }
 
   static CommandResult completeDelivery(Run run, CompleteDelivery completion, long now) {
     RunRecord.Builder record = run.record;
-    if (!hasMessage(run)
-        || completion.getInstanceId() != record.getInstanceId()
-        || completion.getDeliveryId() != getDeliveryId(run)) {
+    long deliveryId = completion.getDeliveryId();
+    boolean isResend = record.getPendingResendsCount() > 0 && deliveryId == Resends.getDeliveryId(run);
+    boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));
+    if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
       return Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
     }
     CommandResult answer = completion.getResult();
+    if (isResend) {
+      Resends.completeResend(run, answer, now);
+      return RunResults.OK;
+    }
     if (record.hasOpenDelivery()) {
       resolveOpenEntry(run, answer, now);
     } else if (record.getParentNotificationPending()) {
@@ -78,7 +91,7 @@ final class Outbox {
     } else {
       UnreadEvents.completeForward(run, isStored(answer));
     }
-    record.setCompletedDeliveryCount(completion.getDeliveryId());
+    record.setCompletedDeliveryCount(deliveryId);
     return RunResults.OK;
   }
 
@@ -98,7 +111,7 @@ final class Outbox {
   private static void resolveOpenEntry(Run run, CommandResult answer, long now) {
     HistoryEntry.Builder entry = run.history.getOpenDelivery().toBuilder();
     if (entry.hasStartChild()) {
-      entry.getStartChildBuilder().setResult(answer.getCode());
+      entry.getStartChildBuilder().setResult(answer.getCode()).setInstanceId(answer.getInstanceId());
     } else {
       entry
           .getSendEventBuilder()
@@ -109,7 +122,7 @@ final class Outbox {
     run.record.setDispatchAt(now);
   }
 
-  private static Command.Builder buildChildStart(Run run, StartChildEntry child) {
+  private static Command.Builder buildChildStart(Run run, StartChildEntry child, LogContext context) {
     long instanceId = run.record.getInstanceId();
     var start =
         StartRun.newBuilder()
@@ -118,6 +131,11 @@ final class Outbox {
             .setRequestToken(Identifiers.computeDeliveryToken(instanceId, getDeliveryId(run)))
             .setParentRunId(run.runId)
             .setParentInstanceId(instanceId);
+    if (context.isVersionAtLeast(2)) {
+      start
+          .setParentGeneration(run.record.getGeneration())
+          .setInstanceId(Children.computeNextInstanceId(run, child.getRunId()));
+    }
     return Command.newBuilder().setRunId(child.getRunId()).setStart(start);
   }
 
@@ -146,10 +164,14 @@ final class Outbox {
     SendEvent.Builder send =
         createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload)
             .setTargetInstanceId(record.getParentInstanceId());
+    if (record.hasParentGeneration()) {
+      send.setTargetGeneration(record.getParentGeneration())
+          .setReferenceId(Identifiers.formatOutcomeReferenceId(record.getInstanceId()));
+    }
     return Command.newBuilder().setRunId(record.getParentRunId()).setSend(send);
   }
 
-  private static Command.Builder buildForward(Run run) {
+  private static Command.Builder buildForward(Run run, LogContext context) {
     Forwarding forwarding = run.record.getForwarding();
     StoredEvent event = run.mailbox.getEvent(forwarding.getNextSequence());
     SendEvent.Builder send =
@@ -160,6 +182,9 @@ final class Outbox {
             .setRemainingForwardCount(forwarding.getRemainingCount());
     if (!forwarding.getFollowUpStarted()) {
       send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
+      if (context.isVersionAtLeast(2)) {
+        send.getStartBuilder().setInstanceId(Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
+      }
       if (run.record.hasInput()) {
         send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));
       }

@@ -213,7 +213,7 @@ public final class PartitionEngine {
   /** Returns the first message in the run's outbox, or null if it is empty. */
   public @Nullable Delivery getNextDelivery(RunHandle handle) {
     Run run = handle.getRun();
-    return run == null ? null : Outbox.getNextDelivery(run);
+    return run == null ? null : Outbox.getNextDelivery(run, context);
   }
 
   /** Returns the approximate heap that changes since the last {@link #drainWrites} occupy. */
@@ -276,7 +276,7 @@ public final class PartitionEngine {
     }
     CommandResult result =
         command.hasStart()
-            ? RunResults.createBuilder(RESULT_CODE_STARTED, run).build()
+            ? Lifecycle.createStarted(run, command.getStart())
             : Sends.applySend(run, send, context);
     commitChange(handle, run);
     return result;
@@ -297,12 +297,12 @@ public final class PartitionEngine {
     return result;
   }
 
-  private static boolean modifiesRun(Command command, CommandResult result) {
+  private boolean modifiesRun(Command command, CommandResult result) {
     return switch (result.getCode()) {
       case RESULT_CODE_ACCEPTED -> true;
       case RESULT_CODE_OK -> !command.hasExpire();
       case RESULT_CODE_QUOTA_EXCEEDED -> Sends.isRunToRun(command.getSend());
-      default -> false;
+      default -> Sends.endsForwarding(command.getSend(), context);
     };
   }
 
@@ -310,13 +310,14 @@ public final class PartitionEngine {
   private CommandResult executeCommand(Run run, Command command) {
     long now = context.now();
     return switch (command.getKindCase()) {
-      case START -> Lifecycle.repeatStart(run, command.getStart());
+      case START -> Lifecycle.repeatStart(run, command.getStart(), context);
       case SEND -> Sends.applySend(run, command.getSend(), context);
       case CANCEL -> Lifecycle.cancelRun(run, command.getCancel(), now);
       case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), now);
       case RESUME -> Parking.resumeRun(run, now);
       case ACKNOWLEDGE_DEAD_LETTER ->
-          UnreadEvents.acknowledgeDeadLetter(run, command.getAcknowledgeDeadLetter().getSequence());
+          DeadLetters.acknowledgeDeadLetter(run, command.getAcknowledgeDeadLetter().getSequence());
+      case RESEND_DEAD_LETTER -> Resends.applyResend(run, command.getResendDeadLetter(), context);
       case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
       case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), now);
       case COMPLETE_DELIVERY -> Outbox.completeDelivery(run, command.getCompleteDelivery(), now);

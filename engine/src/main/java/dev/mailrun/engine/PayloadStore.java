@@ -73,6 +73,11 @@ final class PayloadStore {
   /** Deletes the data, and returns what {@link #matchesData} still needs. */
   StoredPayload purge(StoredPayload stored) {
     release(stored);
+    return toDigest(stored);
+  }
+
+  /** Returns what {@link #matchesData} needs of {@code stored}. */
+  static StoredPayload toDigest(StoredPayload stored) {
     long digest =
         isInline(stored) ? computeDigest(stored.getData().toByteArray()) : stored.getDigest();
     return StoredPayload.newBuilder()

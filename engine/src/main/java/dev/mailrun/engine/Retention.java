@@ -36,8 +36,10 @@ final class Retention {
   static boolean purgeRun(Run run, LogContext context) {
     RunRecord.Builder record = run.record;
     UnreadEvents.findNextForward(run);
+    Children.discardObsoleteOutcomes(run);
     if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context.policy())) {
       run.history.discardAll();
+      StartConflicts.retainInputDigest(run, context);
       run.payloads.release(record.getInput());
       record.clearInput().setHistoryPurged(true);
     }
@@ -56,6 +58,7 @@ final class Retention {
     return run.history.hasDiscarded()
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
+        || Children.hasObsoleteOutcomes(run)
         || UnreadEvents.isSearchingForForward(run);
   }
 
@@ -72,7 +75,7 @@ final class Retention {
     }
     return record.getDeadLetterCount() > 0
         ? Long.MAX_VALUE
-        : LogContext.addSaturated(record.getClosedAt(), policy.getRunRetentionMs());
+        : LogContext.addSaturated(Math.max(record.getClosedAt(), record.getResentAt()), policy.getRunRetentionMs());
   }
 
   private static boolean hasUnpurgedPayloads(Run run) {
@@ -84,7 +87,7 @@ final class Retention {
     for (int count = 0; count < MAX_ITEMS_PER_STAGE && hasUnpurgedPayloads(run); count++) {
       long sequence = run.record.getPurgedSequence() + 1;
       StoredEvent event = run.mailbox.getEvent(sequence);
-      if (!UnreadEvents.isUnacknowledgedDeadLetter(run, event)) {
+      if (!DeadLetters.isUnacknowledged(run, sequence, event)) {
         run.mailbox.purgePayload(sequence, event);
       }
       run.record.setPurgedSequence(sequence);

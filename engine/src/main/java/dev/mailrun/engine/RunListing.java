@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import java.util.PriorityQueue;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
@@ -9,11 +10,21 @@ import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One page of runs. It seeks past each key range of LISTING that the filter excludes. */
+/**
+ * One page of runs, ordered by slot, workflow, start time and run ID. LISTING groups a slot's keys
+ * by status, which changes between pages, so the groups are merged: a run keeps its position, and is
+ * neither repeated nor omitted. Each key range that the filter excludes is skipped with a seek.
+ */
 final class RunListing {
   private final KeyValueReader store;
   private final ListRuns filter;
   private final QueryResult.Builder page;
+
+  /** The next key of each status in the current slot. */
+  private final PriorityQueue<byte[]> heads = new PriorityQueue<>(ListingIndex::compareAfterStatus);
+
+  private long pageBytes;
+  private int seekCount;
 
   RunListing(KeyValueReader store, ListRuns filter, QueryResult.Builder page) {
     this.store = store;
@@ -23,38 +34,70 @@ final class RunListing {
 
   /** Returns the start key of the next page, or null at the end of {@code keys}. */
   byte @Nullable [] fillPage(KeyValueReader.Cursor keys, byte[] startKey) {
-    int pageSize = RunQueries.getPageSize(filter.getLimit());
-    long pageBytes = 0;
-    boolean valid = keys.seek(startKey);
-    for (int operationCount = 0; valid; operationCount++) {
-      byte[] key = keys.getKey();
-      if (page.getRunsCount() == pageSize
-          || pageBytes >= Limits.PAGE_BYTES
-          || operationCount == Listings.MAX_STORE_OPERATIONS) {
-        return key;
+    byte[] position = startKey;
+    while (!isPageFull()) {
+      int slot = RunKeys.decodeSlot(position);
+      findHeads(keys, ListingIndex.removeStatus(position));
+      while (!heads.isEmpty()) {
+        byte[] key = heads.remove();
+        if (isPageFull()) {
+          return key;
+        }
+        if (seekInSlot(keys, visitKey(key))
+            && ListingIndex.decodeStatus(keys.getKey()) == ListingIndex.decodeStatus(key)) {
+          heads.add(keys.getKey());
+        }
       }
-      DueIndex.Entry entry = ListingIndex.decodeEntry(key);
-      byte[] seekKey = findNextCandidate(key, entry);
-      if (seekKey == null) {
-        Run run = Listings.readRun(store, RunKeys.encodeRunKey(entry.runId()));
-        RunDescription description = RunQueries.describeRun(run, false).build();
-        page.addRuns(description);
-        pageBytes += description.getSerializedSize();
+      if (!keys.seek(Slots.encodeKeyPrefix(slot + 1))) {
+        return null;
       }
-      valid = seekKey == null ? keys.next() : keys.seek(seekKey);
+      position = Slots.encodeKeyPrefix(RunKeys.decodeSlot(keys.getKey()));
     }
-    return null;
+    return position;
+  }
+
+  private boolean isPageFull() {
+    return page.getRunsCount() == RunQueries.getPageSize(filter.getLimit())
+        || pageBytes >= Limits.PAGE_BYTES
+        || seekCount >= Listings.MAX_STORE_OPERATIONS;
+  }
+
+  /** Adds the first key at or after {@code dueKey} in its slot, for each status of the filter. */
+  private void findHeads(KeyValueReader.Cursor keys, byte[] dueKey) {
+    int status = Math.max(filter.getStatusValue(), 1);
+    int lastStatus = filter.getStatusValue() == 0 ? Byte.MAX_VALUE : filter.getStatusValue();
+    while (status <= lastStatus && seekInSlot(keys, ListingIndex.insertStatus(dueKey, status))) {
+      byte[] key = keys.getKey();
+      if (ListingIndex.decodeStatus(key) == status) {
+        heads.add(key);
+      }
+      status = Math.max(status + 1, ListingIndex.decodeStatus(key));
+    }
+  }
+
+  private boolean seekInSlot(KeyValueReader.Cursor keys, byte[] seekKey) {
+    seekCount++;
+    return keys.seek(seekKey) && RunKeys.decodeSlot(keys.getKey()) == RunKeys.decodeSlot(seekKey);
+  }
+
+  /** Lists the run of {@code key} if it matches, and returns a greater key that skips no match. */
+  private byte[] visitKey(byte[] key) {
+    DueIndex.Entry entry = DueIndex.decodeKey(ListingIndex.removeStatus(key));
+    byte[] seekKey = findNextCandidate(key, entry);
+    if (seekKey != null) {
+      return seekKey;
+    }
+    Run run = Listings.readRun(store, RunKeys.encodeRunKey(entry.runId()));
+    RunDescription description = RunQueries.describeRun(run, false).build();
+    page.addRuns(description);
+    pageBytes += description.getSerializedSize();
+    return Arrays.copyOf(key, key.length + 1);
   }
 
   /** Returns null if {@code key} matches, and otherwise a greater key that skips no match. */
   private byte @Nullable [] findNextCandidate(byte[] key, DueIndex.Entry entry) {
     int slot = entry.slot();
     int status = ListingIndex.decodeStatus(key);
-    int expectedStatus = filter.getStatusValue();
-    if (expectedStatus != 0 && status != expectedStatus) {
-      return ListingIndex.insertStatus(
-          Slots.encodeKeyPrefix(status < expectedStatus ? slot : slot + 1), expectedStatus);
-    }
     if (!filter.getWorkflow().isEmpty() && !entry.workflow().equals(filter.getWorkflow())) {
       byte[] prefix =
           ListingIndex.insertStatus(DueIndex.encodePrefix(slot, filter.getWorkflow()), status);

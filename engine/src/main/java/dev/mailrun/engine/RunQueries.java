@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.protocol.EventState;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
@@ -81,10 +82,12 @@ final class RunQueries {
 
   static MailboxEvent.Builder describeEvent(
       Run run, long sequence, StoredEvent event, boolean includePayload) {
-    return run.mailbox
-        .toMailboxEvent(sequence, event, includePayload)
-        .setState(UnreadEvents.getState(run, event))
-        .setAcknowledged(event.getAcknowledged());
+    EventState state = UnreadEvents.getState(run, sequence, event);
+    MailboxEvent.Builder description = run.mailbox.toMailboxEvent(sequence, event, includePayload);
+    if (state == EventState.EVENT_STATE_DEAD_LETTER) {
+      description.setDeadLetter(DeadLetters.describeDeadLetter(run, sequence, event));
+    }
+    return description.setState(state).setAcknowledged(event.getAcknowledged());
   }
 
   private static void addPayloads(Run run, RunDescription.Builder description) {

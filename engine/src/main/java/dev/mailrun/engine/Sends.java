@@ -41,13 +41,21 @@ final class Sends {
     return send.getCommittedAt() != 0;
   }
 
+  /** Returns whether {@code send} makes a follow-up run runnable even if it is not accepted. */
+  static boolean endsForwarding(SendEvent send, LogContext context) {
+    return send.getRemainingForwardCount() == 1 && context.isVersionAtLeast(2);
+  }
+
   static CommandResult applySend(Run run, SendEvent send, LogContext context) {
     long targetInstanceId = send.getTargetInstanceId();
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
       return RunResults.RUN_NOT_FOUND;
     }
-    if (isRunToRun(send) && run.record.getStartedAt() > send.getCommittedAt()) {
+    if (isRunToRun(send) && !send.hasStart() && run.record.getStartedAt() > send.getCommittedAt()) {
       return RunResults.RUN_NOT_FOUND;
+    }
+    if (endsForwarding(send, context)) {
+      run.record.clearAwaitingForwards();
     }
     long originalSequence = run.mailbox.findSequence(send.getReferenceId());
     if (originalSequence != 0) {
@@ -57,7 +65,7 @@ final class Sends {
     if (refusal != null) {
       return refusal;
     }
-    long sequence = acceptEvent(run, send, context.now());
+    long sequence = acceptEvent(run, send, context);
     return RunResults.createBuilder(RESULT_CODE_ACCEPTED, run).setSequence(sequence).build();
   }
 
@@ -118,15 +126,21 @@ final class Sends {
     return refusal;
   }
 
-  private static long acceptEvent(Run run, SendEvent send, long now) {
+  private static long acceptEvent(Run run, SendEvent send, LogContext context) {
+    long now = context.now();
     if (send.getRemainingForwardCount() == 1) {
       run.record.clearAwaitingForwards();
+    }
+    if (Children.isObsoleteOutcome(run, send)) {
+      return run.mailbox.appendDiscarded(send, now);
     }
     if (!Waits.isWaitingFor(run, send.getName())) {
       return run.mailbox.appendUnread(send, now);
     }
     long sequence = run.mailbox.appendRead(send, now);
-    Waits.resolveOpenWait(run, WAIT_RESOLUTION_EVENTS, List.of(sequence), now);
+    List<Long> sequences = List.of(sequence);
+    LastReads.recordWait(run, run.record.getOpenWait(), sequences, context);
+    Waits.resolveOpenWait(run, WAIT_RESOLUTION_EVENTS, sequences, now);
     return sequence;
   }
 }

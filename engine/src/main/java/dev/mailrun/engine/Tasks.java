@@ -80,7 +80,7 @@ final class Tasks {
     for (int index = 0; index < commit.getEntriesCount(); index++) {
       lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
     }
-    endGeneration(run, commit, context.now());
+    endGeneration(run, commit, context);
     boolean overQuota = parkIfOverQuota(run, context);
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
@@ -118,22 +118,27 @@ final class Tasks {
         return Waits.openWait(run, entry.getWait(), context);
       }
       case CLOSE_MAILBOX -> {
-        Waits.closeMailbox(run, context.now());
+        Waits.closeMailbox(run, context);
         return true;
       }
       case START_CHILD, SEND_EVENT ->
           run.history.openDelivery(entry, context.latest() + context.possibleLagMillis());
-      default -> run.history.append(entry.toBuilder(), List.of(), context.now());
+      default -> {
+        run.history.append(entry.toBuilder(), List.of(), context.now());
+        LastReads.recordStep(run, entry.getStep());
+        DeadLetters.recordDecodeFailure(run, entry.getMarker());
+      }
     }
     return false;
   }
 
-  private static void endGeneration(Run run, CommitTask commit, long now) {
+  private static void endGeneration(Run run, CommitTask commit, LogContext context) {
+    long now = context.now();
     switch (commit.getEndCase()) {
       case COMPLETE -> Lifecycle.completeRun(run, commit.getComplete(), now);
       case FAIL -> Lifecycle.failRun(run, commit.getFail(), now);
       case CANCELLED -> Lifecycle.closeRun(run, RUN_STATUS_CANCELLED, now);
-      case CONTINUE_AS_NEW -> Lifecycle.continueAsNew(run, commit.getContinueAsNew(), now);
+      case CONTINUE_AS_NEW -> Lifecycle.continueAsNew(run, commit.getContinueAsNew(), context);
       case END_NOT_SET -> {}
     }
   }

@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.LastReadOrBuilder;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
@@ -24,7 +25,10 @@ final class UnreadEvents {
 
   private UnreadEvents() {}
 
-  static EventState getState(Run run, StoredEvent event) {
+  static EventState getState(Run run, long sequence, StoredEvent event) {
+    if (run.isClosed() && LastReads.containsEvent(LastReads.getRead(run), sequence, event)) {
+      return EVENT_STATE_DEAD_LETTER;
+    }
     if (event.getState() != EVENT_STATE_UNREAD || !run.isClosed()) {
       return event.getState();
     }
@@ -35,17 +39,16 @@ final class UnreadEvents {
     return run.record.hasForwarding() ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
   }
 
-  static boolean isUnacknowledgedDeadLetter(Run run, StoredEvent event) {
-    return !event.getAcknowledged() && getState(run, event) == EVENT_STATE_DEAD_LETTER;
-  }
-
-  /** Makes dead letters of the events in an outcome that no commit followed. */
+  /**
+   * Accounts for the events in an outcome that no commit followed, unless {@link LastReads} tracks
+   * them. It tracks neither child outcomes nor the reads of state machine version 1.
+   */
   static void reclaimUncommittedEvents(Run run) {
     for (long sequence : run.history.getUncommittedSequences()) {
       StoredEvent event = run.mailbox.getEvent(sequence);
       if (Mailbox.isChildOutcomeName(event.getName())) {
         run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DISCARDED));
-      } else {
+      } else if (!run.record.hasLastRead()) {
         addDeadLetter(run, sequence, event);
         run.record.setReadPrefixLength(Math.min(run.record.getReadPrefixLength(), sequence - 1));
       }
@@ -85,7 +88,7 @@ final class UnreadEvents {
     for (int count = 0; count < MAX_SCANNED_EVENTS && isSearchingForForward(run); count++) {
       Forwarding.Builder forwarding = run.record.getForwardingBuilder();
       StoredEvent event = run.mailbox.getEvent(forwarding.getNextSequence());
-      if (getState(run, event) == EVENT_STATE_UNREAD) {
+      if (getState(run, forwarding.getNextSequence(), event) == EVENT_STATE_UNREAD) {
         forwarding.setNextFound(true);
       } else {
         forwarding.setNextSequence(forwarding.getNextSequence() + 1);
@@ -108,20 +111,6 @@ final class UnreadEvents {
         .setNextSequence(sequence + 1)
         .clearNextFound();
     findNextForward(run);
-  }
-
-  static CommandResult acknowledgeDeadLetter(Run run, long sequence) {
-    boolean exists = sequence >= 1 && sequence <= run.mailbox.getEventCount();
-    StoredEvent event = exists ? run.mailbox.getEvent(sequence) : null;
-    if (event == null || getState(run, event) != EVENT_STATE_DEAD_LETTER) {
-      return RunResults.createRefusal(
-          RESULT_CODE_EVENT_NOT_FOUND, "The run has no dead letter with sequence " + sequence, run);
-    }
-    if (!event.getAcknowledged()) {
-      run.mailbox.setEvent(sequence, event.toBuilder().setAcknowledged(true));
-      run.record.setDeadLetterCount(run.record.getDeadLetterCount() - 1);
-    }
-    return RunResults.createSuccess(run);
   }
 
   private static void addDeadLetter(Run run, long sequence, StoredEvent event) {

@@ -34,7 +34,9 @@ final class Waits {
     WaitEntry.Builder wait =
         request.toBuilder().clearEvents().clearResolution().setOpenedAt(context.now());
     Deadlines.computeDeadline(wait, context);
+    LastReads.beginWait(run, request);
     List<Long> sequences = readMatchingEvents(run, request);
+    LastReads.recordWait(run, request, sequences, context);
     WaitResolution resolution =
         sequences.isEmpty()
             ? resolveWithoutEvents(run, wait, context.now())
@@ -66,7 +68,7 @@ final class Waits {
   }
 
   /** Closes the mailbox, and records the next page of its unread events. */
-  static void closeMailbox(Run run, long now) {
+  static void closeMailbox(Run run, LogContext context) {
     RunRecord.Builder record = run.record.setMailboxClosed(true);
     List<Long> sequences = new ArrayList<>();
     long outcomeBytes = 0;
@@ -84,7 +86,10 @@ final class Waits {
     }
     record.setDrainedSequence(sequence);
     var outcome = CloseMailboxEntry.newBuilder().setHasMore(hasUnreadSentEvents(record));
-    run.history.append(HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, now);
+    run.history.append(HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, context.now());
+    if (context.isVersionAtLeast(2)) {
+      LastReads.recordDrainedPage(run, sequences, outcome.getHasMore());
+    }
   }
 
   /** Returns the sequence after which {@link #closeMailbox} looks for unread events. */

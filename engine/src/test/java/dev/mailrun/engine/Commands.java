@@ -1,5 +1,8 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.protocol.Failure;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
+import dev.mailrun.protocol.MarkerEntry;
 import static dev.mailrun.engine.Commands.createPayload;
 
 import com.google.protobuf.ByteString;
@@ -47,5 +50,12 @@ final class Commands {
 
   static CommitTask.Builder createCommit(HistoryEntry... entries) {
     return CommitTask.newBuilder().addAllEntries(List.of(entries));
+  }
+
+  static HistoryEntry createDecodeFailure(long sequence) {
+    return HistoryEntry.newBuilder()
+        .setMarker(MarkerEntry.newBuilder().setKind(MARKER_KIND_DECODE_FAILURE).setValue(sequence)
+                .setFailure(Failure.newBuilder().setMessage("unknown currency")))
+        .build();
   }
 }

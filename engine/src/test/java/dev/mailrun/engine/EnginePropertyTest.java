@@ -1,5 +1,9 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.engine.store.Table;
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createPayload;
 import static dev.mailrun.engine.Commands.createSend;
@@ -81,9 +85,20 @@ class EnginePropertyTest {
     disturbed.writeCheckpoint();
     assertThat(disturbed.store.dumpContents()).isEqualTo(undisturbed.store.dumpContents());
     assertThat(disturbed.listDeadLetters(5)).hasSize((int) disturbed.deadLetterCount);
+    assertThat(countIndexedDeadLetters(disturbed.store)).isEqualTo(disturbed.deadLetterCount);
 
     closeAndExpireAll(disturbed);
     assertThat(disturbed.store.dumpContents()).isEmpty();
+  }
+
+  private static long countIndexedDeadLetters(KeyValueReader store) {
+    long letterCount = 0;
+    try (var cursor = store.openCursor(Table.DEAD_LETTERS, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean valid = cursor.seek(new byte[0]); valid; valid = cursor.next()) {
+        letterCount += DeadLetterIndex.countDeadLetters(store, cursor);
+      }
+    }
+    return letterCount;
   }
 
   private static void disturbStorage(TestPartition partition, Random random) {
@@ -148,7 +163,7 @@ class EnginePropertyTest {
     partition.now += random.nextInt(3);
     TestRun run = partition.getRun(chooseElement(RUN_IDS, random));
     String otherId = chooseElement(RUN_IDS, random);
-    int choice = random.nextInt(48);
+    int choice = random.nextInt(53);
     CommandResult result =
         switch (choice) {
           case 0 -> random.nextBoolean() ? run.cancel() : run.terminate();
@@ -169,8 +184,18 @@ class EnginePropertyTest {
           case 20, 21 -> run.acknowledge(random.nextInt(5));
           case 22 ->
               run.send(generateSend(random).setStart(createStart(chooseElement(NAMES, random))));
+          case 23 -> random.nextInt(3) == 0 ? run.fail() : run.continueAsNew();
+          case 24, 25 -> run.commit(createCommit(Commands.createDecodeFailure(random.nextInt(5))));
+          case 26, 27 ->
+              run.resend(
+                  ResendDeadLetter.newBuilder()
+                      .setSequence(random.nextInt(5))
+                      .setTargetRunId(otherId)
+                      .setRequestToken(random.nextInt(1, 4))
+                      .setStartWorkflow(random.nextBoolean() ? "refund" : "")
+                      .setForce(random.nextBoolean()));
           default ->
-              choice < 32
+              choice < 37
                   ? run.openWait(generateWait(random, partition.now))
                   : run.send(generateSend(random));
         };

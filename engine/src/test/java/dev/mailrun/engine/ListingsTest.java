@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.protocol.QueryResult;
 import static dev.mailrun.engine.Commands.createStart;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
@@ -59,6 +60,26 @@ class ListingsTest {
     assertThat(partition.listRunIds(filter).stream().sorted().toList())
         .isNotEmpty()
         .isEqualTo(expectedIds);
+  }
+
+  @Test
+  void pagesHaveNoGapsOrRepeatsWhileStatusesChange() {
+    List<String> runIds = findRunIdsOfSlot(30);
+    runIds.forEach(partition::startRun);
+    var random = new Random(1);
+    List<String> listedIds = new ArrayList<>();
+    QueryResult page = QueryResult.getDefaultInstance();
+    do {
+      partition.getRun(runIds.get(random.nextInt(runIds.size()))).complete();
+      partition.getRun(runIds.get(random.nextInt(runIds.size()))).failTask(true);
+      partition.getRun(runIds.get(random.nextInt(runIds.size()))).resume();
+      partition.writeCheckpoint();
+      var request = ListRuns.newBuilder().setLimit(2).setCursor(page.getNextCursor());
+      page = Listings.list(partition.store, SlotRange.ALL, Query.newBuilder().setListRuns(request).build());
+      page.getRunsList().forEach(run -> listedIds.add(run.getRunId()));
+    } while (page.hasNextCursor());
+
+    assertThat(listedIds).containsExactlyInAnyOrderElementsOf(runIds);
   }
 
   @Test

@@ -35,7 +35,7 @@ final class RunModel {
   final List<Outcome> outcomes = new ArrayList<>();
   RunStatus status = RUN_STATUS_RUNNING;
   private final Set<String> closedNames = new HashSet<>();
-  private List<Long> uncommittedSequences = List.of();
+  private List<Long> lastReadSequences = List.of();
   private WaitEntry openWait;
   private boolean cancellationDelivered;
 
@@ -76,7 +76,9 @@ final class RunModel {
   }
 
   void openWait(WaitEntry wait, long now) {
-    uncommittedSequences = List.of();
+    if (wait.getNamesCount() > 0) {
+      lastReadSequences = List.of();
+    }
     openWait = wait;
     if (readEvents()) {
       return;
@@ -99,7 +101,7 @@ final class RunModel {
 
   void terminate() {
     if (!isClosed()) {
-      uncommittedSequences.forEach(
+      lastReadSequences.forEach(
           sequence -> states.set(sequence.intValue() - 1, EVENT_STATE_UNREAD));
       cancelOpenWait();
       close(RUN_STATUS_CANCELLED);
@@ -112,7 +114,6 @@ final class RunModel {
 
   void continueAsNew() {
     outcomes.clear();
-    uncommittedSequences = List.of();
     cancellationDelivered = false;
   }
 
@@ -139,6 +140,7 @@ final class RunModel {
       }
     }
     if (!sequences.isEmpty()) {
+      lastReadSequences = sequences;
       resolve(WAIT_RESOLUTION_EVENTS, sequences);
     }
     return !sequences.isEmpty();
@@ -150,7 +152,6 @@ final class RunModel {
     }
     cancellationDelivered |= resolution == WAIT_RESOLUTION_CANCELLED;
     outcomes.add(new Outcome(resolution, sequences));
-    uncommittedSequences = sequences;
     openWait = null;
   }
 }

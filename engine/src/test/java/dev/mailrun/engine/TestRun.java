@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.protocol.ResendDeadLetter;
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createEntry;
 import static dev.mailrun.engine.Commands.createPayload;
@@ -113,6 +114,14 @@ record TestRun(TestPartition partition, String runId) {
 
   CommandResult complete() {
     return commit(createCommit().setComplete(createPayload("the result")));
+  }
+
+  CommandResult fail() {
+    return commit(createCommit().setFail(Failure.newBuilder().setMessage("the step failed")));
+  }
+
+  CommandResult resend(ResendDeadLetter.Builder resend) {
+    return apply(Command.newBuilder().setResendDeadLetter(resend));
   }
 
   CommandResult continueAsNew() {

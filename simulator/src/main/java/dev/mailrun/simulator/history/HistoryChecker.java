@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.history;
 
+import dev.mailrun.protocol.HistoryEntry;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
@@ -112,16 +113,18 @@ public final class HistoryChecker {
       RunHistory run, FinalState state, List<MailboxEvent> unreadEvents) {
     boolean forwards = !state.description().getFollowUpRunId().isEmpty();
     EventState unreadState = forwards ? EVENT_STATE_FORWARDED : EVENT_STATE_DEAD_LETTER;
+    boolean abandoned = state.description().getTerminated() || state.description().getStatus() == RunStatus.RUN_STATUS_FAILED;
+    List<Long> abandonedSequences = abandoned ? findLastReadSequences(run, state) : List.of();
     for (MailboxEvent event : state.events()) {
       if (event.getName().startsWith(Limits.CHILD_EVENT_PREFIX)) {
         continue;
       }
       EventState expected = unreadEvents.contains(event) ? unreadState : EVENT_STATE_READ;
-      // A termination turns the events of the last outcome into dead letters.
-      boolean reclaimed =
-          state.description().getTerminated() && event.getState() == EVENT_STATE_DEAD_LETTER;
+      if (abandonedSequences.contains(event.getSequence())) {
+        expected = EVENT_STATE_DEAD_LETTER;
+      }
       run.check(
-          event.getState() == expected || reclaimed,
+          event.getState() == expected,
           "P3",
           "event %d is %s instead of %s",
           event.getSequence(),
@@ -138,6 +141,27 @@ public final class HistoryChecker {
             .map(Outcome.Event::referenceId)
             .toList();
     run.check(forwarded.equals(received), "P3", "forwarded %s arrived as %s", forwarded, received);
+  }
+
+  /** Returns the events of the last event wait or closeMailbox, in any generation. */
+  private static List<Long> findLastReadSequences(RunHistory run, FinalState state) {
+    for (OperationRecord record : run.operations.reversed()) {
+      if (!(record.operation instanceof Operation.CloseMailbox)
+          && !(record.operation instanceof Operation.Wait wait && !wait.names().isEmpty())) {
+        continue;
+      }
+      if (record.outcome != null) {
+        return record.outcome instanceof Outcome.Events(List<Outcome.Event> events)
+            ? events.stream().map(Outcome.Event::sequence).toList()
+            : List.of();
+      }
+      if (record.generation == state.description().getGeneration() && record.position < state.entries().size()) {
+        HistoryEntry entry = state.entries().get(record.position);
+        List<MailboxEvent> events = entry.hasWait() ? entry.getWait().getEventsList() : entry.getCloseMailbox().getEventsList();
+        return events.stream().map(MailboxEvent::getSequence).toList();
+      }
+    }
+    return List.of();
   }
 
   private static void checkStatus(RunHistory run, RunDescription description) {

@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import java.util.Comparator;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
@@ -74,9 +75,10 @@ final class LifecycleCheck extends RunCheck {
         run.getRecords(KindCase.LISTED_DEAD_LETTER).stream()
             .map(TraceRecord::getListedDeadLetter)
             .collect(Collectors.toSet());
+    List<Event> abandonedEvents = status == Status.STATUS_FAILED ? findLastReadEvents() : List.of();
     for (Event event : run.getEvents()) {
       findings.countCase("events: " + event.getState());
-      expect(Promise.UNREAD_EVENTS, isStateJustified(event), "wrong state", event);
+      expect(Promise.UNREAD_EVENTS, isStateJustified(event, abandonedEvents), "wrong state", event);
       checkListing(event, deadLetters.contains(event.getSequence()));
     }
     checkForwarding();
@@ -99,8 +101,26 @@ final class LifecycleCheck extends RunCheck {
     }
   }
 
-  /** An event that a handler saw counts as unread only if a termination preceded its commit. */
-  private boolean isStateJustified(Event event) {
+  /** Returns the events of the last event wait or closeMailbox. */
+  private List<Event> findLastReadEvents() {
+    for (int index = run.getHistory().size() - 1; index >= 0; index--) {
+      var operation = run.getOperation(index);
+      if (operation.hasCloseMailbox() || operation.getWait().getNamesCount() > 0) {
+        return run.getHistory().get(index).getEventsList();
+      }
+    }
+    return run.getRecords(KindCase.CONTINUATION).stream()
+        .map(record -> record.getContinuation().getEvent())
+        .max(Comparator.comparingLong(Event::getSequence))
+        .stream()
+        .toList();
+  }
+
+  /** An event that a handler saw is a dead letter only after a failure or a termination. */
+  private boolean isStateJustified(Event event, List<Event> abandonedEvents) {
+    if (abandonedEvents.stream().anyMatch(read -> read.getSequence() == event.getSequence())) {
+      return event.getState() == Event.State.STATE_DEAD_LETTER;
+    }
     boolean observed =
         run.findObservedEvent(event.getSequence()) != null
             || Conventions.isChildOutcome(event.getName());

@@ -1,0 +1,151 @@
+package dev.mailrun.engine;
+
+import java.util.Collections;
+import dev.mailrun.protocol.CompletedSteps;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+import dev.mailrun.engine.format.LastRead;
+import dev.mailrun.engine.format.LastReadOrBuilder;
+import dev.mailrun.protocol.Limits;
+import java.util.List;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.WaitEntry;
+
+/**
+ * Tracks the events of a run's last event wait or closeMailbox. The handler is done with them when
+ * it begins the next such read, or ends the run without a failure. A sleep, a wait for a child and
+ * continue-as-new do not end a read.
+ *
+ * <p>If the run fails or is terminated first, the read is abandoned and its events are dead letters.
+ * That state is derived from a closed run having a last read, so abandoning a read of any size rewrites no event.
+ */
+final class LastReads {
+  /** Every dead letter of a listing repeats the step names. */
+  private static final int MAX_STEP_NAME_BYTES = 512;
+
+  private LastReads() {}
+
+  /** Ends the last read if {@code wait}, which the handler opens, is an event wait. */
+  static void beginWait(Run run, WaitEntry wait) {
+    if (run.record.hasLastRead() && countChildNames(wait) < wait.getNamesCount()) {
+      endRead(run);
+    }
+  }
+
+  /** Records that {@code wait} has read the events with {@code sequences}. */
+  static void recordWait(Run run, WaitEntry wait, List<Long> sequences, LogContext context) {
+    if (!context.isVersionAtLeast(2)) {
+      return;
+    }
+    boolean awaitsChild = countChildNames(wait) > 0;
+    for (long sequence : sequences) {
+      if (!awaitsChild || !Mailbox.isChildOutcomeName(run.mailbox.getEvent(sequence).getName())) {
+        LastRead.Builder read = run.record.getLastReadBuilder();
+        read.addSequences(sequence).setDrainedCount(read.getDrainedCount() + 1);
+      }
+    }
+  }
+
+  /** Records one page of closeMailbox. All its pages are one read. */
+  static void recordDrainedPage(Run run, List<Long> sequences, boolean hasMore) {
+    if (!getRead(run).getDrainIncomplete()) {
+      endRead(run);
+    }
+    LastRead.Builder read = run.record.getLastReadBuilder().setDrainIncomplete(hasMore);
+    read.setDrainedCount(read.getDrainedCount() + sequences.size());
+    if (read.getFirstDrainedSequence() == 0 && !sequences.isEmpty()) {
+      read.setFirstDrainedSequence(sequences.getFirst());
+    }
+    for (long sequence : sequences) {
+      run.mailbox.setEvent(sequence, run.mailbox.getEvent(sequence).toBuilder().setDrained(true));
+    }
+  }
+
+  static void recordStep(Run run, StepEntry step) {
+    if (run.record.hasLastRead() && step.hasResult()) {
+      CompletedSteps.Builder steps = run.record.getLastReadBuilder().getCompletedStepsBuilder();
+      if (steps.getCount() == 0 || steps.build().getSerializedSize() < MAX_STEP_NAME_BYTES) {
+        steps.addNames(step.getName());
+      }
+      steps.setCount(steps.getCount() + 1);
+    }
+  }
+
+  /** Records that an event in the state READ becomes a dead letter by itself. */
+  static void recordUndecodable(Run run, long sequence, StoredEvent event) {
+    if (containsEvent(getRead(run), sequence, event)) {
+      LastRead.Builder read = run.record.getLastReadBuilder();
+      read.setDrainedCount(read.getDrainedCount() - 1);
+      if (read.getUndecodableSequencesCount() < Limits.MAX_OUTCOME_EVENTS) {
+        read.addUndecodableSequences(sequence);
+      }
+    }
+  }
+
+  /** Ends the last read of a run that closes without a failure. Retention purges its payloads. */
+  static void endFinalRead(Run run) {
+    if (run.record.hasLastRead()) {
+      run.record.getLastReadBuilder().clearHistoryDiscarded();
+      endRead(run);
+    }
+  }
+
+  /** Makes dead letters of the events of the last read. The caller then closes the run. */
+  static void abandonRead(Run run) {
+    LastReadOrBuilder read = getRead(run);
+    if (read.getDrainedCount() > 0) {
+      long firstSequence =
+          read.getSequencesCount() > 0 ? read.getSequences(0) : read.getFirstDrainedSequence();
+      DeadLetters.addToCount(run, firstSequence, read.getDrainedCount());
+    }
+  }
+
+  /** Returns the last read, which is empty if the run has none. */
+  static LastReadOrBuilder getRead(Run run) {
+    return run.record.getLastReadOrBuilder();
+  }
+
+  static boolean containsEvent(LastReadOrBuilder read, long sequence, StoredEvent event) {
+    return event.getDrained()
+        ? read.getFirstDrainedSequence() != 0 && sequence >= read.getFirstDrainedSequence()
+        : Collections.binarySearch(read.getSequencesList(), sequence) >= 0;
+  }
+
+  /** Ends the last read. It touches at most twice {@link Limits#MAX_OUTCOME_EVENTS} events. */
+  static void endRead(Run run) {
+    LastReadOrBuilder read = getRead(run);
+    for (int index = 0; index < read.getUndecodableSequencesCount(); index++) {
+      long sequence = read.getUndecodableSequences(index);
+      StoredEvent.Builder event = run.mailbox.getEvent(sequence).toBuilder();
+      event.getDecodeFailureBuilder().setCompletedSteps(read.getCompletedSteps());
+      run.mailbox.setEvent(sequence, event);
+    }
+    for (int index = 0; read.getHistoryDiscarded() && index < read.getSequencesCount(); index++) {
+      StoredEvent event = run.mailbox.getEvent(read.getSequences(index));
+      if (event.getState() == EVENT_STATE_READ) {
+        run.mailbox.purgePayload(read.getSequences(index), event);
+      }
+    }
+    run.record.clearLastRead();
+  }
+
+  /** Returns whether {@link #endRead} reads events. */
+  static boolean hasEventsToUpdate(Run run) {
+    LastReadOrBuilder read = getRead(run);
+    return read.getHistoryDiscarded() || read.getUndecodableSequencesCount() > 0;
+  }
+
+  static void recordContinueAsNew(Run run) {
+    if (run.record.hasLastRead()) {
+      run.record.getLastReadBuilder().setHistoryDiscarded(true);
+    }
+  }
+
+  private static int countChildNames(WaitEntry wait) {
+    int nameCount = 0;
+    for (int index = 0; index < wait.getNamesCount(); index++) {
+      nameCount += Mailbox.isChildOutcomeName(wait.getNames(index)) ? 1 : 0;
+    }
+    return nameCount;
+  }
+}

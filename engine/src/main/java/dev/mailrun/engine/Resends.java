@@ -1,0 +1,133 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
+import dev.mailrun.engine.format.PendingResend;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DEAD_LETTER_RESOLVED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import dev.mailrun.engine.format.Resend;
+import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.engine.format.StoredEvent;
+
+/**
+ * Moves dead letters to other runs through the outbox.
+ *
+ * <p>A dead letter reaches at most one run. Its target is recorded before the first attempt leaves,
+ * and no other target or acknowledgement is admitted until an answer is recorded. An acceptance is
+ * final. A refusal frees the letter, which is safe because it holds for every attempt that may still
+ * be in flight; see {@link Sends}.
+ *
+ * <p>An open run can commit a message while a re-send is in flight, so re-sends have delivery IDs of
+ * their own, the negative numbers.
+ */
+final class Resends {
+  private static final int MAX_PENDING_COUNT = 64;
+
+  private Resends() {}
+
+  static boolean isPending(StoredEvent letter) {
+    return letter.hasResend() && !letter.getResend().hasAnswer();
+  }
+
+  static boolean isAccepted(StoredEvent letter) {
+    return letter.getResend().getAnswer().getCode() == RESULT_CODE_ACCEPTED;
+  }
+
+  /** Returns OK while the re-send is pending, and afterwards the answer of the target. */
+  static CommandResult applyResend(Run run, ResendDeadLetter request, LogContext context) {
+    StoredEvent letter = DeadLetters.findDeadLetter(run, request.getSequence());
+    if (letter == null) {
+      return DeadLetters.createNotFound(run, request.getSequence());
+    }
+    Resend last = letter.getResend();
+    if (last.hasAnswer() && last.getRequestToken() == request.getRequestToken()) {
+      return last.getAnswer();
+    }
+    if (!isPending(letter) && !isAccepted(letter)) {
+      return beginResend(run, request, letter, context);
+    }
+    if (!last.getTargetRunId().equals(request.getTargetRunId())) {
+      return createAlreadyResent(run, letter);
+    }
+    return isPending(letter) ? RunResults.OK : last.getAnswer().toBuilder().setCode(RESULT_CODE_DUPLICATE).build();
+  }
+
+  static CommandResult createAlreadyResent(Run run, StoredEvent letter) {
+    return RunResults.createRefusal(
+        RESULT_CODE_DEAD_LETTER_RESOLVED,
+        "The dead letter %s re-sent to run \"%s\""
+            .formatted(isPending(letter) ? "is being" : "was", letter.getResend().getTargetRunId()),
+        run);
+  }
+
+  /** Returns the delivery ID of the first pending re-send. */
+  static long getDeliveryId(Run run) {
+    return -run.record.getCompletedResendCount() - 1;
+  }
+
+  /** Returns the command of the first pending re-send. */
+  static Command buildCommand(Run run) {
+    PendingResend pending = run.record.getPendingResends(0);
+    ResendDeadLetter request = pending.getRequest();
+    long instanceId = run.record.getInstanceId();
+    StoredEvent letter = run.mailbox.getEvent(request.getSequence());
+    String suffix = request.getReferenceId().isEmpty() ? letter.getReferenceId() : request.getReferenceId();
+    SendEvent.Builder send =
+        SendEvent.newBuilder()
+            .setName(request.getName().isEmpty() ? letter.getName() : request.getName())
+            .setReferenceId(Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
+            .setPayload(run.payloads.load(letter.getPayload()))
+            .setCommittedAt(pending.getCommittedAt());
+    if (!request.getStartWorkflow().isEmpty()) {
+      send.getStartBuilder()
+          .setWorkflow(request.getStartWorkflow())
+          .setInstanceId(Identifiers.deriveInstanceId(instanceId, request.getTargetRunId(), -request.getSequence()));
+    }
+    return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
+  }
+
+  /** Records the target's {@code answer} to the first pending re-send. */
+  static void completeResend(Run run, CommandResult answer, long now) {
+    RunRecord.Builder record = run.record;
+    long sequence = record.getPendingResends(0).getRequest().getSequence();
+    record.removePendingResends(0).setCompletedResendCount(record.getCompletedResendCount() + 1);
+    StoredEvent.Builder letter = run.mailbox.getEvent(sequence).toBuilder();
+    CommandResult.Builder recorded = letter.getResendBuilder().setAnswer(answer).getAnswerBuilder();
+    // Only this dead letter has the reference ID, so a duplicate is an earlier attempt.
+    if (answer.getCode() == RESULT_CODE_ACCEPTED || answer.getCode() == RESULT_CODE_DUPLICATE) {
+      recorded.setCode(RESULT_CODE_ACCEPTED);
+      record.setResentAt(now);
+      DeadLetters.markAcknowledged(run, sequence, letter);
+    } else {
+      recorded.setMessage("The target refused the event. " + answer.getMessage());
+      run.mailbox.setEvent(sequence, letter);
+    }
+  }
+
+  private static CommandResult beginResend(Run run, ResendDeadLetter request, StoredEvent letter, LogContext context) {
+    if (letter.getAcknowledged()) {
+      return RunResults.createRefusal(RESULT_CODE_DEAD_LETTER_RESOLVED, "The dead letter is acknowledged", run);
+    }
+    if (!request.getForce() && DeadLetters.getCause(run, letter) != DEAD_LETTER_CAUSE_UNREAD) {
+      return RunResults.createRefusal(
+          RESULT_CODE_FORCE_REQUIRED,
+          "A handler received the event, so it may have had effects. Check its completed steps, and set force to re-send it",
+          run);
+    }
+    if (run.record.getPendingResendsCount() == MAX_PENDING_COUNT) {
+      return Results.create(RESULT_CODE_OVERLOADED, "The run has " + MAX_PENDING_COUNT + " pending re-sends");
+    }
+    var resend = Resend.newBuilder().setTargetRunId(request.getTargetRunId()).setRequestToken(request.getRequestToken());
+    run.mailbox.setEvent(request.getSequence(), letter.toBuilder().setResend(resend));
+    run.record.addPendingResends(
+        PendingResend.newBuilder().setRequest(request).setCommittedAt(context.latest() + context.possibleLagMillis()));
+    return RunResults.OK;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.engine.format.StoredPayload;
+
+/** Compares a start with the one that created the run. */
+final class StartConflicts {
+  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
+
+  private StartConflicts() {}
+
+  /** Keeps a digest of the first input. The caller then replaces or deletes the input. */
+  static void retainInputDigest(Run run, LogContext context) {
+    if (context.isVersionAtLeast(2) && run.record.getGeneration() == 0) {
+      run.record.setStartInput(PayloadStore.toDigest(run.record.getInput()));
+    }
+  }
+
+  static boolean isConflicting(Run run, StartRun start) {
+    return !start.getWorkflow().equals(run.record.getWorkflow())
+        || !matchesFirstInput(run.record, start.getInput().getData());
+  }
+
+  private static boolean matchesFirstInput(RunRecord.Builder record, ByteString input) {
+    if (!record.hasStartInput() && (record.getGeneration() > 0 || record.getHistoryPurged())) {
+      // State machine version 1 kept no digest.
+      return true;
+    }
+    StoredPayload first = record.hasStartInput() ? record.getStartInput() : record.getInput();
+    boolean isAbsent = input.isEmpty() || input.equals(JSON_NULL);
+    return isAbsent
+        ? PayloadStore.getSize(first) == 0 || PayloadStore.matchesData(first, JSON_NULL)
+        : PayloadStore.matchesData(first, input);
+  }
+}
