@@ -1,8 +1,9 @@
 package dev.mailrun.engine;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
-import dev.mailrun.protocol.SendEvent;
+
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.SendEvent;
 
 /**
  * The identities of a run's children, and the outcomes that no handler can await any more: those of
@@ -40,7 +41,8 @@ final class Children {
 
   /** Returns whether {@code send} is the outcome of a child that an earlier generation started. */
   static boolean isObsoleteOutcome(Run parent, SendEvent send) {
-    return send.hasTargetGeneration() && send.getTargetGeneration() != parent.record.getGeneration();
+    return send.hasTargetGeneration()
+        && send.getTargetGeneration() != parent.record.getGeneration();
   }
 
   /** Makes all unread outcomes obsolete. In a long mailbox, purges discard them. */
@@ -55,7 +57,8 @@ final class Children {
 
   /** Returns whether {@link #discardObsoleteOutcomes} has events left to examine. */
   static boolean hasObsoleteOutcomes(Run parent) {
-    return !parent.isClosed() && getScannedSequence(parent) < parent.record.getGenerationStartSequence();
+    return !parent.isClosed()
+        && getScannedSequence(parent) < parent.record.getGenerationStartSequence();
   }
 
   /** Discards the obsolete outcomes among a bounded number of events. */
@@ -75,7 +78,8 @@ final class Children {
   }
 
   private static boolean hasOutcome(Run parent, String childRunId, long number) {
-    long instanceId = Identifiers.deriveInstanceId(parent.record.getInstanceId(), childRunId, number);
+    long instanceId =
+        Identifiers.deriveInstanceId(parent.record.getInstanceId(), childRunId, number);
     return parent.mailbox.findSequence(Identifiers.formatOutcomeReferenceId(instanceId)) != 0;
   }
 }

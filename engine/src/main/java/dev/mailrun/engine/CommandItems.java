@@ -124,9 +124,7 @@ final class CommandItems {
     long sequence = Waits.getDrainedSequence(run) + 1;
     long endSequence = sequence + Limits.MAX_OUTCOME_EVENTS;
     long remainingBytes = Limits.PAGE_BYTES;
-    for (;
-        sequence < endSequence && remainingBytes > 0 && mailbox.hasEvent(sequence);
-        sequence++) {
+    for (; sequence < endSequence && remainingBytes > 0 && mailbox.hasEvent(sequence); sequence++) {
       StoredEvent event = mailbox.getEvent(sequence);
       boolean isUnread = event.getState() == EVENT_STATE_UNREAD;
       remainingBytes -=

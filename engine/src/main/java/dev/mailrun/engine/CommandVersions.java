@@ -1,9 +1,10 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.CommitTask;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
-import dev.mailrun.protocol.SendEvent;
+
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.SendEvent;
 
 /**
  * The state machine version that each command needs. A replica of an earlier release would ignore a

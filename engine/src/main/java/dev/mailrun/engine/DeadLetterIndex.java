@@ -1,12 +1,12 @@
 package dev.mailrun.engine;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.store.KeyValueReader;
-import org.jspecify.annotations.Nullable;
-import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.store.Table;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of DEAD_LETTERS: the key of a run, and as the value its number of unacknowledged dead
@@ -24,7 +24,8 @@ public final class DeadLetterIndex {
     byte[] record = store.get(Table.RUNS, cursor.getKey());
     return record == null
         ? 0
-        : StoredMessages.parse(RunRecord.parser(), UnsafeByteOperations.unsafeWrap(record)).getDeadLetterCount();
+        : StoredMessages.parse(RunRecord.parser(), UnsafeByteOperations.unsafeWrap(record))
+            .getDeadLetterCount();
   }
 
   /** Returns the value of the entry of {@code run}, or null if it has none. */

@@ -1,22 +1,23 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.CompletedSteps;
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNDECODABLE;
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
-import dev.mailrun.protocol.DeadLetterCause;
-import dev.mailrun.protocol.DeadLetterDetail;
-import dev.mailrun.engine.format.DecodeFailure;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
-import dev.mailrun.engine.format.LastReadOrBuilder;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
-import dev.mailrun.protocol.MarkerEntry;
-import org.jspecify.annotations.Nullable;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
+
+import dev.mailrun.engine.format.DecodeFailure;
+import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CompletedSteps;
+import dev.mailrun.protocol.DeadLetterCause;
+import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.MarkerEntry;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts, describes and acknowledges the dead letters of a run. {@link UnreadEvents#getState}
@@ -40,7 +41,8 @@ final class DeadLetters {
   /** Returns a lower bound of the sequences of the unacknowledged dead letters. */
   static long getFirstSequence(Run run) {
     long recorded = run.record.getFirstDeadLetterSequence();
-    return Math.min(recorded == 0 ? Long.MAX_VALUE : recorded, run.record.getReadPrefixLength() + 1);
+    return Math.min(
+        recorded == 0 ? Long.MAX_VALUE : recorded, run.record.getReadPrefixLength() + 1);
   }
 
   /** Sets {@code first_dead_letter_sequence} after a change, exactly if dead letters remain. */
@@ -65,9 +67,12 @@ final class DeadLetters {
     }
     var failure =
         DecodeFailure.newBuilder()
-            .setMessage(Identifiers.truncateText(marker.getFailure().getMessage(), MAX_DECODE_ERROR_CODE_POINTS))
+            .setMessage(
+                Identifiers.truncateText(
+                    marker.getFailure().getMessage(), MAX_DECODE_ERROR_CODE_POINTS))
             .setGeneration(run.record.getGeneration());
-    run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER).setDecodeFailure(failure));
+    run.mailbox.setEvent(
+        sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER).setDecodeFailure(failure));
     LastReads.recordUndecodable(run, sequence, event);
     addToCount(run, sequence, 1);
     long quotaBytes = Mailbox.computeQuotaBytes(event);
@@ -79,11 +84,14 @@ final class DeadLetters {
   /** Returns the event with {@code sequence}, or null unless it is a dead letter. */
   static @Nullable StoredEvent findDeadLetter(Run run, long sequence) {
     StoredEvent event = run.mailbox.hasEvent(sequence) ? run.mailbox.getEvent(sequence) : null;
-    return event != null && UnreadEvents.getState(run, sequence, event) == EVENT_STATE_DEAD_LETTER ? event : null;
+    return event != null && UnreadEvents.getState(run, sequence, event) == EVENT_STATE_DEAD_LETTER
+        ? event
+        : null;
   }
 
   static boolean isUnacknowledged(Run run, long sequence, StoredEvent event) {
-    return !event.getAcknowledged() && UnreadEvents.getState(run, sequence, event) == EVENT_STATE_DEAD_LETTER;
+    return !event.getAcknowledged()
+        && UnreadEvents.getState(run, sequence, event) == EVENT_STATE_DEAD_LETTER;
   }
 
   static DeadLetterCause getCause(Run run, StoredEvent letter) {

@@ -1,11 +1,8 @@
 package dev.mailrun.engine;
 
-import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
-
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEntry;
-import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;

@@ -46,7 +46,11 @@ final class Identifiers {
   }
 
   static String formatResendReferenceId(long instanceId, long sequence, String suffix) {
-    return OutboxReferenceIds.formatPrefix(instanceId) + "resend:" + sequence + ":" + truncateText(suffix, MAX_RESEND_SUFFIX_CODE_POINTS);
+    return OutboxReferenceIds.formatPrefix(instanceId)
+        + "resend:"
+        + sequence
+        + ":"
+        + truncateText(suffix, MAX_RESEND_SUFFIX_CODE_POINTS);
   }
 
   static String formatFollowUpRunId(String runId, long instanceId) {

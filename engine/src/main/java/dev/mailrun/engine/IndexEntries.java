@@ -1,12 +1,12 @@
 package dev.mailrun.engine;
 
-import com.google.protobuf.ByteString;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.RunStatus;

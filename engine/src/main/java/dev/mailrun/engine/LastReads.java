@@ -1,23 +1,25 @@
 package dev.mailrun.engine;
 
-import java.util.Collections;
-import dev.mailrun.protocol.CompletedSteps;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+
 import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.LastReadOrBuilder;
-import dev.mailrun.protocol.Limits;
-import java.util.List;
-import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.CompletedSteps;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Tracks the events of a run's last event wait or closeMailbox. The handler is done with them when
  * it begins the next such read, or ends the run without a failure. A sleep, a wait for a child and
  * continue-as-new do not end a read.
  *
- * <p>If the run fails or is terminated first, the read is abandoned and its events are dead letters.
- * That state is derived from a closed run having a last read, so abandoning a read of any size rewrites no event.
+ * <p>If the run fails or is terminated first, the read is abandoned and its events are dead
+ * letters. That state is derived from a closed run having a last read, so abandoning a read of any
+ * size rewrites no event.
  */
 final class LastReads {
   /** Every dead letter of a listing repeats the step names. */

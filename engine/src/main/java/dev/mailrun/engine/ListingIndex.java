@@ -1,7 +1,7 @@
 package dev.mailrun.engine;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The key format of LISTING: a {@link DueIndex} key with the start time as its time, and with the
@@ -37,6 +37,7 @@ final class ListingIndex {
 
   /** Compares two keys of one slot by workflow, start time and run ID. */
   static int compareAfterStatus(byte[] left, byte[] right) {
-    return Arrays.compareUnsigned(left, STATUS_OFFSET + 1, left.length, right, STATUS_OFFSET + 1, right.length);
+    return Arrays.compareUnsigned(
+        left, STATUS_OFFSET + 1, left.length, right, STATUS_OFFSET + 1, right.length);
   }
 }

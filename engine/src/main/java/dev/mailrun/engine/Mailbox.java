@@ -1,7 +1,6 @@
 package dev.mailrun.engine;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
-import dev.mailrun.engine.format.StoredEventOrBuilder;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.format.StoredEventOrBuilder;
 import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
@@ -48,7 +48,8 @@ final class Mailbox {
   }
 
   static long computeQuotaBytes(StoredEventOrBuilder event) {
-    return computeQuotaBytes(event.getName(), event.getReferenceId(), PayloadStore.getSize(event.getPayload()));
+    return computeQuotaBytes(
+        event.getName(), event.getReferenceId(), PayloadStore.getSize(event.getPayload()));
   }
 
   private static long computeQuotaBytes(String name, String referenceId, int payloadSize) {
@@ -128,7 +129,8 @@ final class Mailbox {
   /** Marks the first event of a non-empty queue as read, and returns its quota bytes. */
   long readHead(NameQueue queue) {
     long sequence = queue.getHeadSequence();
-    long quotaBytes = removeHead(queue, sequence, getEvent(sequence).toBuilder().setState(EVENT_STATE_READ));
+    long quotaBytes =
+        removeHead(queue, sequence, getEvent(sequence).toBuilder().setState(EVENT_STATE_READ));
     recordRead(sequence, quotaBytes);
     return quotaBytes;
   }
@@ -138,7 +140,9 @@ final class Mailbox {
     removeHead(
         queues.get(event.getName()),
         sequence,
-        event.toBuilder().setState(EVENT_STATE_DISCARDED).setPayload(payloads.purge(event.getPayload())));
+        event.toBuilder()
+            .setState(EVENT_STATE_DISCARDED)
+            .setPayload(payloads.purge(event.getPayload())));
     recordRead(sequence, 0);
   }
 

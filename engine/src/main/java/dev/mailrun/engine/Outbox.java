@@ -54,7 +54,8 @@ final class Outbox {
       return null;
     }
     if (!hasDerivedMessage(run)) {
-      return new Delivery(run.record.getInstanceId(), Resends.getDeliveryId(run), Resends.buildCommand(run));
+      return new Delivery(
+          run.record.getInstanceId(), Resends.getDeliveryId(run), Resends.buildCommand(run));
     }
     Command.Builder command;
     if (run.record.hasOpenDelivery()) {
@@ -74,7 +75,8 @@ final class Outbox {
   static CommandResult completeDelivery(Run run, CompleteDelivery completion, long now) {
     RunRecord.Builder record = run.record;
     long deliveryId = completion.getDeliveryId();
-    boolean isResend = record.getPendingResendsCount() > 0 && deliveryId == Resends.getDeliveryId(run);
+    boolean isResend =
+        record.getPendingResendsCount() > 0 && deliveryId == Resends.getDeliveryId(run);
     boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));
     if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
       return Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
@@ -111,7 +113,10 @@ final class Outbox {
   private static void resolveOpenEntry(Run run, CommandResult answer, long now) {
     HistoryEntry.Builder entry = run.history.getOpenDelivery().toBuilder();
     if (entry.hasStartChild()) {
-      entry.getStartChildBuilder().setResult(answer.getCode()).setInstanceId(answer.getInstanceId());
+      entry
+          .getStartChildBuilder()
+          .setResult(answer.getCode())
+          .setInstanceId(answer.getInstanceId());
     } else {
       entry
           .getSendEventBuilder()
@@ -122,7 +127,8 @@ final class Outbox {
     run.record.setDispatchAt(now);
   }
 
-  private static Command.Builder buildChildStart(Run run, StartChildEntry child, LogContext context) {
+  private static Command.Builder buildChildStart(
+      Run run, StartChildEntry child, LogContext context) {
     long instanceId = run.record.getInstanceId();
     var start =
         StartRun.newBuilder()
@@ -183,7 +189,9 @@ final class Outbox {
     if (!forwarding.getFollowUpStarted()) {
       send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
       if (context.isVersionAtLeast(2)) {
-        send.getStartBuilder().setInstanceId(Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
+        send.getStartBuilder()
+            .setInstanceId(
+                Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
       }
       if (run.record.hasInput()) {
         send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));

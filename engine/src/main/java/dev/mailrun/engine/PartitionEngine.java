@@ -4,7 +4,6 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
@@ -330,6 +329,7 @@ public final class PartitionEngine {
     if (run != null) {
       TimerEntry.updateSchedule(run, context.now());
       Outbox.updateSchedule(run, context.now());
+      DeadLetters.updateFirstSequence(run, context);
       Retention.updateSchedule(run, context);
     }
     handle.update(run);

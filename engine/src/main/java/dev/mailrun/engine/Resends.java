@@ -1,31 +1,32 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.CommandResult;
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
-import dev.mailrun.engine.format.PendingResend;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DEAD_LETTER_RESOLVED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+
+import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.Resend;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.Results;
-import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.SendEvent;
-import dev.mailrun.engine.format.StoredEvent;
 
 /**
  * Moves dead letters to other runs through the outbox.
  *
  * <p>A dead letter reaches at most one run. Its target is recorded before the first attempt leaves,
  * and no other target or acknowledgement is admitted until an answer is recorded. An acceptance is
- * final. A refusal frees the letter, which is safe because it holds for every attempt that may still
- * be in flight; see {@link Sends}.
+ * final. A refusal frees the letter, which is safe because it holds for every attempt that may
+ * still be in flight; see {@link Sends}.
  *
- * <p>An open run can commit a message while a re-send is in flight, so re-sends have delivery IDs of
- * their own, the negative numbers.
+ * <p>An open run can commit a message while a re-send is in flight, so re-sends have delivery IDs
+ * of their own, the negative numbers.
  */
 final class Resends {
   private static final int MAX_PENDING_COUNT = 64;
@@ -56,7 +57,9 @@ final class Resends {
     if (!last.getTargetRunId().equals(request.getTargetRunId())) {
       return createAlreadyResent(run, letter);
     }
-    return isPending(letter) ? RunResults.OK : last.getAnswer().toBuilder().setCode(RESULT_CODE_DUPLICATE).build();
+    return isPending(letter)
+        ? RunResults.OK
+        : last.getAnswer().toBuilder().setCode(RESULT_CODE_DUPLICATE).build();
   }
 
   static CommandResult createAlreadyResent(Run run, StoredEvent letter) {
@@ -78,17 +81,21 @@ final class Resends {
     ResendDeadLetter request = pending.getRequest();
     long instanceId = run.record.getInstanceId();
     StoredEvent letter = run.mailbox.getEvent(request.getSequence());
-    String suffix = request.getReferenceId().isEmpty() ? letter.getReferenceId() : request.getReferenceId();
+    String suffix =
+        request.getReferenceId().isEmpty() ? letter.getReferenceId() : request.getReferenceId();
     SendEvent.Builder send =
         SendEvent.newBuilder()
             .setName(request.getName().isEmpty() ? letter.getName() : request.getName())
-            .setReferenceId(Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
+            .setReferenceId(
+                Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
             .setPayload(run.payloads.load(letter.getPayload()))
             .setCommittedAt(pending.getCommittedAt());
     if (!request.getStartWorkflow().isEmpty()) {
       send.getStartBuilder()
           .setWorkflow(request.getStartWorkflow())
-          .setInstanceId(Identifiers.deriveInstanceId(instanceId, request.getTargetRunId(), -request.getSequence()));
+          .setInstanceId(
+              Identifiers.deriveInstanceId(
+                  instanceId, request.getTargetRunId(), -request.getSequence()));
     }
     return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
   }
@@ -111,9 +118,11 @@ final class Resends {
     }
   }
 
-  private static CommandResult beginResend(Run run, ResendDeadLetter request, StoredEvent letter, LogContext context) {
+  private static CommandResult beginResend(
+      Run run, ResendDeadLetter request, StoredEvent letter, LogContext context) {
     if (letter.getAcknowledged()) {
-      return RunResults.createRefusal(RESULT_CODE_DEAD_LETTER_RESOLVED, "The dead letter is acknowledged", run);
+      return RunResults.createRefusal(
+          RESULT_CODE_DEAD_LETTER_RESOLVED, "The dead letter is acknowledged", run);
     }
     if (!request.getForce() && DeadLetters.getCause(run, letter) != DEAD_LETTER_CAUSE_UNREAD) {
       return RunResults.createRefusal(
@@ -122,12 +131,18 @@ final class Resends {
           run);
     }
     if (run.record.getPendingResendsCount() == MAX_PENDING_COUNT) {
-      return Results.create(RESULT_CODE_OVERLOADED, "The run has " + MAX_PENDING_COUNT + " pending re-sends");
+      return Results.create(
+          RESULT_CODE_OVERLOADED, "The run has " + MAX_PENDING_COUNT + " pending re-sends");
     }
-    var resend = Resend.newBuilder().setTargetRunId(request.getTargetRunId()).setRequestToken(request.getRequestToken());
+    var resend =
+        Resend.newBuilder()
+            .setTargetRunId(request.getTargetRunId())
+            .setRequestToken(request.getRequestToken());
     run.mailbox.setEvent(request.getSequence(), letter.toBuilder().setResend(resend));
     run.record.addPendingResends(
-        PendingResend.newBuilder().setRequest(request).setCommittedAt(context.latest() + context.possibleLagMillis()));
+        PendingResend.newBuilder()
+            .setRequest(request)
+            .setCommittedAt(context.latest() + context.possibleLagMillis()));
     return RunResults.OK;
   }
 }

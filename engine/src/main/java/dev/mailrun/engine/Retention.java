@@ -75,7 +75,8 @@ final class Retention {
     }
     return record.getDeadLetterCount() > 0
         ? Long.MAX_VALUE
-        : LogContext.addSaturated(Math.max(record.getClosedAt(), record.getResentAt()), policy.getRunRetentionMs());
+        : LogContext.addSaturated(
+            Math.max(record.getClosedAt(), record.getResentAt()), policy.getRunRetentionMs());
   }
 
   private static boolean hasUnpurgedPayloads(Run run) {

@@ -1,6 +1,5 @@
 package dev.mailrun.engine;
 
-import java.util.PriorityQueue;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
@@ -8,12 +7,13 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One page of runs, ordered by slot, workflow, start time and run ID. LISTING groups a slot's keys
- * by status, which changes between pages, so the groups are merged: a run keeps its position, and is
- * neither repeated nor omitted. Each key range that the filter excludes is skipped with a seek.
+ * by status, which changes between pages, so the groups are merged: a run keeps its position, and
+ * is neither repeated nor omitted. Each key range that the filter excludes is skipped with a seek.
  */
 final class RunListing {
   private final KeyValueReader store;

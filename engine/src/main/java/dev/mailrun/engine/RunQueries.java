@@ -1,12 +1,12 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.EventState;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;

@@ -2,8 +2,8 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.protocol.StartRun;
 import dev.mailrun.engine.format.StoredPayload;
+import dev.mailrun.protocol.StartRun;
 
 /** Compares a start with the one that created the run. */
 final class StartConflicts {

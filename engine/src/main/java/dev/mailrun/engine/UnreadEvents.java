@@ -1,16 +1,13 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.engine.format.LastReadOrBuilder;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 
 import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.UnreadEventPolicy;
 import java.util.HashSet;

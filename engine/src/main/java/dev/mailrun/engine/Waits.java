@@ -86,7 +86,8 @@ final class Waits {
     }
     record.setDrainedSequence(sequence);
     var outcome = CloseMailboxEntry.newBuilder().setHasMore(hasUnreadSentEvents(record));
-    run.history.append(HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, context.now());
+    run.history.append(
+        HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, context.now());
     if (context.isVersionAtLeast(2)) {
       LastReads.recordDrainedPage(run, sequences, outcome.getHasMore());
     }

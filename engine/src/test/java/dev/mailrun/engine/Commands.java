@@ -1,13 +1,13 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.Failure;
-import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
-import dev.mailrun.protocol.MarkerEntry;
 import static dev.mailrun.engine.Commands.createPayload;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
@@ -54,7 +54,10 @@ final class Commands {
 
   static HistoryEntry createDecodeFailure(long sequence) {
     return HistoryEntry.newBuilder()
-        .setMarker(MarkerEntry.newBuilder().setKind(MARKER_KIND_DECODE_FAILURE).setValue(sequence)
+        .setMarker(
+            MarkerEntry.newBuilder()
+                .setKind(MARKER_KIND_DECODE_FAILURE)
+                .setValue(sequence)
                 .setFailure(Failure.newBuilder().setMessage("unknown currency")))
         .build();
   }

@@ -1,22 +1,23 @@
 package dev.mailrun.engine;
 
-import static dev.mailrun.engine.Commands.createDecodeFailure;
-import dev.mailrun.protocol.CompletedSteps;
-import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNDECODABLE;
-import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
-import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
-import dev.mailrun.protocol.DeadLetterDetail;
-import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
-import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
-import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
-import dev.mailrun.protocol.Limits;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.mailrun.engine.Commands.createCommit;
+import static dev.mailrun.engine.Commands.createDecodeFailure;
 import static dev.mailrun.engine.Commands.createPayload;
 import static dev.mailrun.engine.Commands.createStep;
 import static dev.mailrun.engine.Commands.createWait;
+import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNDECODABLE;
+import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
+import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.CompletedSteps;
+import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.Limits;
+import org.junit.jupiter.api.Test;
 
 /** Events that a handler read, and that become dead letters all the same. */
 class DeadLetterTest extends EngineTestBase {
@@ -35,7 +36,10 @@ class DeadLetterTest extends EngineTestBase {
 
     assertThat(run.getEventStates())
         .containsExactly(
-            EVENT_STATE_READ, EVENT_STATE_DEAD_LETTER, EVENT_STATE_DEAD_LETTER, EVENT_STATE_FORWARDED);
+            EVENT_STATE_READ,
+            EVENT_STATE_DEAD_LETTER,
+            EVENT_STATE_DEAD_LETTER,
+            EVENT_STATE_FORWARDED);
     assertThat(partition.listDeadLetters(1))
         .extracting(letter -> letter.getEvent().getDeadLetter())
         .hasSize(2)
@@ -57,7 +61,8 @@ class DeadLetterTest extends EngineTestBase {
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(2_099);
     assertThat(partition.listDeadLetters(1_000))
         .hasSize(2_099)
-        .allMatch(letter -> letter.getEvent().getDeadLetter().getCause() == DEAD_LETTER_CAUSE_UNREAD);
+        .allMatch(
+            letter -> letter.getEvent().getDeadLetter().getCause() == DEAD_LETTER_CAUSE_UNREAD);
   }
 
   @Test
@@ -93,7 +98,8 @@ class DeadLetterTest extends EngineTestBase {
   void undecodableEventIsADeadLetterOfAnOpenRunUntilItIsAcknowledged() {
     sendPayments(2);
     run.openWait(createWait("payment"));
-    run.commit(createCommit(createDecodeFailure(1), createDecodeFailure(1), createStep("alert", "")));
+    run.commit(
+        createCommit(createDecodeFailure(1), createDecodeFailure(1), createStep("alert", "")));
     run.openWait(createWait("payment"));
     run.continueAsNew();
     partition.runBackgroundWork();
@@ -131,7 +137,8 @@ class DeadLetterTest extends EngineTestBase {
   void undecodableEventOfAFailedRunIsCountedOnce() {
     sendPayments(3);
     run.openWait(createWait("payment").setMaxEvents(2));
-    run.commit(createCommit(createDecodeFailure(2), createDecodeFailure(3), createDecodeFailure(4)));
+    run.commit(
+        createCommit(createDecodeFailure(2), createDecodeFailure(3), createDecodeFailure(4)));
     run.fail();
 
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(3);
@@ -139,6 +146,23 @@ class DeadLetterTest extends EngineTestBase {
         .extracting(event -> event.getDeadLetter().getCause())
         .containsExactly(
             DEAD_LETTER_CAUSE_UNFINISHED, DEAD_LETTER_CAUSE_UNDECODABLE, DEAD_LETTER_CAUSE_UNREAD);
+  }
+
+  @Test
+  void deadLettersOfVersion1AreCountedAndNeedForceIfTheyWereRead() {
+    partition = new TestPartition(InlineLimits.DEFAULT, 1);
+    run = partition.startRun("order-17");
+    sendPayments(3);
+    run.openWait(createWait("payment"));
+    run.terminate();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertThat(partition.countIndexedDeadLetters()).isEqualTo(3);
+    run.acknowledge(3);
+    assertThat(partition.countIndexedDeadLetters()).isEqualTo(2);
+    assertThat(partition.listDeadLetters(10))
+        .extracting(letter -> letter.getEvent().getDeadLetter().getCause())
+        .containsExactly(DEAD_LETTER_CAUSE_UNFINISHED, DEAD_LETTER_CAUSE_UNREAD);
   }
 
   private void sendPayments(int eventCount) {

@@ -1,9 +1,5 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.protocol.ResendDeadLetter;
-import dev.mailrun.protocol.Slots;
-import dev.mailrun.engine.store.Table;
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createPayload;
 import static dev.mailrun.engine.Commands.createSend;
@@ -21,6 +17,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.WaitEntry;
@@ -85,20 +82,10 @@ class EnginePropertyTest {
     disturbed.writeCheckpoint();
     assertThat(disturbed.store.dumpContents()).isEqualTo(undisturbed.store.dumpContents());
     assertThat(disturbed.listDeadLetters(5)).hasSize((int) disturbed.deadLetterCount);
-    assertThat(countIndexedDeadLetters(disturbed.store)).isEqualTo(disturbed.deadLetterCount);
+    assertThat(disturbed.countIndexedDeadLetters()).isEqualTo(disturbed.deadLetterCount);
 
     closeAndExpireAll(disturbed);
     assertThat(disturbed.store.dumpContents()).isEmpty();
-  }
-
-  private static long countIndexedDeadLetters(KeyValueReader store) {
-    long letterCount = 0;
-    try (var cursor = store.openCursor(Table.DEAD_LETTERS, Slots.encodeKeyPrefix(Slots.COUNT))) {
-      for (boolean valid = cursor.seek(new byte[0]); valid; valid = cursor.next()) {
-        letterCount += DeadLetterIndex.countDeadLetters(store, cursor);
-      }
-    }
-    return letterCount;
   }
 
   private static void disturbStorage(TestPartition partition, Random random) {

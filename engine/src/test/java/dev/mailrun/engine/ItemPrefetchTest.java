@@ -171,6 +171,7 @@ class ItemPrefetchTest {
   @Test
   void prefetchedPurgesOfAnEarlierGenerationNeedNoStoreRead() {
     sendAndReadBatches();
+    run.openWait(createWait("absent").setTimeoutMs(0));
     run.continueAsNew();
 
     purgeWithoutStoreReads();

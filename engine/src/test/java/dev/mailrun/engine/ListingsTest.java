@@ -1,6 +1,5 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.QueryResult;
 import static dev.mailrun.engine.Commands.createStart;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
@@ -75,7 +75,9 @@ class ListingsTest {
       partition.getRun(runIds.get(random.nextInt(runIds.size()))).resume();
       partition.writeCheckpoint();
       var request = ListRuns.newBuilder().setLimit(2).setCursor(page.getNextCursor());
-      page = Listings.list(partition.store, SlotRange.ALL, Query.newBuilder().setListRuns(request).build());
+      page =
+          Listings.list(
+              partition.store, SlotRange.ALL, Query.newBuilder().setListRuns(request).build());
       page.getRunsList().forEach(run -> listedIds.add(run.getRunId()));
     } while (page.hasNextCursor());
 

@@ -1,23 +1,24 @@
 package dev.mailrun.engine;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.CommitTask;
-import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
-import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
-import dev.mailrun.engine.store.Table;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createPayload;
 import static dev.mailrun.engine.Commands.createSend;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The identities of children and follow-up runs, and what they leave in a mailbox. */
 class RelatedRunsTest extends EngineTestBase {
@@ -37,7 +38,8 @@ class RelatedRunsTest extends EngineTestBase {
     for (int index = 0; index < 12; index++) {
       TestRun child = startChild(run, "child");
       instanceIds.add(child.describe().getInstanceId());
-      assertThat(run.readHistory().getLast().getStartChild().getInstanceId()).isEqualTo(instanceIds.getLast());
+      assertThat(run.readHistory().getLast().getStartChild().getInstanceId())
+          .isEqualTo(instanceIds.getLast());
       if (index % 3 == 0) {
         run.continueAsNew();
       }
@@ -62,7 +64,8 @@ class RelatedRunsTest extends EngineTestBase {
     partition.runBackgroundWork();
 
     assertThat(run.getEventStates())
-        .containsExactly(EVENT_STATE_UNREAD, EVENT_STATE_DISCARDED, EVENT_STATE_DISCARDED, EVENT_STATE_UNREAD);
+        .containsExactly(
+            EVENT_STATE_UNREAD, EVENT_STATE_DISCARDED, EVENT_STATE_DISCARDED, EVENT_STATE_UNREAD);
     assertThat(run.getEvent(2).hasPayload()).isFalse();
     assertThat(run.send("payment", "r2").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
   }
@@ -72,7 +75,8 @@ class RelatedRunsTest extends EngineTestBase {
     TestRun child = startChild(run, "child");
     child.complete();
     String referenceId = child.getNextDelivery().command().getSend().getReferenceId();
-    Command send = Command.newBuilder().setRunId(run.runId()).setSend(createSend("a", referenceId)).build();
+    Command send =
+        Command.newBuilder().setRunId(run.runId()).setSend(createSend("a", referenceId)).build();
 
     assertThat(CommandValidator.validate(send).getCode()).isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
     assertThat(run.send("a", "mailrun:order:1").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
@@ -110,6 +114,7 @@ class RelatedRunsTest extends EngineTestBase {
     parent.complete();
     parent.partition().runBackgroundWork();
     runs.add(parent.partition().getRun(parent.describe().getFollowUpRunId()));
-    return runs.stream().collect(Collectors.toMap(TestRun::runId, related -> related.describe().getInstanceId()));
+    return runs.stream()
+        .collect(Collectors.toMap(TestRun::runId, related -> related.describe().getInstanceId()));
   }
 }

@@ -1,11 +1,11 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createDecodeFailure;
-import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.DeadLetterDetail;
+import static dev.mailrun.engine.Commands.createPayload;
+import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
-import java.util.List;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DEAD_LETTER_RESOLVED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
@@ -14,13 +14,14 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.mailrun.engine.Commands.createCommit;
-import static dev.mailrun.engine.Commands.createPayload;
-import static dev.mailrun.engine.Commands.createWait;
 
 class ResendTest extends EngineTestBase {
   private long requestCount;
@@ -32,7 +33,8 @@ class ResendTest extends EngineTestBase {
     TestRun other = partition.startRun("other");
 
     assertThat(run.resend(createResend("target")).getCode()).isEqualTo(RESULT_CODE_OK);
-    assertThat(run.resend(createResend("other")).getCode()).isEqualTo(RESULT_CODE_DEAD_LETTER_RESOLVED);
+    assertThat(run.resend(createResend("other")).getCode())
+        .isEqualTo(RESULT_CODE_DEAD_LETTER_RESOLVED);
     assertThat(run.acknowledge(1).getCode()).isEqualTo(RESULT_CODE_DEAD_LETTER_RESOLVED);
     partition.runBackgroundWork();
     assertThat(completeResend(run, createResend("other").setForce(true)))
@@ -40,10 +42,12 @@ class ResendTest extends EngineTestBase {
     assertThat(completeResend(run, createResend("target"))).isEqualTo(RESULT_CODE_DUPLICATE);
 
     assertThat(target.listEvents()).hasSize(1);
-    assertThat(target.getEvent(1).getPayload()).isEqualTo(createPayload("payload of installment-1"));
+    assertThat(target.getEvent(1).getPayload())
+        .isEqualTo(createPayload("payload of installment-1"));
     assertThat(other.listEvents()).isEmpty();
     assertThat(run.getEvent(1).getDeadLetter())
-        .isEqualTo(DeadLetterDetail.newBuilder().setResentToRunId("target").setResentSequence(1).build());
+        .isEqualTo(
+            DeadLetterDetail.newBuilder().setResentToRunId("target").setResentSequence(1).build());
     assertThat(partition.listDeadLetters(10)).isEmpty();
   }
 
@@ -96,7 +100,8 @@ class ResendTest extends EngineTestBase {
   void eventThatAHandlerReceivedIsResentOnlyByForce() {
     createUndecodableEvent();
 
-    assertThat(completeResend(run, createResend(run.runId()))).isEqualTo(RESULT_CODE_FORCE_REQUIRED);
+    assertThat(completeResend(run, createResend(run.runId())))
+        .isEqualTo(RESULT_CODE_FORCE_REQUIRED);
     assertThat(completeResend(run, createResend(run.runId()).setForce(true)))
         .isEqualTo(RESULT_CODE_ACCEPTED);
     assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER, EVENT_STATE_UNREAD);
@@ -113,7 +118,8 @@ class ResendTest extends EngineTestBase {
     run.completeDelivery(resend, partition.apply(resend.command()));
     partition.runBackgroundWork();
 
-    assertThat(run.readHistory().getLast().getSendEvent().getResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    assertThat(run.readHistory().getLast().getSendEvent().getResult())
+        .isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
     assertThat(run.getEvent(1).getDeadLetter().getResentSequence()).isEqualTo(1);
   }
 
@@ -140,7 +146,8 @@ class ResendTest extends EngineTestBase {
       run.resend(createResend("target").setSequence(sequence));
     }
 
-    assertThat(run.resend(createResend("target").setSequence(65)).getCode()).isEqualTo(RESULT_CODE_OVERLOADED);
+    assertThat(run.resend(createResend("target").setSequence(65)).getCode())
+        .isEqualTo(RESULT_CODE_OVERLOADED);
   }
 
   private static void createDeadLetter(TestRun source) {
@@ -155,7 +162,10 @@ class ResendTest extends EngineTestBase {
   }
 
   private ResendDeadLetter.Builder createResend(String targetRunId) {
-    return ResendDeadLetter.newBuilder().setSequence(1).setTargetRunId(targetRunId).setRequestToken(++requestCount);
+    return ResendDeadLetter.newBuilder()
+        .setSequence(1)
+        .setTargetRunId(targetRunId)
+        .setRequestToken(++requestCount);
   }
 
   private ResultCode completeResend(TestRun source, ResendDeadLetter.Builder request) {

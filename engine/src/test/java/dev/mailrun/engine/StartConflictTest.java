@@ -1,13 +1,14 @@
 package dev.mailrun.engine;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.mailrun.protocol.StartRun;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.mailrun.engine.Commands.createPayload;
 import static dev.mailrun.engine.Commands.createSend;
 import static dev.mailrun.engine.Commands.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.StartRun;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StartConflictTest extends EngineTestBase {
   @Test
@@ -37,6 +38,9 @@ class StartConflictTest extends EngineTestBase {
   private void assertOnlyDifferentStartsConflict() {
     assertThat(run.start(createStart("shipment")).getConflict()).isFalse();
     assertThat(run.start(createStart("refund")).getConflict()).isTrue();
-    assertThat(run.start(createStart("shipment").setInput(createPayload("the next input"))).getConflict()).isTrue();
+    assertThat(
+            run.start(createStart("shipment").setInput(createPayload("the next input")))
+                .getConflict())
+        .isTrue();
   }
 }

@@ -164,6 +164,8 @@ class StoreCostTest {
 
     partition.runBackgroundWork();
     assertThat(run.getEvent(1).hasPayload()).isFalse();
+    assertThat(run.getEvent(1900).hasPayload()).isFalse();
+    assertCost(230, () -> run.openWait(createWait("scan")));
     assertThat(run.getEvent(2000).hasPayload()).isFalse();
   }
 

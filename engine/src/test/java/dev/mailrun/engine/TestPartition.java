@@ -179,6 +179,17 @@ final class TestPartition implements RunListener {
         .toList();
   }
 
+  long countIndexedDeadLetters() {
+    writeCheckpoint();
+    long letterCount = 0;
+    try (var cursor = store.openCursor(Table.DEAD_LETTERS, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean valid = cursor.seek(new byte[0]); valid; valid = cursor.next()) {
+        letterCount += DeadLetterIndex.countDeadLetters(store, cursor);
+      }
+    }
+    return letterCount;
+  }
+
   List<String> listRunIds(ListRuns.Builder filter) {
     return listPages(cursor -> Query.newBuilder().setListRuns(filter.setCursor(cursor)))
         .flatMap(page -> page.getRunsList().stream())

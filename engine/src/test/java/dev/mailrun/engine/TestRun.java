@@ -1,6 +1,5 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.protocol.ResendDeadLetter;
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createEntry;
 import static dev.mailrun.engine.Commands.createPayload;
@@ -29,6 +28,7 @@ import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SendEvent;

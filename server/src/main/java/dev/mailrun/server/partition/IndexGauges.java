@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.engine.DeadLetterIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
@@ -13,7 +14,7 @@ public final class IndexGauges {
   private static final long REFRESH_PERIOD_NANOS = SECONDS.toNanos(10);
   private static final int MAX_COUNT = 100_000;
 
-  private record Counts(int runnable, int parked, int deadLetters) {}
+  private record Counts(long runnable, long parked, long deadLetters) {}
 
   private final Partitions partitions;
   private Counts counts = new Counts(0, 0, 0);
@@ -42,23 +43,24 @@ public final class IndexGauges {
         .scanStore(
             store ->
                 new Counts(
-                    countKeys(store, Table.RUNNABLE, ranges),
-                    countKeys(store, Table.PARKED, ranges),
-                    countKeys(store, Table.DEAD_LETTERS, ranges)),
+                    countEntries(store, Table.RUNNABLE, ranges),
+                    countEntries(store, Table.PARKED, ranges),
+                    countEntries(store, Table.DEAD_LETTERS, ranges)),
             result -> {
               counts = result;
               scheduleRefresh();
             });
   }
 
-  private static int countKeys(KeyValueReader store, Table table, List<SlotRange> ranges) {
-    int count = 0;
+  private static long countEntries(KeyValueReader store, Table table, List<SlotRange> ranges) {
+    long count = 0;
     for (SlotRange range : ranges) {
       try (KeyValueReader.Cursor cursor =
           store.openCursor(table, Slots.encodeKeyPrefix(range.endSlot()))) {
         boolean found = cursor.seek(Slots.encodeKeyPrefix(range.firstSlot()));
         for (; found && count < MAX_COUNT; found = cursor.next()) {
-          count++;
+          count +=
+              table == Table.DEAD_LETTERS ? DeadLetterIndex.countDeadLetters(store, cursor) : 1;
         }
       }
     }

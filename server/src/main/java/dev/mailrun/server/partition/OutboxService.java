@@ -6,6 +6,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 
 /**
@@ -39,7 +40,7 @@ final class OutboxService extends DueIndexService {
     router.submit(
         delivery.command(),
         answer -> {
-          if (Results.isRetryable(answer)) {
+          if (!isFinal(answer)) {
             onDone.complete(false);
           } else {
             leadership.submit(
@@ -47,6 +48,13 @@ final class OutboxService extends DueIndexService {
                 result -> onDone.complete(!Results.isRetryable(result)));
           }
         });
+  }
+
+  /** A denial concerns this node's token, which differs between nodes while it is replaced. */
+  private static boolean isFinal(CommandResult answer) {
+    return !Results.isRetryable(answer)
+        && answer.getCode() != ResultCode.RESULT_CODE_UNAUTHENTICATED
+        && answer.getCode() != ResultCode.RESULT_CODE_PERMISSION_DENIED;
   }
 
   private static Command createCompletion(String runId, Delivery delivery, CommandResult answer) {

@@ -1,11 +1,11 @@
 package dev.mailrun.simulator.history;
 
-import dev.mailrun.protocol.HistoryEntry;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
 import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
@@ -113,7 +113,9 @@ public final class HistoryChecker {
       RunHistory run, FinalState state, List<MailboxEvent> unreadEvents) {
     boolean forwards = !state.description().getFollowUpRunId().isEmpty();
     EventState unreadState = forwards ? EVENT_STATE_FORWARDED : EVENT_STATE_DEAD_LETTER;
-    boolean abandoned = state.description().getTerminated() || state.description().getStatus() == RunStatus.RUN_STATUS_FAILED;
+    boolean abandoned =
+        state.description().getTerminated()
+            || state.description().getStatus() == RunStatus.RUN_STATUS_FAILED;
     List<Long> abandonedSequences = abandoned ? findLastReadSequences(run, state) : List.of();
     for (MailboxEvent event : state.events()) {
       if (event.getName().startsWith(Limits.CHILD_EVENT_PREFIX)) {
@@ -155,9 +157,13 @@ public final class HistoryChecker {
             ? events.stream().map(Outcome.Event::sequence).toList()
             : List.of();
       }
-      if (record.generation == state.description().getGeneration() && record.position < state.entries().size()) {
+      if (record.generation == state.description().getGeneration()
+          && record.position < state.entries().size()) {
         HistoryEntry entry = state.entries().get(record.position);
-        List<MailboxEvent> events = entry.hasWait() ? entry.getWait().getEventsList() : entry.getCloseMailbox().getEventsList();
+        List<MailboxEvent> events =
+            entry.hasWait()
+                ? entry.getWait().getEventsList()
+                : entry.getCloseMailbox().getEventsList();
         return events.stream().map(MailboxEvent::getSequence).toList();
       }
     }

@@ -1,6 +1,5 @@
 package dev.mailrun.verification.check;
 
-import java.util.Comparator;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
@@ -8,6 +7,7 @@ import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.Status;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceRecord.KindCase;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
