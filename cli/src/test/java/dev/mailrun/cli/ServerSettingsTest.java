@@ -31,6 +31,32 @@ class ServerSettingsTest {
   }
 
   @Test
+  void theVariablesOfKubernetesServicesAreNotSettings() throws Exception {
+    Map<String, String> environment =
+        Map.of(
+            "MAILRUN_PORT", "tcp://127.0.0.1:80",
+            "MAILRUN_PORT_80_TCP_PROTO", "tcp",
+            "MAILRUN_SERVICE_HOST", "127.0.0.1",
+            "MAILRUN_PEERS_PORT", "tcp://127.0.0.1:82",
+            "MAILRUN_PEERS_SERVICE_PORT_PEER", "82",
+            "MAILRUN_URL", "http://127.0.0.1:7420");
+
+    Result result = new TestInstallation(directory).run(environment, "server", "--check");
+
+    assertThat(result.output().lines()).as(result.error()).contains("port = 7420");
+  }
+
+  @Test
+  void aMisspeltVariableIsAUsageError() throws Exception {
+    Result result =
+        new TestInstallation(directory)
+            .run(Map.of("MAILRUN_RUN_RETENSION", "90d"), "server", "--check");
+
+    assertThat(result.error()).contains("MAILRUN_RUN_RETENSION is not a setting");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
   void theDocsListEverySettingWithItsDefault() throws Exception {
     String defaults = TestCluster.runInProcess("server", "--check").output();
     String documentation = Files.readString(Path.of("../docs/configuration.md"));

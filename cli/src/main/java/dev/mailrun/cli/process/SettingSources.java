@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
@@ -24,6 +26,28 @@ import picocli.CommandLine.ParameterException;
  * MAILRUN_DATA_DIR} takes precedence over the line {@code data-dir = ...} of the settings file.
  */
 final class SettingSources {
+  private static final String PREFIX = "MAILRUN_";
+
+  /** The variables of the launcher, of clients and of workers, which may share an environment. */
+  private static final Set<String> OTHER_VARIABLES =
+      Set.of(
+          "MAILRUN_ADDRESSES",
+          "MAILRUN_CA_FILE",
+          "MAILRUN_CONFIG",
+          "MAILRUN_HOME",
+          "MAILRUN_JAVA_HOME",
+          "MAILRUN_JAVA_OPTS",
+          "MAILRUN_TOKEN",
+          "MAILRUN_TOKEN_FILE",
+          "MAILRUN_URL",
+          "MAILRUN_VERSION",
+          ProcessLifetime.STOP_ON_INPUT_END);
+
+  /** What Kubernetes sets in every container for a Service whose name starts with "mailrun". */
+  private static final Pattern SERVICE_VARIABLE =
+      Pattern.compile(
+          "\\w+_(SERVICE_HOST=|SERVICE_PORT\\w*=|PORT_\\d+_\\w+=|PORT=(tcp|udp|sctp)://).*");
+
   private final Object options;
   private final Set<String> knownNames = new HashSet<>();
   private final Set<String> assignedNames = new HashSet<>();
@@ -41,13 +65,31 @@ final class SettingSources {
   }
 
   void applyEnvironment(Map<String, String> environment) {
-    for (String name : knownNames) {
-      String variable = "MAILRUN_" + name.toUpperCase(Locale.ROOT).replace('-', '_');
-      String value = environment.getOrDefault(variable, "");
-      String error = value.isEmpty() ? null : assign(name, value);
-      if (error != null) {
-        throw new IllegalArgumentException(variable + ": " + error);
-      }
+    new TreeMap<>(environment)
+        .forEach(
+            (variable, value) -> {
+              if (variable.startsWith(PREFIX)
+                  && !value.isEmpty()
+                  && !hasOtherPurpose(variable, value)) {
+                applyVariable(variable, value);
+              }
+            });
+  }
+
+  private static boolean hasOtherPurpose(String variable, String value) {
+    return OTHER_VARIABLES.contains(variable)
+        || SERVICE_VARIABLE.matcher(variable + "=" + value).matches();
+  }
+
+  private void applyVariable(String variable, String value) {
+    String name = variable.substring(PREFIX.length()).toLowerCase(Locale.ROOT).replace('_', '-');
+    if (!knownNames.contains(name)) {
+      throw new IllegalArgumentException(
+          variable + " is not a setting; see 'mailrun server --help', and correct or unset it");
+    }
+    String error = assign(name, value);
+    if (error != null) {
+      throw new IllegalArgumentException(variable + ": " + error);
     }
   }
 

@@ -35,7 +35,8 @@ final class ClusterRoutes {
         createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
         createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
         createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
-        Route.of(POST, "/v1/cluster/partitions/{id}/recover", Right.ADMIN, this::recoverPartition));
+        Route.of(POST, "/v1/cluster/partitions/{id}/recover", Right.ADMIN, this::recoverPartition)
+            .withQueryParameters("acceptDataLoss"));
   }
 
   private void showStatus(Exchange exchange) {

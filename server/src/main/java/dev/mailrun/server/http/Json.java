@@ -2,11 +2,13 @@ package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
@@ -19,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Streaming JSON input and output. Users' values are copied as text and never converted. */
 public final class Json {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
@@ -76,21 +80,38 @@ public final class Json {
     return FACTORY.createParser(text);
   }
 
-  /** Returns whether {@code text} is exactly one JSON value. */
+  /** Returns whether {@code text} is exactly one JSON value, without a repeated key. */
   static boolean isValid(String text) {
-    try (JsonParser parser = createParser(text)) {
-      if (parser.nextToken() == null) {
-        return false;
-      }
-      parser.skipChildren();
-      return parser.nextToken() == null;
+    try {
+      checkSyntax(text);
+      return true;
     } catch (IOException e) {
       return false;
     }
   }
 
+  /** Returns the text of a request body, which must be UTF-8 and satisfy {@link #isValid}. */
+  static String decodeDocument(byte[] body) {
+    String text = Utf8.decode(body, body.length, "The request body");
+    String document = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+    try {
+      checkSyntax(document);
+    } catch (IOException e) {
+      throw describeSyntaxError(e);
+    }
+    return document;
+  }
+
+  private static void checkSyntax(String text) throws IOException {
+    try (JsonParser parser = createParser(text)) {
+      if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
+        throw new JsonParseException(parser, "expected exactly one value");
+      }
+    }
+  }
+
   /** Returns the text of the string or number at {@code pointer}, or null if there is none. */
-  static @Nullable String findScalar(byte[] document, JsonPointer pointer) {
+  static @Nullable String findScalar(String document, JsonPointer pointer) {
     try (JsonParser parser =
         new FilteringParserDelegate(
             FACTORY.createParser(document),

@@ -51,9 +51,7 @@ public final class JsonBody {
     int start = (int) parser.currentTokenLocation().getCharOffset();
     String text = parser.skipChildren().getText();
     int end = (int) parser.currentLocation().getCharOffset();
-    if (values.put(name, new Value(type, text, document.substring(start, end))) != null) {
-      throw Problem.invalidArgument("The field \"" + name + "\" appears twice");
-    }
+    values.put(name, new Value(type, text, document.substring(start, end)));
   }
 
   /** Returns the JSON text of a field of any type. */
@@ -82,6 +80,16 @@ public final class JsonBody {
       throw Problem.invalidArgument("The field \"" + field + "\" must be a non-negative integer");
     }
     return Integer.parseInt(value.source());
+  }
+
+  /** Returns 0 if the field is absent. */
+  long getPositiveLong(String field) {
+    String source = getSource(field);
+    if (source != null && !source.matches("[1-9][0-9]{0,14}")) {
+      throw Problem.invalidArgument(
+          "The field \"" + field + "\" must be a positive integer of at most 15 digits");
+    }
+    return source == null ? 0 : Long.parseLong(source);
   }
 
   public String requireString(String field) {

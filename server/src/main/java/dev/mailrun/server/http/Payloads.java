@@ -16,7 +16,13 @@ final class Payloads {
 
   private Payloads() {}
 
-  static Payload readPayload(Exchange exchange) {
+  /** Returns the body as the text of a valid JSON document. */
+  static String readDocument(Exchange exchange) {
+    checkEncoding(exchange);
+    return Json.decodeDocument(exchange.getBody());
+  }
+
+  private static void checkEncoding(Exchange exchange) {
     String encoding = exchange.getRawHeader(HttpHeaderNames.CONTENT_ENCODING);
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new Problem(
@@ -24,6 +30,10 @@ final class Payloads {
           "unsupported_encoding",
           "Payloads are stored as sent; Content-Encoding " + encoding + " is not supported");
     }
+  }
+
+  static Payload readPayload(Exchange exchange) {
+    checkEncoding(exchange);
     var payload = Payload.newBuilder().setData(UnsafeByteOperations.unsafeWrap(exchange.getBody()));
     String contentType = exchange.getRawHeader(HttpHeaderNames.CONTENT_TYPE);
     if (contentType == null || contentType.isEmpty()) {

@@ -30,7 +30,8 @@ final class RestoreRoutes {
     return List.of(
         Route.of(POST, PATH + "/chunks", Right.ADMIN, this::loadChunk)
             .withMaxBodyBytes(RunRowReader.MAX_CHUNK_BYTES),
-        Route.of(POST, PATH + "/slots/{slot}/{action}", Right.ADMIN, this::changePartition));
+        Route.of(POST, PATH + "/slots/{slot}/{action}", Right.ADMIN, this::changePartition)
+            .withQueryParameters("backupTime", "stateMachineVersion"));
   }
 
   private void changePartition(Exchange exchange) {

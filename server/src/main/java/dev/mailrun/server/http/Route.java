@@ -3,7 +3,9 @@ package dev.mailrun.server.http;
 import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +20,44 @@ public record Route(
     List<String> segments,
     @Nullable Right right,
     int maxBodyBytes,
+    List<String> queryParameters,
     Consumer<Exchange> handler) {
   private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
 
   public static Route of(
       HttpMethod method, String pattern, @Nullable Right right, Consumer<Exchange> handler) {
     List<String> segments = List.of(pattern.substring(1).split("/", -1));
-    return new Route(method, segments, right, DEFAULT_MAX_BODY_BYTES, handler);
+    return new Route(method, segments, right, DEFAULT_MAX_BODY_BYTES, List.of(), handler);
   }
 
   public Route withMaxBodyBytes(int byteCount) {
-    return new Route(method, segments, right, byteCount, handler);
+    return new Route(method, segments, right, byteCount, queryParameters, handler);
+  }
+
+  public Route withQueryParameters(String... names) {
+    List<String> allNames = Stream.concat(queryParameters.stream(), Stream.of(names)).toList();
+    return new Route(method, segments, right, maxBodyBytes, allNames, handler);
+  }
+
+  /** Adds the query parameters of a list. */
+  public Route withPaging() {
+    return withQueryParameters("pageSize", "pageToken");
+  }
+
+  /**
+   * Refuses a parameter that the handler would not read. A public route ignores its query, to which
+   * browsers, probes and webhook providers add parameters of their own.
+   */
+  void checkQueryParameters(Set<String> names) {
+    for (String name : names) {
+      if (right != null && !name.equals("token") && !queryParameters.contains(name)) {
+        throw Problem.invalidArgument(
+            "Unknown query parameter \""
+                + name
+                + "\"; this route has "
+                + (queryParameters.isEmpty() ? "none" : queryParameters));
+      }
+    }
   }
 
   public String getPattern() {

@@ -28,7 +28,7 @@ final class RouteTable {
             new RunCommandRoutes(runs).getRoutes(),
             new RunQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),
-            new DeadLetterRoutes(runs).getRoutes(),
+            new DeadLetterRoutes(runs).getRoutes().stream().map(Route::withPaging).toList(),
             new ClusterRoutes(admin).getRoutes(),
             new BackupRoutes(backupSessions).getRoutes(),
             new RestoreRoutes(runs).getRoutes(),

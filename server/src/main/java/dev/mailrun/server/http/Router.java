@@ -25,6 +25,7 @@ final class Router {
     Route route = findRoute(request.method(), target.segments());
     var exchange = new Exchange(route, target, request.headers(), responder);
     accessControl.checkAccess(exchange);
+    route.checkQueryParameters(target.parameters().keySet());
     return exchange;
   }
 

@@ -21,7 +21,10 @@ final class RunListRoutes {
   }
 
   List<Route> getRoutes() {
-    return List.of(Route.of(HttpMethod.GET, "/v1/runs", Right.READ, this::listRuns));
+    return List.of(
+        Route.of(HttpMethod.GET, "/v1/runs", Right.READ, this::listRuns)
+            .withPaging()
+            .withQueryParameters("status", "workflow", "startedAfter", "startedBefore"));
   }
 
   private void listRuns(Exchange exchange) {

@@ -31,10 +31,13 @@ final class RunQueryRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(GET, "/v1/runs/{runId}", Right.READ, this::describeRun),
-        Route.of(GET, "/v1/runs/{runId}/events", Right.READ, this::listEvents),
+        Route.of(GET, "/v1/runs/{runId}", Right.READ, this::describeRun)
+            .withQueryParameters("waitMs"),
+        Route.of(GET, "/v1/runs/{runId}/events", Right.READ, this::listEvents).withPaging(),
         Route.of(GET, "/v1/runs/{runId}/events/{sequence}/payload", Right.READ, this::readPayload),
-        Route.of(GET, "/v1/runs/{runId}/history", Right.READ, this::readHistory));
+        Route.of(GET, "/v1/runs/{runId}/history", Right.READ, this::readHistory)
+            .withPaging()
+            .withQueryParameters("export", "payloads"));
   }
 
   private void describeRun(Exchange exchange) {

@@ -30,6 +30,8 @@ final class SendRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.of(HttpMethod.POST, "/v1/runs/{runId}/events/{name}", Right.SEND, this::handleSend)
+            .withQueryParameters(
+                "referenceId", "referenceHeader", "referencePointer", "startWorkflow")
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
   }
 
@@ -132,7 +134,7 @@ final class SendRoutes {
       if (!pointer.startsWith("/")) {
         throw Problem.invalidArgument("referencePointer must start with /, as in /data/id");
       }
-      return requireScalar(exchange, JsonPointer.compile(pointer));
+      return requireScalar(Payloads.readDocument(exchange), JsonPointer.compile(pointer));
     }
     String key = exchange.getRawHeader(IDEMPOTENCY_KEY);
     return key == null ? null : Utf8.decodeHeader(key, "Idempotency-Key");
@@ -146,8 +148,8 @@ final class SendRoutes {
     return Utf8.decodeHeader(value, name);
   }
 
-  static String requireScalar(Exchange exchange, JsonPointer pointer) {
-    String value = Json.findScalar(exchange.getBody(), pointer);
+  static String requireScalar(String document, JsonPointer pointer) {
+    String value = Json.findScalar(document, pointer);
     if (value == null) {
       throw Problem.invalidArgument("The request body has no string or number at " + pointer);
     }

@@ -38,19 +38,26 @@ final class WebhookRoutes {
           "invalid_signature",
           "The header " + webhook.signatureHeader() + " has no valid signature of the body");
     }
+    String document = Payloads.readDocument(exchange);
+    String eventName = webhook.findEventName(readValue(exchange, document, webhook.eventType()));
+    if (eventName == null) {
+      // A provider retries every answer but a 2xx. An ignored type need not have a run ID.
+      exchange.respond(RunCommandRoutes.describeOutcome(HttpResponseStatus.OK, "ignored"));
+      return;
+    }
     sendRoutes.sendEvent(
         exchange,
-        Utf8.checkName(readValue(exchange, webhook.runId()), "The run ID"),
-        Utf8.checkName(readValue(exchange, webhook.eventName()), "The event name"),
-        readValue(exchange, webhook.referenceId()),
+        Utf8.checkName(readValue(exchange, document, webhook.runId()), "The run ID"),
+        Utf8.checkName(eventName, "The event name"),
+        readValue(exchange, document, webhook.referenceId()),
         webhook.startWorkflow());
   }
 
-  private static String readValue(Exchange exchange, Webhook.Source source) {
+  private static String readValue(Exchange exchange, String document, Webhook.Source source) {
     return switch (source) {
       case Webhook.Constant constant -> constant.value();
       case Webhook.Header header -> SendRoutes.requireHeader(exchange, header.name());
-      case Webhook.BodyField field -> SendRoutes.requireScalar(exchange, field.pointer());
+      case Webhook.BodyField field -> SendRoutes.requireScalar(document, field.pointer());
     };
   }
 }

@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  * A sender that signs its requests and posts all of them to one URL. A signature covers only the
  * body, so the run ID always comes from the body: a captured request cannot address another run.
  *
+ * @param eventNamesByType the types to accept; if empty, every type is accepted as its own name
  * @param startWorkflow the workflow to start if the run does not exist, or null
  */
 public record Webhook(
     String signatureHeader,
     SignatureVerifier verifier,
     Source runId,
-    Source eventName,
+    Source eventType,
+    Map<String, String> eventNamesByType,
     Source referenceId,
     @Nullable String startWorkflow) {
+  private static final String ALL_TYPES = "*";
   private static final int MIN_SECRET_LENGTH = 16;
   private static final List<String> SETTINGS =
       List.of(
@@ -30,6 +33,7 @@ public record Webhook(
           "run-id-pointer",
           "event-name",
           "event-name-pointer",
+          "event-types",
           "reference-header",
           "reference-pointer",
           "start-workflow");
@@ -45,6 +49,11 @@ public record Webhook(
 
   /** A string or number in the JSON body. */
   public record BodyField(JsonPointer pointer) implements Source {}
+
+  /** Returns the event name for {@code type}, or null if requests of that type are ignored. */
+  public @Nullable String findEventName(String type) {
+    return eventNamesByType.isEmpty() ? type : eventNamesByType.get(type);
+  }
 
   /** Reads a file of {@code WEBHOOK.SETTING = value} lines. */
   public static Map<String, Webhook> loadAll(Path file) throws IOException {
@@ -79,12 +88,42 @@ public record Webhook(
           new SignatureVerifier(parseFormat(), secret.value()),
           parsePointer("run-id-pointer"),
           hasFirstOf("event-name", "event-name-pointer")
-              ? new Constant(require("event-name").value())
+              ? parseConstantName()
               : parsePointer("event-name-pointer"),
+          parseEventTypes(),
           hasFirstOf("reference-header", "reference-pointer")
               ? new Header(require("reference-header").value())
               : parsePointer("reference-pointer"),
           startWorkflow == null ? null : startWorkflow.value());
+    }
+
+    private Constant parseConstantName() {
+      SettingsFile.Entry types = entries.get("event-types");
+      if (types == null || !types.value().equals(ALL_TYPES)) {
+        throw require("event-name")
+            .createError(
+                "every type of event would be sent under this name; use event-name-pointer with event-types, or set 'event-types = *' if the sender posts only one type");
+      }
+      return new Constant(require("event-name").value());
+    }
+
+    private Map<String, String> parseEventTypes() {
+      SettingsFile.Entry entry = entries.get("event-types");
+      if (entry == null || entry.value().equals(ALL_TYPES)) {
+        return Map.of();
+      }
+      Map<String, String> namesByType = new HashMap<>();
+      for (String mapping : entry.value().split(",", -1)) {
+        List<String> parts = List.of(mapping.strip().split("\\s*->\\s*", -1));
+        if (parts.size() > 2
+            || parts.contains("")
+            || mapping.contains(ALL_TYPES)
+            || namesByType.put(parts.getFirst(), parts.getLast()) != null) {
+          throw entry.createError(
+              "expected distinct types without wildcards, as in 'payment_succeeded -> payment, refund'");
+        }
+      }
+      return Map.copyOf(namesByType);
     }
 
     private SignatureVerifier.Format parseFormat() {

@@ -66,7 +66,7 @@ class RunRoutesTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "?x=1 | Idempotency-Key: à/%2F+ 世…à | à/%2F+ 世…à",
+        "? | Idempotency-Key: à/%2F+ 世…à | à/%2F+ 世…à",
         "?referenceId=a+b%2B | Idempotency-Key: other | a b+",
         "?referenceHeader=x-delivery | X-Delivery: d1 | d1",
         "?referencePointer=/data/1/a~1b | A: b | evt",

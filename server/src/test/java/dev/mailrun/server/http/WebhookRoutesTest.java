@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,27 @@ class WebhookRoutesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "refund, payment -> paid | 202 | paid",
+        "payment | 202 | payment",
+        "payment_succeeded -> payment | 200 |"
+      })
+  void eventTypesAreFilteredAndMapped(String types, int expectedStatus, String expectedName)
+      throws Exception {
+    NodeSecurity security =
+        NodeSecurity.NONE.withWebhooks(load(SETTINGS + "shop.event-types = " + types));
+    try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
+      assertThat(harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX).status())
+          .isEqualTo(expectedStatus);
+      assertThat(harness.commands)
+          .map(command -> command.getSend().getName())
+          .isEqualTo(Stream.ofNullable(expectedName).toList());
+    }
+  }
+
   @Test
   void aTimestampedSignatureExpires() throws Exception {
     SignatureVerifier verifier =
@@ -90,6 +112,9 @@ class WebhookRoutesTest {
     "= /order, = order, 'line 4: a JSON pointer starts with /'",
     "shop.reference-pointer, '#', 'exactly one of shop.reference-header and shop.reference-pointer'",
     "shop.signature-header, '#', shop.signature-header is required",
+    "event-name-pointer = /type, event-name = payment, 'line 5: every type of event would be'",
+    "start-workflow = shipment, event-types = a ->, 'line 7: expected distinct types'",
+    "start-workflow = shipment, 'event-types = a -> b, a', 'line 7: expected distinct types'",
     "start-workflow, start_workflow, 'line 7: expected'"
   })
   void anInvalidFileIsRefusedWithoutItsSecret(String original, String replacement, String error) {
