@@ -8,10 +8,16 @@ import java.util.concurrent.TimeUnit;
 /**
  * Flushes the store as the log grows, and releases the log behind the flushed state. Neither an
  * idle group nor a slow follower can hold the log beyond its size limit.
+ *
+ * <p>While disk space is low, the log keeps less. A nearly full node refuses the writes that would
+ * cause flushes and compactions, so it then flushes periodically and has the store free its space.
  */
 final class LogTruncator {
   private static final long FLUSH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long MIN_PERIODIC_FLUSH_BYTES = 512 << 10;
+
+  /** Low disk space divides the retained bytes by this. */
+  private static final int LOW_SPACE_DIVISOR = 8;
 
   private final HostContext context;
   private final ReplicationSettings.Log settings;
@@ -42,7 +48,10 @@ final class LogTruncator {
 
   void flushIfDue() {
     long endPosition = context.wal.getEndPosition();
-    if (flushing || (waiters.isEmpty() && !isReplayTooLong(endPosition - flushPosition))) {
+    if (flushing
+        || (waiters.isEmpty()
+            && !isReplayTooLong(endPosition - flushPosition)
+            && !isReclamationDue())) {
       return;
     }
     flushing = true;
@@ -52,9 +61,15 @@ final class LogTruncator {
     context.groups.values().forEach(group -> completions.add(group.beginFlush()));
     completions.addAll(waiters);
     waiters.clear();
+    boolean reclaimsSpace = context.peers.diskNearlyFull;
     context.tasks.run(
         context.environment.executors().storeFlusher(),
-        context.environment.store()::flush,
+        () -> {
+          context.environment.store().flush();
+          if (reclaimsSpace) {
+            context.environment.store().reclaimSpace(this::getFreeBytes);
+          }
+        },
         () -> {
           flushing = false;
           flushCount++;
@@ -70,11 +85,30 @@ final class LogTruncator {
             && context.getNanoTime() - flushNanos >= FLUSH_PERIOD_NANOS);
   }
 
+  /** An idle node also releases what it kept for a follower that has caught up since. */
+  private boolean isReclamationDue() {
+    long idleBytes =
+        settings.retainedBytes() + settings.flushIntervalBytes() + settings.files().segmentBytes();
+    boolean isLogLong = context.wal.getEndPosition() - context.wal.getStartPosition() > idleBytes;
+    return (context.peers.diskNearlyFull || isLogLong)
+        && context.getNanoTime() - flushNanos >= FLUSH_PERIOD_NANOS;
+  }
+
+  private long getFreeBytes() {
+    return context.environment.directory().getDisk().getFreeBytes();
+  }
+
   private void truncate() {
+    long freeBytes = getFreeBytes();
+    boolean hasSpareSpace = freeBytes >= settings.spareDiskBytes() && !context.peers.diskNearlyFull;
+    // With the default settings, the log shrinks well before the node refuses anything.
+    boolean isSpaceLow =
+        freeBytes < settings.spareDiskBytes() * 3 / 4 || context.peers.diskNearlyFull;
+    if (isSpaceLow) {
+      writer.trimSpareSegments();
+    }
     long endPosition = context.wal.getEndPosition();
-    long position = endPosition - settings.retainedBytes();
-    boolean hasSpareSpace =
-        context.environment.directory().getDisk().getFreeBytes() >= settings.spareDiskBytes();
+    long position = endPosition - settings.retainedBytes() / (isSpaceLow ? LOW_SPACE_DIVISOR : 1);
     for (Group group : context.groups.values()) {
       position = Math.min(position, getRequiredPosition(group, endPosition));
       if (hasSpareSpace) {

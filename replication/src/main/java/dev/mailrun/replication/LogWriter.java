@@ -36,6 +36,10 @@ final class LogWriter {
     afterNextBatch.add(() -> runOnWriter(() -> context.wal.releaseBelow(position), () -> {}));
   }
 
+  void trimSpareSegments() {
+    runOnWriter(context.wal::trimSpareSegments, () -> {});
+  }
+
   /** Starts a batch, unless one is in flight or nothing has changed. */
   void writeBatch() {
     if (writing) {

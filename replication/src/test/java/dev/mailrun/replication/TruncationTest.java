@@ -56,6 +56,20 @@ class TruncationTest {
   }
 
   @Test
+  void nearlyFullNodeShrinksItsLogWithoutFurtherWrites() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.write(600);
+    ReplicaHost host = cluster.getNode(1).host;
+    long retainedBytes = cluster.settings.log().retainedBytes();
+    assertThat(host.getStatistics().walBytes()).isGreaterThan(retainedBytes);
+
+    host.setDiskNearlyFull(true);
+    cluster.runFor(5_000);
+
+    assertThat(host.getStatistics().walBytes()).isLessThan(retainedBytes);
+  }
+
+  @Test
   void idleGroupWithUncommittedEntriesDoesNotHoldTheLogOrLoseThem() {
     TestCluster cluster = new TestCluster(1, 3);
     TestNode node = cluster.getNode(1);

@@ -56,8 +56,16 @@ public final class NodeProcess implements AutoCloseable {
 
   private NodeProcess(NodeConfig config, Settings settings) throws IOException {
     storeDirectory = new StoreDirectory(settings.dataDirectory());
-    NodeEnvironment.Storage storage = openStorage(settings);
+    var descriptors = FileDescriptorLimits.readFromProcess();
+    NodeEnvironment.Storage storage = openStorage(settings, descriptors.getMaxStoreFiles());
     loop = new NettyEventLoop("mailrun-loop", this::halt);
+    loop.setMaxConnectionsPerPort(descriptors.getMaxConnectionsPerPort());
+    if (descriptors.getMaxConnectionsPerPort() < settings.http().maxConnections()) {
+      LOG.warn(
+          "The limit of {} open files (ulimit -n) allows only {} connections on each port",
+          descriptors.totalCount(),
+          descriptors.getMaxConnectionsPerPort());
+    }
     var started = new CompletableFuture<Node>();
     loop.execute(
         () -> {
@@ -82,11 +90,12 @@ public final class NodeProcess implements AutoCloseable {
     return new NodeProcess(config, settings);
   }
 
-  private NodeEnvironment.Storage openStorage(Settings settings) throws IOException {
+  private NodeEnvironment.Storage openStorage(Settings settings, int maxStoreFiles)
+      throws IOException {
     DataDirectory directory = DataDirectory.open(new FileSystemDisk(settings.dataDirectory()));
     return new NodeEnvironment.Storage(
         directory,
-        storeDirectory.openStore(settings.store()),
+        storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles)),
         createExecutor("mailrun-wal"),
         startBackgroundExecutor(STORE_THREAD),
         createExecutor("mailrun-flush"),

@@ -45,7 +45,16 @@ final class RocksOptions implements AutoCloseable {
   /** Limits level 0 and the level below it, and thus a compaction's temporary disk space. */
   private static final long BASE_LEVEL_BYTES = 256 << 20;
 
+  /** The most that one compaction writes before it deletes its input. */
+  static final long MAX_COMPACTION_BYTES = 2 * BASE_LEVEL_BYTES;
+
   private static final long FILE_BYTES = 16 << 20;
+
+  /**
+   * The files of a terabyte. Without a limit, a read needs no lookup in the cache of open files.
+   */
+  private static final int UNREACHABLE_FILE_COUNT = 65_536;
+
   private static final int INDEX_SORTED_RUNS = 12;
   private static final int INDEX_MIN_MERGE_WIDTH = 4;
   private static final int INDEX_SIZE_RATIO_PERCENT = 20;
@@ -87,6 +96,8 @@ final class RocksOptions implements AutoCloseable {
         .setAtomicFlush(true)
         .setDbWriteBufferSize(settings.memtableBytes())
         .setMaxBackgroundJobs(2)
+        .setMaxOpenFiles(
+            settings.maxOpenFiles() < UNREACHABLE_FILE_COUNT ? settings.maxOpenFiles() : -1)
         // An fsync of the Raft log waits behind whatever the disk has queued.
         .setBytesPerSync(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
@@ -162,6 +163,11 @@ public final class RocksStateStore implements StateStore {
   @Override
   public long estimateSizeBytes(SlotRange slots) {
     return guard.call(() -> listRanges(slots).stream().mapToLong(this::estimateBytes).sum());
+  }
+
+  @Override
+  public void reclaimSpace(LongSupplier freeBytes) {
+    guard.run(() -> compactor.scheduleReclamation(families, freeBytes));
   }
 
   /** Flushes, and closes all cursors and snapshots. */

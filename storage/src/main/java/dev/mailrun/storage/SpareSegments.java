@@ -67,6 +67,14 @@ final class SpareSegments {
     }
   }
 
+  /** Deletes the ready files beyond {@code keptCount}. */
+  void trimTo(int keptCount) {
+    while (readyPaths.size() > keptCount) {
+      String path = readyPaths.remove();
+      background.execute(() -> deleteFile(path));
+    }
+  }
+
   void close() {
     closed = true;
   }

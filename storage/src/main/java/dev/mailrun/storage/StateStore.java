@@ -3,6 +3,7 @@ package dev.mailrun.storage;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
+import java.util.function.LongSupplier;
 
 /**
  * The applied state of all replicas of a node. Every method blocks and is thread-safe. After a
@@ -22,6 +23,13 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
   Snapshot openSnapshot();
 
   long estimateSizeBytes(SlotRange slots);
+
+  /**
+   * Starts to free the disk space of flushed deletions in the background.
+   *
+   * @param freeBytes returns the free disk space, which temporary files must not exhaust
+   */
+  default void reclaimSpace(LongSupplier freeBytes) {}
 
   @Override
   void close();

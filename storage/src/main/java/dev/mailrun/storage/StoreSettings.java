@@ -7,8 +7,9 @@ package dev.mailrun.storage;
  *
  * @param blockCacheBytes the cache of data blocks
  * @param memtableBytes the size at which buffered writes are flushed to files
+ * @param maxOpenFiles the file descriptors that the store may use
  */
-public record StoreSettings(long blockCacheBytes, long memtableBytes) {
+public record StoreSettings(long blockCacheBytes, long memtableBytes, int maxOpenFiles) {
   public static final StoreSettings DEFAULT = new StoreSettings(256L << 20, 128L << 20);
 
   private static final long MIN_BYTES = 1 << 20;
@@ -19,5 +20,13 @@ public record StoreSettings(long blockCacheBytes, long memtableBytes) {
           "blockCacheBytes=%d and memtableBytes=%d must be at least %d"
               .formatted(blockCacheBytes, memtableBytes, MIN_BYTES));
     }
+  }
+
+  public StoreSettings(long blockCacheBytes, long memtableBytes) {
+    this(blockCacheBytes, memtableBytes, Integer.MAX_VALUE);
+  }
+
+  public StoreSettings withMaxOpenFiles(int fileCount) {
+    return new StoreSettings(blockCacheBytes, memtableBytes, fileCount);
   }
 }

@@ -155,6 +155,11 @@ public final class WriteAheadLog implements AutoCloseable {
     writable = true;
   }
 
+  /** Frees the disk space of all but two spare segments. The writing thread calls it. */
+  public void trimSpareSegments() {
+    spares.trimTo(2);
+  }
+
   @Override
   public void close() {
     spares.close();

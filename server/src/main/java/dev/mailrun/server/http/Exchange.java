@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class Exchange {
   private final HttpHeaders headers;
   private final Consumer<Response> responder;
   private byte[] body = {};
+  private Runnable cancellation = () -> {};
   private boolean answered;
 
   Exchange(Route route, RequestTarget target, HttpHeaders headers, Consumer<Response> responder) {
@@ -84,6 +86,19 @@ public final class Exchange {
 
   public JsonBody parseJsonBody(String... allowedFields) {
     return JsonBody.parse(body, List.of(allowedFields));
+  }
+
+  boolean isLongPoll() {
+    return route.method().equals(HttpMethod.GET) && getQueryNumber("waitMs", 0) > 0;
+  }
+
+  /** Sets the action that ends the work for this request, and answers it, if its client leaves. */
+  void setCancellation(Runnable action) {
+    cancellation = action;
+  }
+
+  void cancel() {
+    cancellation.run();
   }
 
   /** Sends the answer. Later calls have no effect. */

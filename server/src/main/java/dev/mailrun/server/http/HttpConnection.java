@@ -60,6 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean inputComplete;
   private boolean responseWritten;
   private boolean draining;
+  private boolean longPollAdmitted;
 
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
@@ -85,11 +86,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     // The body of an executing request stays reserved until the cluster has answered.
     if (state != State.EXECUTING) {
-      releaseBody();
+      releaseRequest();
     }
     state = State.CLOSED;
     pipelinedMessages.close();
     server.removeConnection(this);
+    if (exchange != null) {
+      exchange.cancel();
+    }
   }
 
   @Override
@@ -163,8 +167,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       abortRequest(createMalformedProblem("Transfer-Encoding must be chunked"));
       return;
     }
-    server.admitRequest(this);
+    server.admitRequest(this, head.uri());
     exchange = server.getRouter().openExchange(head, this::sendResponse);
+    if (exchange.isLongPoll()) {
+      server.admitLongPoll();
+      longPollAdmitted = true;
+    }
     int maxBodyBytes = exchange.getRoute().maxBodyBytes();
     body = new RequestBody(server.getBudget(), maxBodyBytes, HttpUtil.getContentLength(head, -1L));
     if (HttpUtil.is100ContinueExpected(head)) {
@@ -206,7 +214,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendResponse(Response response) {
-    releaseBody();
+    releaseRequest();
     if (state == State.CLOSED) {
       return;
     }
@@ -269,10 +277,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     setTimeout(server.getSettings().idleTimeout());
   }
 
-  private void releaseBody() {
+  private void releaseRequest() {
     if (body != null) {
       body.release();
     }
+    if (longPollAdmitted) {
+      server.releaseLongPoll();
+    }
+    longPollAdmitted = false;
     body = null;
     exchange = null;
   }

@@ -43,7 +43,10 @@ final class HttpListener implements Closeable {
     boolean loopback = address.getAddress().isLoopbackAddress();
     var accessControl = new AccessControl(security.authorizer(), loopback, settings.allowedHosts());
     this.loop = loop;
-    this.server = new HttpServer(settings, new Router(routes, accessControl), registry);
+    // The server accepts a connection before it evicts another or refuses its request.
+    int maxConnections = Math.min(settings.maxConnections(), loop.getMaxConnectionsPerPort() - 2);
+    this.server =
+        new HttpServer(settings, maxConnections, new Router(routes, accessControl), registry);
     this.channel = bind(address, security.serverTls());
     tick();
   }

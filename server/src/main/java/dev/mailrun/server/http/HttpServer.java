@@ -29,7 +29,11 @@ final class HttpServer {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int MAX_PIPELINED_REQUESTS = 4_096;
 
+  /** Half of the requests that a node forwards at once, which also carry sends and deliveries. */
+  private static final int MAX_LONG_POLLS = 16_384;
+
   private final HttpSettings settings;
+  private final int maxConnections;
   private final Router router;
   private final BufferBudget budget;
   private final MeterRegistry registry;
@@ -38,11 +42,13 @@ final class HttpServer {
   /** Ordered by the start of the latest request, oldest first. */
   private final SequencedSet<HttpConnection> connections = new LinkedHashSet<>();
 
+  private int longPollCount;
   private long coarseNanoTime;
   private AsciiString date = AsciiString.EMPTY_STRING;
 
-  HttpServer(HttpSettings settings, Router router, MeterRegistry registry) {
+  HttpServer(HttpSettings settings, int maxConnections, Router router, MeterRegistry registry) {
     this.settings = settings;
+    this.maxConnections = maxConnections;
     this.router = router;
     this.budget = new BufferBudget(settings.maxBufferedBytes());
     this.registry = registry;
@@ -56,7 +62,7 @@ final class HttpServer {
 
   /** Serves HTTP on a channel that was just accepted. */
   void addConnection(Channel channel) {
-    if (connections.size() >= settings.maxConnections()) {
+    if (connections.size() >= maxConnections) {
       evictConnection();
     }
     var connection = new HttpConnection(this, channel);
@@ -84,14 +90,31 @@ final class HttpServer {
     connections.remove(connection);
   }
 
-  /** Refuses a request while every permitted connection is executing one. */
-  void admitRequest(HttpConnection connection) {
+  /** Refuses a request while every permitted connection is executing one, except a health check. */
+  void admitRequest(HttpConnection connection, String uri) {
     connections.addLast(connection);
-    if (connections.size() > settings.maxConnections()) {
-      throw Problem.fromResult(
-          ResultCode.RESULT_CODE_OVERLOADED,
-          "The node has reached its limit of " + settings.maxConnections() + " HTTP connections");
+    if (connections.size() > maxConnections && !uri.startsWith("/health/")) {
+      throw createLimitProblem(maxConnections, "HTTP connections");
     }
+  }
+
+  /** Counts a long poll, or refuses it. A quarter of the connections remain for other requests. */
+  void admitLongPoll() {
+    int maxLongPolls = Math.min(maxConnections - maxConnections / 4, MAX_LONG_POLLS);
+    if (longPollCount >= maxLongPolls) {
+      throw createLimitProblem(maxLongPolls, "long polls");
+    }
+    longPollCount++;
+  }
+
+  void releaseLongPoll() {
+    longPollCount--;
+  }
+
+  private static Problem createLimitProblem(int limit, String resource) {
+    return Problem.fromResult(
+        ResultCode.RESULT_CODE_OVERLOADED,
+        "The node has reached its limit of " + limit + " " + resource);
   }
 
   /** Advances the coarse clock and applies the timeouts. It is called periodically. */

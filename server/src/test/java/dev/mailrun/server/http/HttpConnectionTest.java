@@ -225,6 +225,7 @@ class HttpConnectionTest {
 
       assertThat(idle.readToEnd()).isEmpty();
       assertThat(harness.request(SEND, "").summary()).isEqualTo("429 overloaded");
+      assertThat(harness.request("GET /health/live", "").status()).isEqualTo(200);
       firstAnswer.run();
       secondAnswer.run();
       assertThat(List.of(first.readReply().status(), second.readReply().status()))

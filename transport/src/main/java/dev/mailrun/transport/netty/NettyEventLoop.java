@@ -34,6 +34,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final CoalescingIoLoop loop;
   private final Consumer<Throwable> failureHandler;
+  private volatile int maxConnectionsPerPort = Integer.MAX_VALUE;
 
   /** {@code failureHandler} receives, on the loop, what a task or a connection handler throws. */
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
@@ -53,6 +54,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
+  /** Limits the open connections of each listening socket that is created from now on. */
+  public void setMaxConnectionsPerPort(int connectionCount) {
+    maxConnectionsPerPort = connectionCount;
+  }
+
+  public int getMaxConnectionsPerPort() {
+    return maxConnectionsPerPort;
+  }
+
   /**
    * Returns a bootstrap for a listening socket on this loop. By default, Netty's epoll transport
    * accepts one connection per poll, so a busy loop would leave a burst in the kernel's queue for
@@ -62,6 +72,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return new ServerBootstrap()
         .group(loop)
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .handler(new AcceptLimiter(maxConnectionsPerPort))
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
