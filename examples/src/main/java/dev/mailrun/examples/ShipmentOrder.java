@@ -1,18 +1,20 @@
 package dev.mailrun.examples;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input of {@link ShipmentWorkflow}. Every field is optional.
+ * The input of {@link ShipmentWorkflow}. Every field is optional, and others are ignored.
  *
  * @param paymentTimeoutMs 24 hours by default
  * @param paymentDeadline in milliseconds since the epoch; takes precedence over the timeout
  * @param customsTimeoutMs no timeout by default
  * @param deliveryTimeoutMs no timeout by default
  */
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record ShipmentOrder(
     @Nullable Long paymentTimeoutMs,
     @Nullable Long paymentDeadline,

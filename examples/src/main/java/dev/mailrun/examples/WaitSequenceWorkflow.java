@@ -24,7 +24,10 @@ public final class WaitSequenceWorkflow
 
   /** One wait, with {@code timeoutMs}, a {@code deadline} in epoch milliseconds, or neither. */
   public record Wait(
-      String name, @Nullable Long timeoutMs, @Nullable Long deadline, boolean closeOnTimeout) {}
+      String name,
+      @Nullable Long timeoutMs,
+      @Nullable Long deadline,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closeOnTimeout) {}
 
   /** Has one outcome for each wait. */
   public record Result(List<Outcome> outcomes) {}

@@ -1,26 +1,109 @@
 package dev.mailrun.sdk;
 
-import dev.mailrun.sdk.internal.codec.LenientJson;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.mailrun.sdk.internal.codec.StrictJson;
 import java.io.IOException;
 import java.lang.reflect.Type;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Maps values to JSON with Jackson. */
+/**
+ * Maps values to JSON with a Jackson mapper. It reads a payload of any content type, and an empty
+ * payload as JSON {@code null}.
+ *
+ * <pre>{@code
+ * var codec = new JacksonCodec(JacksonCodec.createMapperBuilder().addModule(module).build());
+ * }</pre>
+ */
 public final class JacksonCodec implements PayloadCodec {
-  public static final JacksonCodec DEFAULT = new JacksonCodec();
+  /** The codec with the unchanged settings of {@link #createMapperBuilder}. */
+  public static final JacksonCodec DEFAULT = new JacksonCodec(createMapperBuilder().build());
 
-  private JacksonCodec() {}
+  private static final byte[] JSON_NULL = {'n', 'u', 'l', 'l'};
+
+  private final ObjectMapper mapper;
+  // The number of types in the program bounds both caches.
+  private final Map<Type, ObjectReader> readers = new ConcurrentHashMap<>();
+  private final Map<Type, ObjectReader> recordedValueReaders = new ConcurrentHashMap<>();
+
+  /** Uses {@code mapper} as it is, except that {@link #decodeRecorded} refuses unknown fields. */
+  public JacksonCodec(ObjectMapper mapper) {
+    this.mapper = mapper;
+  }
+
+  /**
+   * Returns the default settings. They refuse to round a number, to read an enum or a time from a
+   * number, and to leave out a field that is neither {@code Optional} nor {@code @Nullable}. They
+   * also map private fields, and classes without a default constructor.
+   */
+  public static JsonMapper.Builder createMapperBuilder() {
+    return StrictJson.createMapperBuilder();
+  }
 
   @Override
   public EncodedValue encode(@Nullable Object value, Type type) throws IOException {
-    return new EncodedValue(LenientJson.MAPPER.writeValueAsBytes(value), "");
+    try {
+      return new EncodedValue(writeJson(value, type), EncodedValue.JSON_CONTENT_TYPE);
+    } catch (JsonProcessingException e) {
+      throw new IOException(describeError(e), e);
+    }
   }
 
   @Override
   public @Nullable Object decode(EncodedValue value, Type type) throws IOException {
+    return readJson(readers.computeIfAbsent(type, this::createReader), value);
+  }
+
+  @Override
+  public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
+    ObjectReader reader =
+        recordedValueReaders.computeIfAbsent(
+            type, key -> createReader(key).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+    return readJson(reader, value);
+  }
+
+  private ObjectReader createReader(Type type) {
+    return mapper.readerFor(mapper.constructType(type));
+  }
+
+  /** Type arguments give polymorphic elements their type IDs, but a supertype would hide fields. */
+  private byte[] writeJson(@Nullable Object value, Type type) throws JsonProcessingException {
+    if (value != null && !(type instanceof Class)) {
+      JavaType declared = mapper.constructType(type);
+      if (declared.hasRawClass(value.getClass())
+          || (declared.isContainerType() && declared.getRawClass().isInstance(value))) {
+        return mapper.writerFor(declared).writeValueAsBytes(value);
+      }
+    }
+    return mapper.writeValueAsBytes(value);
+  }
+
+  private static @Nullable Object readJson(ObjectReader reader, EncodedValue value)
+      throws IOException {
     byte[] json = value.getSharedBytes();
-    return json.length == 0
-        ? null
-        : LenientJson.MAPPER.readValue(json, LenientJson.MAPPER.constructType(type));
+    try {
+      return reader.readValue(json.length == 0 ? JSON_NULL : json);
+    } catch (JsonProcessingException e) {
+      throw new IOException(describeError(e), e);
+    }
+  }
+
+  private static String describeError(JsonProcessingException error) {
+    if (!(error instanceof JsonMappingException mapping) || mapping.getPath().isEmpty()) {
+      return error.getOriginalMessage();
+    }
+    var path = new StringBuilder();
+    for (JsonMappingException.Reference segment : mapping.getPath()) {
+      path.append('/')
+          .append(segment.getFieldName() != null ? segment.getFieldName() : segment.getIndex());
+    }
+    return "field " + path + ": " + error.getOriginalMessage();
   }
 }

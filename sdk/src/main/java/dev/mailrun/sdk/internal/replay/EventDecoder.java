@@ -49,7 +49,7 @@ final class EventDecoder {
   /** Returns whether {@code entry} records an error that was thrown outside of any step. */
   static boolean isHandlerError(HistoryEntry entry) {
     return entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE
-        && !entry.getMarker().getName().equals(STEP_MARKER_NAME);
+        && !isStepMarker(entry.getMarker());
   }
 
   /** Returns the number of this decoder's markers before the handler's position. */
@@ -71,8 +71,7 @@ final class EventDecoder {
 
   /** Replays or records the errors that occurred inside the steps that have just ended. */
   void recordStepErrors() {
-    while (peekMarker() instanceof MarkerEntry marker
-        && marker.getName().equals(STEP_MARKER_NAME)) {
+    while (isStepMarker(peekMarker())) {
       passMarker();
     }
     if (!stepErrorsBySequence.isEmpty() && canRecordErrors && cursor.peek() == null) {
@@ -147,6 +146,10 @@ final class EventDecoder {
     return entry != null && entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE
         ? entry.getMarker()
         : null;
+  }
+
+  private static boolean isStepMarker(@Nullable MarkerEntry marker) {
+    return marker != null && marker.getName().equals(STEP_MARKER_NAME);
   }
 
   private void passMarker() {

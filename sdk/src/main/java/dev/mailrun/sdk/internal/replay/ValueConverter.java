@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.PayloadCodec;
@@ -45,17 +46,35 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
     return payload;
   }
 
+  Payload encodeStepResult(String stepName, @Nullable Object result, TypeToken<?> type) {
+    return encodeExactly("the step result", stepName, result, type);
+  }
+
+  /** Checks the round trip if {@code input} is of {@code type}; any other class is converted. */
+  Payload encodeNextInput(@Nullable Object input, TypeToken<?> type) {
+    String description = "the continueAsNew input";
+    try {
+      return TypeFactory.rawClass(type.getType()).isInstance(input)
+          ? encodeExactly(description, null, input, type)
+          : encode(description, input, input == null ? Void.class : Object.class);
+    } catch (IncompatibleValueException e) {
+      // As every call of the context, this throws instead inside a step or during an unwind.
+      var unused = cursor.peek();
+      throw cursor.crash(e);
+    }
+  }
+
   /**
-   * Encodes {@code result} on any thread, and checks that it decodes to the same value.
+   * Encodes {@code value} on any thread, and checks that it decodes to the same value.
    *
    * @throws IncompatibleValueException if it does not
    */
-  Payload encodeStepResult(String stepName, @Nullable Object result, TypeToken<?> type) {
+  private Payload encodeExactly(
+      String description, @Nullable String stepName, @Nullable Object value, TypeToken<?> type) {
     String reason;
     try {
-      Payload payload = encode("the step result", result, type.getType());
-      reason =
-          ValueComparison.findDifference(result, Payloads.decodeRecorded(codec, payload, type));
+      Payload payload = encode(description, value, type.getType());
+      reason = ValueComparison.findDifference(value, Payloads.decodeRecorded(codec, payload, type));
       if (reason == null) {
         return payload;
       }
@@ -64,8 +83,9 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
     } catch (IllegalArgumentException | PayloadDecodeException e) {
       reason = e.getMessage();
     }
+    String subject = stepName == null ? description : "the result of step \"" + stepName + "\"";
     throw new IncompatibleValueException(
-        "the result of step \"%s\" cannot be recorded as %s: %s".formatted(stepName, type, reason));
+        "%s cannot be recorded as %s: %s".formatted(subject, type, reason));
   }
 
   <T> T decodeInput(Payload input, TypeToken<T> type) {

@@ -1,0 +1,113 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
+import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
+import java.lang.reflect.Field;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes private fields properties, unless their class already maps its state in another way. */
+final class FieldIntrospector extends NopAnnotationIntrospector {
+  private static final long serialVersionUID = 1;
+  private static final Pattern IS_PREFIXED_NAME = Pattern.compile("is\\p{Lu}.*");
+
+  @Override
+  public VisibilityChecker<?> findAutoDetectVisibility(
+      AnnotatedClass type, VisibilityChecker<?> checker) {
+    boolean mapsFields =
+        InstanceFields.isAccessible(type.getRawType())
+            && !type.getRawType().isRecord()
+            && !type.hasAnnotation(JsonAutoDetect.class)
+            && !hasCreator(type)
+            && !hasPropertyWithoutField(type);
+    return mapsFields ? checker.withFieldVisibility(JsonAutoDetect.Visibility.ANY) : checker;
+  }
+
+  /** Links a Java field {@code isActive} to its getter {@code isActive()}, as property "active". */
+  @Override
+  public @Nullable String findImplicitPropertyName(AnnotatedMember member) {
+    return isNamedAsItsGetter(member) && !isKotlinClass(member.getDeclaringClass())
+        ? removeIsPrefix(member.getName())
+        : null;
+  }
+
+  /** Links the accessors of a Kotlin property {@code isActive} to its field, under that name. */
+  @Override
+  public @Nullable PropertyName findRenameByField(
+      MapperConfig<?> config, AnnotatedField field, PropertyName implicitName) {
+    return findJavaBeanName(field);
+  }
+
+  @Override
+  public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
+    PropertyName alias = member instanceof AnnotatedField field ? findJavaBeanName(field) : null;
+    return alias == null ? null : List.of(alias);
+  }
+
+  private static boolean isKotlinClass(Class<?> type) {
+    return Arrays.stream(type.getAnnotations())
+        .anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
+  }
+
+  private static @Nullable PropertyName findJavaBeanName(AnnotatedField field) {
+    return isNamedAsItsGetter(field) && isKotlinClass(field.getDeclaringClass())
+        ? PropertyName.construct(removeIsPrefix(field.getName()))
+        : null;
+  }
+
+  private static boolean isNamedAsItsGetter(AnnotatedMember member) {
+    return member instanceof AnnotatedField
+        && !member.getDeclaringClass().isRecord()
+        && IS_PREFIXED_NAME.matcher(member.getName()).matches()
+        && Arrays.stream(member.getDeclaringClass().getMethods())
+            .anyMatch(method -> method.getName().equals(member.getName()));
+  }
+
+  /** Converts all leading capitals to lower case, as Jackson does for a getter. */
+  private static String removeIsPrefix(String name) {
+    char[] rest = name.substring(2).toCharArray();
+    for (int index = 0; index < rest.length && Character.isUpperCase(rest[index]); index++) {
+      rest[index] = Character.toLowerCase(rest[index]);
+    }
+    return new String(rest);
+  }
+
+  private static boolean hasCreator(AnnotatedClass type) {
+    return Stream.concat(type.getConstructors().stream(), type.getFactoryMethods().stream())
+        .anyMatch(creator -> creator.hasAnnotation(JsonCreator.class));
+  }
+
+  /** Returns whether a getter and a setter stand for a field that has another name. */
+  private static boolean hasPropertyWithoutField(AnnotatedClass type) {
+    for (AnnotatedMethod method : type.memberMethods()) {
+      if (method.hasAnnotation(JsonAnySetter.class)) {
+        return true;
+      }
+      if (method.getName().startsWith("set") && method.getParameterCount() == 1) {
+        String name = method.getName().substring(3);
+        if ((type.findMethod("get" + name, null) != null
+                || type.findMethod("is" + name, null) != null)
+            && InstanceFields.list(type.getRawType()).stream()
+                .map(Field::getName)
+                .noneMatch(
+                    field -> field.equalsIgnoreCase(name) || field.equalsIgnoreCase("is" + name))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

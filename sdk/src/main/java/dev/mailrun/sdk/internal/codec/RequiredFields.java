@@ -1,0 +1,177 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.CreatorProperty;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
+import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.io.IOException;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Parameter;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Makes a missing field an error, unless its type is {@code Optional}, it has an annotation named
+ * {@code Nullable}, or {@link JsonInclude} lets a writer omit it.
+ */
+final class RequiredFields extends BeanDeserializerModifier {
+  static final Set<Class<?>> OPTIONAL_TYPES =
+      Set.of(Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class);
+
+  private static final long serialVersionUID = 1;
+
+  /** Jackson's annotations for properties that are not set from a JSON field of their own. */
+  private static final Set<String> INDIRECT_ANNOTATIONS =
+      Set.of("JacksonInject", "JsonBackReference", "JsonManagedReference", "JsonUnwrapped");
+
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
+    Set<Integer> requiredParameterIndexes = new HashSet<>();
+    int trackedCount = 0;
+    for (BeanPropertyDefinition definition : description.findProperties()) {
+      SettableBeanProperty property = builder.findProperty(definition.getFullName());
+      if (property == null) {
+        // A getter without a field writes a derived value, whose loss changes nothing.
+        builder.addIgnorable(definition.getName());
+      } else if (listAnnotationNames(definition).noneMatch(INDIRECT_ANNOTATIONS::contains)) {
+        boolean required = !isOptional(config, description, definition);
+        if (!(property instanceof CreatorProperty)) {
+          builder.addOrReplaceProperty(
+              new FieldTrackingDeserializer.Property(property, trackedCount++, required), true);
+        } else if (required) {
+          requiredParameterIndexes.add(property.getCreatorIndex());
+        }
+      }
+    }
+    // Only Jackson's Kotlin module knows the defaults and the nullability of Kotlin parameters.
+    if (builder.getValueInstantiator().canCreateFromObjectWith()
+        && !builder.getValueInstantiator().getClass().getName().contains(".kotlin.")) {
+      builder.setValueInstantiator(
+          new CheckingInstantiator(builder.getValueInstantiator(), requiredParameterIndexes));
+    }
+    return builder;
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+    return standard instanceof BeanDeserializerBase bean
+            && !bean.getValueInstantiator().canCreateUsingDelegate()
+            && !bean.getValueInstantiator().canCreateUsingArrayDelegate()
+            && !FieldTrackingDeserializer.listTrackedProperties(bean).isEmpty()
+        ? new FieldTrackingDeserializer(bean)
+        : standard;
+  }
+
+  static JsonMappingException createMissingFieldError(
+      DeserializationContext context, SettableBeanProperty property) {
+    var error =
+        MismatchedInputException.from(
+            context.getParser(),
+            property.getType(),
+            "the field is missing, and is neither Optional nor @Nullable");
+    error.prependPath(property.getMember().getDeclaringClass(), property.getName());
+    return error;
+  }
+
+  private static boolean isOptional(
+      DeserializationConfig config, BeanDescription description, BeanPropertyDefinition property) {
+    Class<?> type = property.getRawPrimaryType();
+    JsonInclude.Value inclusion =
+        JsonInclude.Value.mergeAll(
+            config.getDefaultPropertyInclusion(),
+            description.findPropertyInclusion(JsonInclude.Value.empty()),
+            config.getAnnotationIntrospector().findPropertyInclusion(property.getPrimaryMember()));
+    boolean mayBeOmitted =
+        switch (inclusion.getValueInclusion()) {
+          case ALWAYS, USE_DEFAULTS -> false;
+          case NON_NULL, NON_ABSENT, NON_EMPTY -> !type.isPrimitive();
+          case NON_DEFAULT, CUSTOM -> true;
+        };
+    return mayBeOmitted
+        || OPTIONAL_TYPES.contains(type)
+        || listAnnotationNames(property).anyMatch("Nullable"::equals);
+  }
+
+  private static Stream<String> listAnnotationNames(BeanPropertyDefinition property) {
+    return Stream.of(property.getPrimaryMember(), property.getField(), property.getGetter())
+        .filter(Objects::nonNull)
+        .flatMap(RequiredFields::listAnnotatedElements)
+        .flatMap(element -> Arrays.stream(element.getAnnotations()))
+        .map(Annotation::annotationType)
+        .map(Class::getSimpleName);
+  }
+
+  /** Includes the member's type, where type annotations such as JSpecify's are stored. */
+  private static Stream<AnnotatedElement> listAnnotatedElements(AnnotatedMember member) {
+    if (member.getMember() instanceof Field field) {
+      return Stream.of(field, field.getAnnotatedType());
+    }
+    var method = (Executable) member.getMember();
+    if (method.getParameterCount() == 0) {
+      return Stream.of(method, method.getAnnotatedReturnType());
+    }
+    int index = member instanceof AnnotatedParameter parameter ? parameter.getIndex() : 0;
+    Parameter parameter = method.getParameters()[index];
+    return Stream.of(method, parameter, parameter.getAnnotatedType());
+  }
+
+  /** Checks the parameters of a record's constructor or of another creator. */
+  private static final class CheckingInstantiator extends ValueInstantiator.Delegating {
+    private static final long serialVersionUID = 1;
+
+    private final transient Set<Integer> requiredIndexes;
+
+    CheckingInstantiator(ValueInstantiator standard, Set<Integer> requiredIndexes) {
+      super(standard);
+      this.requiredIndexes = requiredIndexes;
+    }
+
+    @Override
+    public Object createFromObjectWith(
+        DeserializationContext context,
+        SettableBeanProperty[] parameters,
+        PropertyValueBuffer buffer)
+        throws IOException {
+      var arguments = new Object[parameters.length];
+      for (int index = 0; index < parameters.length; index++) {
+        SettableBeanProperty parameter = parameters[index];
+        Class<?> type = parameter.getType().getRawClass();
+        if (buffer.hasParameter(parameter) || parameter.getInjectableValueId() != null) {
+          arguments[index] = buffer.getParameter(parameter);
+        } else if (requiredIndexes.contains(index)) {
+          throw createMissingFieldError(context, parameter);
+        } else {
+          arguments[index] =
+              type.isPrimitive() ? ClassUtil.defaultValue(type) : buffer.getParameter(parameter);
+        }
+      }
+      return delegate().createFromObjectWith(context, arguments);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.cfg.MutableCoercionConfig;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.StdKeySerializers;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import dev.mailrun.protocol.Limits;
+import java.time.ZonedDateTime;
+
+/** The settings under which Jackson returns what was written, or throws. */
+public final class StrictJson {
+  private StrictJson() {}
+
+  public static JsonMapper.Builder createMapperBuilder() {
+    // Whatever fits into a payload must be readable.
+    var readLimits =
+        StreamReadConstraints.builder()
+            .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
+            .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
+            .build();
+    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(readLimits).build())
+        .addModules(new JavaTimeModule(), new Jdk8Module(), new StrictModule())
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+        .disable(MapperFeature.USE_GETTERS_AS_SETTERS)
+        .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+        .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+        .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+        .defaultLeniency(false)
+        .withCoercionConfigDefaults(StrictJson::refuseBlankStrings)
+        .withCoercionConfig(Boolean.class, StrictJson::refuseIntegers)
+        .withCoercionConfig(boolean.class, StrictJson::refuseIntegers)
+        .withCoercionConfig(Character.class, StrictJson::refuseIntegers)
+        .withCoercionConfig(char.class, StrictJson::refuseIntegers);
+  }
+
+  /** Returns false for an application's own deserializer, which the checks leave alone. */
+  static boolean isBuiltIn(JsonDeserializer<?> deserializer) {
+    return deserializer.getClass().getName().startsWith("com.fasterxml.jackson.");
+  }
+
+  private static void refuseBlankStrings(MutableCoercionConfig config) {
+    config
+        .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)
+        .setAcceptBlankAsEmpty(true);
+  }
+
+  private static void refuseIntegers(MutableCoercionConfig config) {
+    config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail);
+  }
+
+  private static final class StrictModule extends SimpleModule {
+    private static final long serialVersionUID = 1;
+
+    StrictModule() {
+      super(StrictModule.class.getName());
+      addDeserializer(Number.class, new ExactNumbers.UntypedDeserializer());
+      // Jackson's own key serializer drops the region; the fallback calls toString.
+      addKeySerializer(
+          ZonedDateTime.class,
+          StdKeySerializers.getFallbackKeySerializer(null, ZonedDateTime.class, null));
+    }
+
+    @Override
+    public void setupModule(SetupContext context) {
+      super.setupModule(context);
+      context.insertAnnotationIntrospector(new FieldIntrospector());
+      context.addValueInstantiators(new ConstructorlessInstantiators());
+      context.addAbstractTypeResolver(new SetTypeResolver());
+      context.addBeanDeserializerModifier(new RequiredFields());
+      context.addBeanDeserializerModifier(new ExactNumbers());
+      context.addBeanDeserializerModifier(new TextualTimes());
+      context.addDeserializationProblemHandler(new UnknownNullFieldHandler());
+    }
+  }
+
+  /** Skips an unknown field that is null, because no value is lost. */
+  private static final class UnknownNullFieldHandler extends DeserializationProblemHandler {
+    @Override
+    public boolean handleUnknownProperty(
+        DeserializationContext context,
+        JsonParser parser,
+        JsonDeserializer<?> deserializer,
+        Object beanOrClass,
+        String propertyName) {
+      return parser.hasToken(JsonToken.VALUE_NULL);
+    }
+  }
+}
