@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of a handler from the top, on the calling thread. */
 final class InlineExecution implements TaskOwner {
+  private final Task task;
   private final boolean executesSteps;
   private @Nullable Decision decision;
 
-  private InlineExecution(boolean executesSteps) {
+  private InlineExecution(Task task, boolean executesSteps) {
+    this.task = task;
     this.executesSteps = executesSteps;
   }
 
@@ -32,7 +34,7 @@ final class InlineExecution implements TaskOwner {
       Task task,
       HistorySlice history,
       boolean executesSteps) {
-    var owner = new InlineExecution(executesSteps);
+    var owner = new InlineExecution(task, executesSteps);
     new HandlerExecution(workflow, environment, task, history, owner).run();
     return requireNonNull(owner.decision);
   }
@@ -46,6 +48,11 @@ final class InlineExecution implements TaskOwner {
             : cause.getStackTrace();
     return new AssertionError(
         "The handler of run \"%s\" failed: %s".formatted(command.getRunId(), details));
+  }
+
+  @Override
+  public Task getTask() {
+    return task;
   }
 
   @Override

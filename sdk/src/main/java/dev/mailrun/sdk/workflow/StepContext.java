@@ -10,4 +10,13 @@ public interface StepContext {
 
   /** Returns 1 plus the number of recorded failures. An attempt lost in a crash is not counted. */
   int attempt();
+
+  /** Returns whether the run's cancellation was requested. The step's result is still recorded. */
+  boolean isCancellationRequested();
+
+  /**
+   * Returns whether the result of this attempt will be dropped: the run was terminated, the worker
+   * lost the task, or the attempt timed out. The step's thread is also interrupted.
+   */
+  boolean isAborted();
 }

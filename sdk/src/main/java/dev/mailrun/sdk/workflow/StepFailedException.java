@@ -7,6 +7,9 @@ package dev.mailrun.sdk.workflow;
 public final class StepFailedException extends TerminalException {
   private static final long serialVersionUID = 1;
 
+  /** The {@link #failureType} of an at-most-once step that may or may not have had its effect. */
+  public static final String OUTCOME_UNKNOWN = "OutcomeUnknown";
+
   private final String failureType;
   private final String failureMessage;
 
@@ -17,7 +20,7 @@ public final class StepFailedException extends TerminalException {
     this.failureMessage = failureMessage;
   }
 
-  /** Returns the class name of the exception that the step threw. */
+  /** Returns the class name of the exception that the step threw, or {@link #OUTCOME_UNKNOWN}. */
   public String failureType() {
     return failureType;
   }

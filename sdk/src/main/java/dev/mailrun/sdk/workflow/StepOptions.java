@@ -9,20 +9,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxAttempts includes the first attempt
  * @param attemptTimeout after which an attempt is interrupted and counts as failed, or null
+ * @param isCancellable see {@link #cancellable}
+ * @param isAtMostOnce see {@link #atMostOnce}
  */
 public record StepOptions(
     int maxAttempts,
     Duration initialBackoff,
     Duration maxBackoff,
-    @Nullable Duration attemptTimeout) {
+    @Nullable Duration attemptTimeout,
+    boolean isCancellable,
+    boolean isAtMostOnce) {
   /** Retries indefinitely with a backoff from 1 second to 10 minutes, and has no timeout. */
   public static final StepOptions DEFAULT =
-      new StepOptions(Integer.MAX_VALUE, Duration.ofSeconds(1), Duration.ofMinutes(10), null);
+      new StepOptions(
+          Integer.MAX_VALUE, Duration.ofSeconds(1), Duration.ofMinutes(10), null, false, false);
 
   /** Validates the ranges. */
   public StepOptions {
     if (maxAttempts < 1) {
       throw new IllegalArgumentException("maxAttempts must be at least 1, but is " + maxAttempts);
+    }
+    if (isAtMostOnce && maxAttempts != 1) {
+      throw new IllegalArgumentException(
+          "maxAttempts of an at-most-once step must be 1, but is " + maxAttempts);
     }
     if (!initialBackoff.isPositive() || maxBackoff.compareTo(initialBackoff) < 0) {
       throw new IllegalArgumentException(
@@ -35,18 +44,41 @@ public record StepOptions(
     }
   }
 
-  /** Returns a copy with another {@code maxAttempts}; 1 disables retries. */
+  /**
+   * Returns a copy with another limit on failed attempts. An attempt whose worker is lost is not
+   * counted and is repeated, even with a limit of 1; {@link #atMostOnce} prevents that.
+   */
   public StepOptions withMaxAttempts(int maxAttempts) {
-    return new StepOptions(maxAttempts, initialBackoff, maxBackoff, attemptTimeout);
+    return new StepOptions(
+        maxAttempts, initialBackoff, maxBackoff, attemptTimeout, isCancellable, isAtMostOnce);
   }
 
   /** Returns a copy with another backoff range. */
   public StepOptions withBackoff(Duration initialBackoff, Duration maxBackoff) {
-    return new StepOptions(maxAttempts, initialBackoff, maxBackoff, attemptTimeout);
+    return new StepOptions(
+        maxAttempts, initialBackoff, maxBackoff, attemptTimeout, isCancellable, isAtMostOnce);
   }
 
   /** Returns a copy with another {@code attemptTimeout}. */
   public StepOptions withAttemptTimeout(Duration attemptTimeout) {
-    return new StepOptions(maxAttempts, initialBackoff, maxBackoff, attemptTimeout);
+    return new StepOptions(
+        maxAttempts, initialBackoff, maxBackoff, attemptTimeout, isCancellable, isAtMostOnce);
+  }
+
+  /**
+   * Returns a copy for a step that the run's cancellation skips, interrupts or stops retrying. It
+   * then throws {@link RunCancelledException}, unless the interrupted attempt still returns.
+   */
+  public StepOptions cancellable() {
+    return new StepOptions(
+        maxAttempts, initialBackoff, maxBackoff, attemptTimeout, true, isAtMostOnce);
+  }
+
+  /**
+   * Returns a copy for a step that has one attempt, whose start is recorded first. If its worker is
+   * lost, it fails with {@link StepFailedException#OUTCOME_UNKNOWN}.
+   */
+  public StepOptions atMostOnce() {
+    return new StepOptions(1, initialBackoff, maxBackoff, attemptTimeout, isCancellable, true);
   }
 }

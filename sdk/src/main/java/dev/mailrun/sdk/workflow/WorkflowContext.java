@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,9 +19,9 @@ import org.slf4j.Logger;
  * {@code Throwable}, and expect {@code finally} blocks to run more than once. Once a handler is
  * suspending, further calls throw the same error and record nothing.
  *
- * <p>Waits, sleeps, step backoffs and {@link ChildRun#awaitResult} throw {@link
- * RunCancelledException} once, when the run is cancelled. After that, only a wait that finds no
- * unread event throws it again.
+ * <p>A cancellation is delivered once, as a {@link RunCancelledException} from a wait, a sleep,
+ * {@link ChildRun#awaitResult}, {@link #continueAsNew} or a {@linkplain StepOptions#cancellable
+ * cancellable} step. After that, only a wait that finds no unread event throws it again.
  */
 public interface WorkflowContext {
   /** Returns the ID of this run. */
@@ -153,17 +154,44 @@ public interface WorkflowContext {
    * are kept, and the run never looks closed to a sender.
    *
    * @return never; the type permits {@code return context.continueAsNew(input)}
+   * @throws RunCancelledException if a cancellation is pending. After its delivery, this call
+   *     closes the run as cancelled
    */
   @SuppressWarnings("TypeParameterUnusedInFormals") // No value of the type is ever returned.
   <R> R continueAsNew(@Nullable Object input);
 
   /**
-   * Selects a branch of changed code. A run that passed this point before the call was added gets
-   * 0. Any other run records {@code latestVersion}, and gets that value on every replay.
+   * Selects a branch of changed code. A run that code without this call has taken past this point,
+   * or may have before its worker was lost, gets 0. Any other run records {@code latestVersion},
+   * gets that value on every replay, and continues only on workers whose code has that version.
    *
    * @param latestVersion at least 1; increase it with each further change at this point
    */
   int getVersion(String changeId, int latestVersion);
+
+  /**
+   * Replaces {@link #getVersion} once no open run has a version below {@code version}. The call can
+   * itself be removed once no open run has passed this point under {@code getVersion}.
+   */
+  void retireVersion(String changeId, int version);
+
+  /** Records whether the run's cancellation was requested. This does not deliver it. */
+  boolean isCancellationRequested();
+
+  /**
+   * Runs {@code block}, in which a cancellation ends no sleep, child wait or step. It is delivered
+   * after the block instead, or to a wait for events, because it has closed the mailbox.
+   */
+  <T extends @Nullable Object> T shield(Supplier<T> block);
+
+  /** Does the same as {@link #shield(Supplier)} for a block without a result. */
+  default void shield(Runnable block) {
+    shield(
+        () -> {
+          block.run();
+          return true;
+        });
+  }
 
   /** Records the worker's wall-clock time, in milliseconds. */
   Instant currentTime();

@@ -3,8 +3,8 @@ package dev.mailrun.sdk.internal.replay;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
-import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
@@ -27,6 +27,11 @@ final class CommitBuffer {
   private final long instanceId;
   private final int generation;
   private final List<HistoryEntry> entries = new ArrayList<>(2);
+
+  /** The scheme that the handler uses, if the run can record one and has not. */
+  private final @Nullable KeyScheme unrecordedKeyScheme;
+
+  private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
   private @Nullable UnreadEventPolicy policy;
 
@@ -34,6 +39,11 @@ final class CommitBuffer {
     this.runId = task.getRunId();
     this.instanceId = task.getInstanceId();
     this.generation = task.getGeneration();
+    this.unrecordedKeyScheme =
+        task.getStateMachineVersion() >= 2
+                && task.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
+            ? StepKeys.selectScheme(task)
+            : null;
     if (task.getHistoryLength() == 0 || !policy.equals(task.getUnreadEventPolicy())) {
       this.policy = policy;
     }
@@ -41,6 +51,11 @@ final class CommitBuffer {
 
   void add(HistoryEntry entry) {
     entries.add(entry);
+    hasUnrecordedStep = false;
+  }
+
+  void markStepStarted() {
+    hasUnrecordedStep = true;
   }
 
   void setStatusValue(Payload statusValue) {
@@ -74,7 +89,7 @@ final class CommitBuffer {
   }
 
   /** Reports a failure. Step results are committed first, so that a retry does not repeat them. */
-  List<Command> drainWithFailure(int firstPosition, Failure cause, boolean park) {
+  List<Command> drainWithFailure(int firstPosition, FailTask.Builder failure) {
     List<Command> commands = new ArrayList<>(2);
     // A decoding error that ended the handler stays unrecorded, so that fixed code can decode.
     while (!entries.isEmpty() && EventDecoder.isHandlerError(entries.getLast())) {
@@ -85,13 +100,11 @@ final class CommitBuffer {
       position += entries.size();
       commands.addAll(drain(firstPosition, commit -> {}));
     }
-    FailTask.Builder failure =
-        FailTask.newBuilder()
-            .setInstanceId(instanceId)
-            .setGeneration(generation)
-            .setPosition(position)
-            .setCause(cause)
-            .setPark(park);
+    failure
+        .setInstanceId(instanceId)
+        .setGeneration(generation)
+        .setPosition(position)
+        .setStepStarted(hasUnrecordedStep);
     commands.add(Command.newBuilder().setRunId(runId).setFailTask(failure).build());
     return commands;
   }
@@ -113,7 +126,14 @@ final class CommitBuffer {
     return commit;
   }
 
+  /** A recorded scheme excludes workers of protocol version 1, so it is sent only where it must. */
   private Command toCommand(CommitTask.Builder commit) {
+    if (unrecordedKeyScheme != null
+        && (unrecordedKeyScheme != KeyScheme.KEY_SCHEME_POSITION
+            || commit.hasContinueAsNew()
+            || commit.getEntriesList().stream().anyMatch(MarkerRecorder::isVersionMarker))) {
+      commit.setKeyScheme(unrecordedKeyScheme);
+    }
     return Command.newBuilder().setRunId(runId).setCommit(commit).build();
   }
 }

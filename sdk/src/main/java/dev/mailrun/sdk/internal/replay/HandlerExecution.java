@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
@@ -24,6 +25,7 @@ public final class HandlerExecution implements Runnable {
   private final WorkflowDefinition<?> definition;
   private final Payload input;
   private final HandlerGate gate;
+  private final StepSignals signals;
   private final HistoryCursor cursor;
   private final ValueConverter values;
   private final ReplayContext context;
@@ -37,6 +39,7 @@ public final class HandlerExecution implements Runnable {
       TaskOwner owner) {
     this.definition = definition;
     this.input = task.getInput();
+    this.signals = new StepSignals(task.getCancelRequested());
     this.gate = new HandlerGate(owner, environment.canBlock(), this::reportEndlessUnwind);
     var buffer = new CommitBuffer(task, createPolicy(definition));
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
@@ -44,13 +47,7 @@ public final class HandlerExecution implements Runnable {
     var decoder = new EventDecoder(values, gate, task.getStateMachineVersion() >= 2);
     this.context =
         new ReplayContext(
-            RunIdentity.of(task),
-            environment,
-            cursor,
-            gate,
-            values,
-            decoder,
-            definition.inputType());
+            task, signals, environment, cursor, gate, values, decoder, definition.inputType());
   }
 
   @Override
@@ -68,12 +65,33 @@ public final class HandlerExecution implements Runnable {
 
   /** Continues a blocked handler; {@code history} starts at {@link Decision#resumePosition}. */
   public void resume(TaskOwner owner, HistorySlice history) {
+    if (owner.getTask().getCancelRequested()) {
+      signals.requestCancellation();
+    }
     gate.resume(owner, history);
   }
 
   /** Unwinds a blocked handler, which then reports no further decision. */
   public void abandon() {
     gate.abandon();
+  }
+
+  /** Interrupts the running steps that are cancellable. Any thread may call it. */
+  public void requestCancellation() {
+    signals.requestCancellation();
+  }
+
+  /**
+   * Interrupts all running steps, because their results cannot be recorded. The handler then
+   * reports a decision without commands. Any thread may call it.
+   */
+  public void abort() {
+    signals.abort();
+  }
+
+  /** Returns whether {@code entry} precedes a step that only the task that commits it can start. */
+  public static boolean announcesStep(HistoryEntry entry) {
+    return StepRunner.announcesStep(entry);
   }
 
   private void runToEnd() throws Exception {

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.Task;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,19 @@ final class HandlerGate {
   /** Unwinds the handler instead if the task is known to be lost. */
   void enterStep() {
     if (owner == null || !owner.isOwned()) {
-      throw unwind(new Decision(List.of(), 0, false));
+      throw releaseTask();
     }
     inStep = true;
+  }
+
+  /** Unwinds the handler without a command. */
+  Suspension releaseTask() {
+    return unwind(new Decision(List.of(), 0, false));
+  }
+
+  /** Returns the task for which the handler is running, which changes when it is resumed. */
+  Task getTask() {
+    return Objects.requireNonNull(owner).getTask();
   }
 
   void exitStep() {

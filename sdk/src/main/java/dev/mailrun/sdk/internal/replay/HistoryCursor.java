@@ -2,10 +2,15 @@ package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Task;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +28,15 @@ final class HistoryCursor {
   private final String runId;
   private final CommitBuffer buffer;
   private final HandlerGate gate;
+  private final Map<String, Integer> skippedVersionsByChangeId = new HashMap<>();
   private List<HistoryEntry> page;
   private int pageIndex;
   private int position;
   private int historyLength;
   private boolean reachedStep;
   private long replayCost;
+  private int versionMarkerCount;
+  private int trailingMarkerCount;
 
   HistoryCursor(String runId, CommitBuffer buffer, HandlerGate gate, HistorySlice history) {
     this.runId = runId;
@@ -43,31 +51,70 @@ final class HistoryCursor {
     return position;
   }
 
+  Task getTask() {
+    return gate.getTask();
+  }
+
+  int getVersionMarkerCount() {
+    return versionMarkerCount;
+  }
+
+  /** Returns the version of a marker that {@link #peek} has skipped, or null. */
+  @Nullable Integer getSkippedVersion(String changeId) {
+    return skippedVersionsByChangeId.get(changeId);
+  }
+
+  /** Returns whether the handler has passed nothing but markers from {@code firstPosition} on. */
+  boolean hasOnlyMarkersFrom(int firstPosition) {
+    return position - trailingMarkerCount <= firstPosition;
+  }
+
+  /** Returns whether this task committed the last entries, and has started no step since. */
+  boolean hasReachedStep() {
+    return reachedStep;
+  }
+
   /** Returns whether an earlier execution already ran the code that the handler is running. */
   boolean isReplaying() {
     return position < historyLength || (reachedStep && position == historyLength);
   }
 
-  /** Returns the next committed entry, or null if the handler has passed them all. */
+  /**
+   * Returns the next committed entry, or null if the handler has passed them all. It skips the
+   * version markers that need no call in the code.
+   */
   @Nullable HistoryEntry peek() {
     gate.checkActive();
-    while (position < historyLength && pageIndex == page.size()) {
-      awaitAnswer(List.of(), true);
+    while (position < historyLength) {
+      if (pageIndex == page.size()) {
+        awaitAnswer(List.of(), true);
+      } else if (MarkerRecorder.isSkippable(page.get(pageIndex))) {
+        MarkerEntry marker = page.get(pageIndex).getMarker();
+        skippedVersionsByChangeId.put(marker.getName(), (int) marker.getValue());
+        advance();
+      } else {
+        return page.get(pageIndex);
+      }
     }
-    return position < historyLength ? page.get(pageIndex) : null;
+    return null;
   }
 
   /** Passes the entry that {@link #peek} returned. */
   void advance() {
-    replayCost += estimateReplayCost(page.get(pageIndex++));
-    position++;
+    countEntry(page.get(pageIndex++));
   }
 
   /** Buffers an entry whose outcome the worker determined. */
   void append(HistoryEntry entry) {
     buffer.add(entry);
+    countEntry(entry);
+  }
+
+  private void countEntry(HistoryEntry entry) {
     replayCost += estimateReplayCost(entry);
     position++;
+    trailingMarkerCount = entry.hasMarker() ? trailingMarkerCount + 1 : 0;
+    versionMarkerCount += MarkerRecorder.isVersionMarker(entry) ? 1 : 0;
   }
 
   void setStatusValue(Payload statusValue) {
@@ -85,12 +132,23 @@ final class HistoryCursor {
     return recorded;
   }
 
-  /** Returns once everything before a step is durable and the step may start. */
-  void prepareStep() {
-    if (!buffer.isEmpty()) {
-      awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
+  /** Commits what must be durable before a step starts, or returns false if there is nothing. */
+  boolean commitBeforeStep(boolean isParallel) {
+    boolean needsKeyScheme =
+        isParallel
+            && historyLength == 0
+            && !reachedStep
+            && StepKeys.isSelectingOccurrence(getTask());
+    if (buffer.isEmpty() && !needsKeyScheme) {
+      return false;
     }
+    awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
+    return true;
+  }
+
+  void onStepStart() {
     reachedStep = false;
+    buffer.markStepStarted();
   }
 
   /** Ends the run or its generation, unless committed entries remain. */
@@ -102,10 +160,17 @@ final class HistoryCursor {
     return gate.unwind(new Decision(buffer.drain(historyLength, end), position, false));
   }
 
-  /** Parks the run because the handler attempted something other than {@code recorded}. */
+  /**
+   * Parks the run because the handler attempted something other than {@code recorded}. If that is a
+   * version marker, the node first tries other builds.
+   */
   Suspension diverge(HistoryEntry recorded, String attempted) {
     return gate.unwind(
-        createFailure(Failures.createDivergence(runId, position, recorded, attempted), true));
+        createFailure(
+            FailTask.newBuilder()
+                .setCause(Failures.createDivergence(runId, position, recorded, attempted))
+                .setPark(true)
+                .setUnknownVersion(MarkerRecorder.isVersionMarker(recorded))));
   }
 
   /** Fails the task, so that the node retries it and eventually parks the run. */
@@ -115,7 +180,11 @@ final class HistoryCursor {
   }
 
   Decision createFailure(Failure cause, boolean park) {
-    return new Decision(buffer.drainWithFailure(historyLength, cause, park), position, false);
+    return createFailure(FailTask.newBuilder().setCause(cause).setPark(park));
+  }
+
+  private Decision createFailure(FailTask.Builder failure) {
+    return new Decision(buffer.drainWithFailure(historyLength, failure), position, false);
   }
 
   private void awaitAnswer(List<Command> commands, boolean prefersBlocking) {

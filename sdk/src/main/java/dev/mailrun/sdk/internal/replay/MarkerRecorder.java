@@ -1,24 +1,28 @@
 package dev.mailrun.sdk.internal.replay;
 
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
+
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.Task;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Replays or records the values that a worker chooses: times, random seeds and versions. */
+/**
+ * Replays or records the values that a worker chooses, such as times, random seeds and versions.
+ *
+ * <p>A run never executes both branches of a change. A build that has the change commits its marker
+ * before any step of either branch. A build without it can start a step of the old branch and leave
+ * no entry. If such a build may have lost a task of the run, the next task records version 0.
+ */
 final class MarkerRecorder {
   private final HistoryCursor cursor;
   private final Map<String, Integer> versionsByChangeId = new HashMap<>();
-  private int versionMarkerCount;
 
   MarkerRecorder(HistoryCursor cursor) {
     this.cursor = cursor;
-  }
-
-  int getVersionMarkerCount() {
-    return versionMarkerCount;
   }
 
   long recordValue(MarkerKind kind, LongSupplier source) {
@@ -35,31 +39,57 @@ final class MarkerRecorder {
     return recorded.getMarker().getValue();
   }
 
-  int getVersion(String changeId, int latestVersion) {
+  /**
+   * Replays or records the version of a change.
+   *
+   * @param retired whether the code has only the branch of {@code latestVersion}
+   */
+  int selectVersion(String changeId, int latestVersion, boolean retired) {
     HistoryEntry recorded = cursor.peek();
-    Integer knownVersion = versionsByChangeId.get(changeId);
+    Integer knownVersion =
+        versionsByChangeId.getOrDefault(changeId, cursor.getSkippedVersion(changeId));
+    int oldestVersion = retired ? latestVersion : 0;
+    int version = oldestVersion;
     if (knownVersion != null) {
-      return knownVersion;
-    }
-    int version = 0;
-    if (recorded == null) {
-      version = latestVersion;
-      cursor.append(createEntry(MarkerKind.MARKER_KIND_VERSION, changeId, version));
-      versionMarkerCount++;
-    } else if (recorded.getMarker().getKind() == MarkerKind.MARKER_KIND_VERSION
-        && recorded.getMarker().getName().equals(changeId)) {
-      if (recorded.getMarker().getValue() > latestVersion) {
-        throw cursor.diverge(recorded, "getVersion with latestVersion " + latestVersion);
-      }
+      version = knownVersion;
+    } else if (recorded == null) {
+      version = mayHavePassedWithout(changeId) ? oldestVersion : latestVersion;
+      HistoryEntry.Builder entry = createEntry(MARKER_KIND_VERSION, changeId, version).toBuilder();
+      entry.getMarkerBuilder().setRetired(retired);
+      cursor.append(entry.build());
+    } else if (isVersionMarker(recorded) && recorded.getMarker().getName().equals(changeId)) {
       version = (int) recorded.getMarker().getValue();
       cursor.advance();
-      versionMarkerCount++;
+    }
+    if (version < oldestVersion || version > latestVersion) {
+      throw cursor.diverge(
+          createEntry(MARKER_KIND_VERSION, changeId, version),
+          (retired ? "retireVersion with version " : "getVersion with latestVersion ")
+              + latestVersion);
     }
     versionsByChangeId.put(changeId, version);
     return version;
   }
 
-  private static HistoryEntry createEntry(MarkerKind kind, String name, long value) {
+  /** Returns whether a build without the change may have passed the handler's position. */
+  private boolean mayHavePassedWithout(String changeId) {
+    Task task = cursor.getTask();
+    return task.hasEarlierBuilds()
+        && cursor.hasOnlyMarkersFrom(task.getHistoryLength())
+        && !task.getEarlierBuilds().getChangeIdsList().contains(changeId);
+  }
+
+  static boolean isVersionMarker(HistoryEntry entry) {
+    return entry.getMarker().getKind() == MARKER_KIND_VERSION;
+  }
+
+  /** Returns whether {@code entry} selects the branch that code without the change's call has. */
+  static boolean isSkippable(HistoryEntry entry) {
+    return isVersionMarker(entry)
+        && (entry.getMarker().getValue() == 0 || entry.getMarker().getRetired());
+  }
+
+  static HistoryEntry createEntry(MarkerKind kind, String name, long value) {
     return HistoryEntry.newBuilder()
         .setMarker(MarkerEntry.newBuilder().setKind(kind).setName(name).setValue(value))
         .build();

@@ -6,6 +6,7 @@ import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.Names;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,9 @@ final class ReplayContext implements WorkflowContext {
   private final HistoryCursor cursor;
   private final HandlerGate gate;
   private final WaitRunner waits;
+  private final RunMessenger messenger;
+  private final StepKeys stepKeys;
+  private final StepSignals signals;
   private final MarkerRecorder markers;
   private final ValueConverter values;
   private final EventDecoder decoder;
@@ -44,14 +50,17 @@ final class ReplayContext implements WorkflowContext {
   private @Nullable Logger logger;
 
   ReplayContext(
-      RunIdentity run,
+      Task task,
+      StepSignals signals,
       HandlerEnvironment environment,
       HistoryCursor cursor,
       HandlerGate gate,
       ValueConverter values,
       EventDecoder decoder,
       TypeToken<?> inputType) {
-    this.run = run;
+    this.run = RunIdentity.of(task);
+    this.stepKeys = new StepKeys(task);
+    this.signals = signals;
     this.environment = environment;
     this.cursor = cursor;
     this.gate = gate;
@@ -59,6 +68,7 @@ final class ReplayContext implements WorkflowContext {
     this.decoder = decoder;
     this.inputType = inputType;
     this.waits = new WaitRunner(run.runId(), cursor);
+    this.messenger = new RunMessenger(cursor, waits, values, decoder);
     this.markers = new MarkerRecorder(cursor);
   }
 
@@ -117,17 +127,14 @@ final class ReplayContext implements WorkflowContext {
   public <T> List<T> parallel(List<? extends Step<? extends T>> steps) {
     gate.checkActive();
     int keyPosition =
-        cursor.getPosition() - markers.getVersionMarkerCount() - decoder.getMarkerCount();
+        cursor.getPosition() - cursor.getVersionMarkerCount() - decoder.getMarkerCount();
     List<StepBranch> branches = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
-      branches.add(new StepBranch(run, values, steps.get(index), index, keyPosition + index, 1));
+      int keyIndex = stepKeys.allocateIndex(steps.get(index).name(), keyPosition + index);
+      branches.add(new StepBranch(run, values, steps.get(index), index, keyIndex, 1));
     }
-    var runner = new StepRunner(cursor, gate, environment);
-    var outcomes = new StepEntry[steps.size()];
-    while (!branches.isEmpty()) {
-      runner.runAttempts(branches, outcomes);
-      branches = awaitBackoff(branches, outcomes);
-    }
+    var runner = new StepRunner(cursor, gate, waits, signals, new AttemptExecutor(environment));
+    StepEntry[] outcomes = runner.runSteps(branches);
     decoder.recordStepErrors();
     List<T> results = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
@@ -141,14 +148,13 @@ final class ReplayContext implements WorkflowContext {
       String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
     Names.requireValid("runId", runId);
     Names.requireValid("workflow", workflow);
-    return new RunMessenger(cursor, waits, values, decoder)
-        .startChild(runId, workflow, input, resultType);
+    return messenger.startChild(runId, workflow, input, resultType);
   }
 
   @Override
   public <T> long send(String runId, EventKey<T> key, T payload) {
     Names.requireValid("runId", runId);
-    return new RunMessenger(cursor, waits, values, decoder).send(runId, key, payload);
+    return messenger.send(runId, key, payload);
   }
 
   @Override
@@ -175,17 +181,31 @@ final class ReplayContext implements WorkflowContext {
   @SuppressWarnings("TypeParameterUnusedInFormals")
   public <R> R continueAsNew(@Nullable Object input) {
     Payload payload = values.encode("the continueAsNew input", input, inputType.getType());
+    waits.replayCancelledContinuation();
     throw cursor.finish("continueAsNew", commit -> commit.setContinueAsNew(payload));
   }
 
   @Override
   public int getVersion(String changeId, int latestVersion) {
-    Names.requireValid("changeId", changeId);
-    if (latestVersion < 1) {
-      throw new IllegalArgumentException(
-          "latestVersion must be at least 1, but is " + latestVersion);
-    }
-    return markers.getVersion(changeId, latestVersion);
+    return selectVersion(changeId, "latestVersion", latestVersion, false);
+  }
+
+  @Override
+  public void retireVersion(String changeId, int version) {
+    var unused = selectVersion(changeId, "version", version, true);
+  }
+
+  @Override
+  public boolean isCancellationRequested() {
+    LongSupplier source =
+        () -> signals.isCancellationRequested() || waits.isCancellationDelivered() ? 1 : 0;
+    return markers.recordValue(MarkerKind.MARKER_KIND_CANCELLATION_CHECK, source) != 0;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T shield(Supplier<T> block) {
+    gate.checkActive();
+    return waits.runShielded(block);
   }
 
   @Override
@@ -228,20 +248,12 @@ final class ReplayContext implements WorkflowContext {
     return logger;
   }
 
-  /** Sleeps for the longest backoff of the branches that retry, and returns their next attempts. */
-  private List<StepBranch> awaitBackoff(List<StepBranch> branches, StepEntry[] outcomes) {
-    List<StepBranch> retries = new ArrayList<>(0);
-    long backoffMillis = 0;
-    for (StepBranch branch : branches) {
-      if (outcomes[branch.index()].getWillRetry()) {
-        retries.add(branch.toNextAttempt());
-        backoffMillis = Math.max(backoffMillis, branch.computeBackoffMillis());
-      }
+  private int selectVersion(String changeId, String parameter, int version, boolean retired) {
+    Names.requireValid("changeId", changeId);
+    if (version < 1) {
+      throw new IllegalArgumentException(parameter + " must be at least 1, but is " + version);
     }
-    if (!retries.isEmpty()) {
-      sleep(Duration.ofMillis(backoffMillis));
-    }
-    return retries;
+    return markers.selectVersion(changeId, version, retired);
   }
 
   private long recordRandomLong() {

@@ -1,38 +1,27 @@
 package dev.mailrun.sdk.internal.replay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.Step;
-import dev.mailrun.sdk.workflow.StepContext;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.StepOptions;
-import dev.mailrun.sdk.workflow.TerminalException;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step between two attempts. It is immutable, so an attempt that outlives its timeout cannot
  * affect the handler.
  *
  * @param index the index within the parallel group
- * @param keyPosition the position of the first attempt, not counting version markers, which a
- *     deployment may insert before a step that has started but has no result yet
+ * @param keyIndex the value of {@link StepKeys#allocateIndex}
  * @param attempt the number of the next attempt, from 1
  */
 record StepBranch(
-    RunIdentity run, ValueConverter values, Step<?> step, int index, int keyPosition, int attempt)
-    implements StepContext {
-
-  @Override
-  public String idempotencyKey() {
-    String identity =
-        run.instanceId() + "/" + run.generation() + "/" + keyPosition + "/" + run.runId().length();
-    return UUID.nameUUIDFromBytes((identity + "/" + run.runId() + step.name()).getBytes(UTF_8))
-        .toString();
+    RunIdentity run, ValueConverter values, Step<?> step, int index, int keyIndex, int attempt) {
+  boolean matches(String name, long branchIndex) {
+    return step.name().equals(name) && index == branchIndex;
   }
 
   StepBranch toNextAttempt() {
-    return new StepBranch(run, values, step, index, keyPosition, attempt + 1);
+    return new StepBranch(run, values, step, index, keyIndex, attempt + 1);
   }
 
   /** Returns the backoff that follows a failure of this attempt. */
@@ -42,14 +31,7 @@ record StepBranch(
     return Math.min((long) backoff, Millis.roundUp(options.maxBackoff()));
   }
 
-  /** Performs the attempt. Only an {@link Error} and the failure of a round trip propagate. */
-  StepEntry execute() {
-    Object result;
-    try {
-      result = step.function().execute(this);
-    } catch (Exception e) {
-      return createFailure(e, !(e instanceof TerminalException));
-    }
+  StepEntry createSuccess(@Nullable Object result) {
     try {
       return startEntry()
           .setResult(values.encodeStepResult(step.name(), result, step.resultType()))
@@ -69,6 +51,20 @@ record StepBranch(
                 ? Failures.summarize(cause)
                 : Failures.captureWithStackTrace(cause))
         .setWillRetry(willRetry)
+        .build();
+  }
+
+  StepEntry createCancellation(String message) {
+    return startEntry()
+        .setFailure(Failures.create("Cancelled", message))
+        .setWillRetry(true)
+        .build();
+  }
+
+  StepEntry createUnknownOutcome() {
+    String message = "the step is at-most-once, and its worker was lost before it had a result";
+    return startEntry()
+        .setFailure(Failures.create(StepFailedException.OUTCOME_UNKNOWN, message))
         .build();
   }
 

@@ -1,54 +1,151 @@
 package dev.mailrun.sdk.internal.replay;
 
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
+
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.StepEntry;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
- * Replays or executes one attempt of each step of a group. The entries are recorded in branch
- * order, so a history does not depend on which attempt finished first.
+ * Replays or executes a group of steps, in rounds of one attempt each. The entries are recorded in
+ * branch order, so a history does not depend on which attempt finished first.
+ *
+ * <p>An at-most-once attempt is announced by a marker, and only the task that has just committed
+ * the marker starts it. A later task that finds the marker without an outcome records "unknown".
+ *
+ * <p>A cancelled attempt is recorded as one to retry. Its backoff then delivers the cancellation,
+ * but only once no step that is not cancellable still retries.
  */
-record StepRunner(HistoryCursor cursor, HandlerGate gate, HandlerEnvironment environment) {
+record StepRunner(
+    HistoryCursor cursor,
+    HandlerGate gate,
+    WaitRunner waits,
+    StepSignals signals,
+    AttemptExecutor executor) {
+  static boolean announcesStep(HistoryEntry entry) {
+    return entry.getMarker().getKind() == MARKER_KIND_STEP_START;
+  }
 
-  /** Stores each branch's entry in {@code outcomes}, at the index of the branch. */
-  void runAttempts(List<StepBranch> branches, StepEntry[] outcomes) {
-    for (int index = 0; index < branches.size(); index++) {
+  /** Returns the last attempt of each step. */
+  StepEntry[] runSteps(List<StepBranch> steps) {
+    var outcomes = new StepEntry[steps.size()];
+    for (var branches = steps; !branches.isEmpty(); branches = awaitBackoff(branches, outcomes)) {
+      runRound(branches, outcomes);
+    }
+    return outcomes;
+  }
+
+  private void runRound(List<StepBranch> branches, StepEntry[] outcomes) {
+    var announcedIndexes = new BitSet();
+    List<StepBranch> remaining = branches;
+    while (!remaining.isEmpty()) {
       HistoryEntry recorded = cursor.peek();
       if (recorded == null) {
-        record(branches.subList(index, branches.size()), outcomes);
-        return;
+        if (announcedIndexes.isEmpty()) {
+          announceAtMostOnceSteps(remaining, announcedIndexes);
+        }
+        // While this handler waits for a commit, another worker may record the steps.
+        if (!cursor.commitBeforeStep(remaining.size() > 1)) {
+          record(remaining, announcedIndexes, outcomes);
+          return;
+        }
+      } else if (announcesStep(recorded)) {
+        announcedIndexes.set(replayAnnouncement(remaining, recorded));
+      } else {
+        outcomes[remaining.getFirst().index()] = replay(remaining.getFirst(), recorded);
+        remaining = remaining.subList(1, remaining.size());
       }
-      StepBranch branch = branches.get(index);
-      outcomes[branch.index()] = replay(branch, recorded);
     }
+  }
+
+  /** Sleeps for the longest backoff of the branches that retry, and returns their next attempts. */
+  private List<StepBranch> awaitBackoff(List<StepBranch> branches, StepEntry[] outcomes) {
+    List<StepBranch> retries = new ArrayList<>(0);
+    StepBranch reported = null;
+    long backoffMillis = 0;
+    for (StepBranch branch : branches) {
+      if (outcomes[branch.index()].getWillRetry()) {
+        retries.add(branch.toNextAttempt());
+        backoffMillis = Math.max(backoffMillis, branch.computeBackoffMillis());
+        reported = reported == null || isCancellable(reported) ? branch : reported;
+      }
+    }
+    if (reported != null) {
+      waits.awaitBackoff(reported.step().name(), backoffMillis, isCancellable(reported));
+    }
+    return retries;
+  }
+
+  private boolean isCancellable(StepBranch branch) {
+    return branch.step().options().isCancellable() && waits.canDeliverCancellation();
+  }
+
+  private void announceAtMostOnceSteps(List<StepBranch> branches, BitSet announcedIndexes) {
+    for (StepBranch branch : branches) {
+      if (branch.step().options().isAtMostOnce()) {
+        announcedIndexes.set(branch.index());
+        cursor.append(
+            MarkerRecorder.createEntry(
+                MARKER_KIND_STEP_START, branch.step().name(), branch.index()));
+      }
+    }
+  }
+
+  private int replayAnnouncement(List<StepBranch> branches, HistoryEntry recorded) {
+    MarkerEntry marker = recorded.getMarker();
+    for (StepBranch branch : branches) {
+      if (branch.matches(marker.getName(), marker.getValue())) {
+        cursor.advance();
+        return branch.index();
+      }
+    }
+    throw diverge(recorded, branches.getFirst());
   }
 
   private StepEntry replay(StepBranch branch, HistoryEntry recorded) {
     StepEntry entry = recorded.getStep();
-    if (!entry.getName().equals(branch.step().name()) || entry.getBranchIndex() != branch.index()) {
-      throw cursor.diverge(recorded, Failures.describeStep(branch.step().name(), branch.index()));
+    if (!branch.matches(entry.getName(), entry.getBranchIndex())) {
+      throw diverge(recorded, branch);
     }
     cursor.advance();
     return entry;
   }
 
-  private void record(List<StepBranch> branches, StepEntry[] outcomes) {
-    cursor.prepareStep();
+  private Suspension diverge(HistoryEntry recorded, StepBranch branch) {
+    return cursor.diverge(recorded, Failures.describeStep(branch.step().name(), branch.index()));
+  }
+
+  private void record(List<StepBranch> branches, BitSet announcedIndexes, StepEntry[] outcomes) {
+    boolean wasAnnouncedEarlier = !announcedIndexes.isEmpty() && !cursor.hasReachedStep();
+    List<StepAttempt> attempts = new ArrayList<>(branches.size());
+    for (StepBranch branch : branches) {
+      if (wasAnnouncedEarlier
+          && (announcedIndexes.get(branch.index()) || branch.step().options().isAtMostOnce())) {
+        outcomes[branch.index()] = branch.createUnknownOutcome();
+      } else {
+        attempts.add(new StepAttempt(branch, signals, isCancellable(branch)));
+      }
+    }
+    for (StepEntry entry : execute(attempts)) {
+      outcomes[entry.getBranchIndex()] = entry;
+    }
+    if (signals.isAborted()) {
+      throw gate.releaseTask();
+    }
+    for (StepBranch branch : branches) {
+      cursor.append(HistoryEntry.newBuilder().setStep(outcomes[branch.index()]).build());
+    }
+  }
+
+  private List<StepEntry> execute(List<StepAttempt> attempts) {
     gate.enterStep();
-    List<StepEntry> entries;
+    cursor.onStepStart();
     try {
-      StepBranch first = branches.getFirst();
-      entries =
-          branches.size() == 1 && first.step().options().attemptTimeout() == null
-              ? List.of(first.execute())
-              : executeConcurrently(branches);
+      return executor.executeAll(attempts);
     } catch (ExecutionException e) {
       throw cursor.crash(e.getCause() == null ? e : e.getCause());
     } catch (InterruptedException | RuntimeException | Error e) {
@@ -57,48 +154,5 @@ record StepRunner(HistoryCursor cursor, HandlerGate gate, HandlerEnvironment env
     } finally {
       gate.exitStep();
     }
-    for (StepEntry entry : entries) {
-      outcomes[entry.getBranchIndex()] = entry;
-      cursor.append(HistoryEntry.newBuilder().setStep(entry).build());
-    }
-  }
-
-  private List<StepEntry> executeConcurrently(List<StepBranch> branches)
-      throws InterruptedException, ExecutionException {
-    List<FutureTask<StepEntry>> attempts = new ArrayList<>(branches.size());
-    List<Integer> timeoutOrder = new ArrayList<>(branches.size());
-    long startNanos = environment.nanoClock().getAsLong();
-    try {
-      for (StepBranch branch : branches) {
-        timeoutOrder.add(attempts.size());
-        attempts.add(new FutureTask<>(() -> branch.execute()));
-        environment.executor().execute(attempts.getLast());
-      }
-      timeoutOrder.sort(Comparator.comparingLong(index -> getTimeoutNanos(branches.get(index))));
-      var entries = new StepEntry[branches.size()];
-      for (int index : timeoutOrder) {
-        entries[index] = awaitAttempt(branches.get(index), attempts.get(index), startNanos);
-      }
-      return List.of(entries);
-    } finally {
-      attempts.forEach(attempt -> attempt.cancel(true));
-    }
-  }
-
-  private StepEntry awaitAttempt(StepBranch branch, FutureTask<StepEntry> attempt, long startNanos)
-      throws InterruptedException, ExecutionException {
-    long elapsedNanos = environment.nanoClock().getAsLong() - startNanos;
-    try {
-      return attempt.get(getTimeoutNanos(branch) - elapsedNanos, TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      attempt.cancel(true);
-      String message = "exceeded attemptTimeout " + branch.step().options().attemptTimeout();
-      return branch.createFailure(new TimeoutException(message), true);
-    }
-  }
-
-  private static long getTimeoutNanos(StepBranch branch) {
-    Duration timeout = branch.step().options().attemptTimeout();
-    return timeout == null ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.convert(timeout);
   }
 }

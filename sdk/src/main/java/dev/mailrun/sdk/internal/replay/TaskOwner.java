@@ -1,7 +1,12 @@
 package dev.mailrun.sdk.internal.replay;
 
-/** The task on whose behalf a handler executes. Both methods are called on the handler's thread. */
+import dev.mailrun.protocol.Task;
+
+/** The task on whose behalf a handler executes. Its methods are called on the handler's thread. */
 public interface TaskOwner {
+  /** Returns the task as the node delivered it. */
+  Task getTask();
+
   /** Returns false once the worker is known to have lost the task. No step starts after that. */
   boolean isOwned();
 

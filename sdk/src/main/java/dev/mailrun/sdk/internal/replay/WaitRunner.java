@@ -1,19 +1,51 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.protocol.WaitResolution;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.WaitOptions;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays or opens waits. A recorded wait matches a call with the same names that can represent its
  * outcome, so new code may change a timeout or a batch size without a version marker.
  */
-record WaitRunner(String runId, HistoryCursor cursor) {
+final class WaitRunner {
+  private final String runId;
+  private final HistoryCursor cursor;
+  private int shieldDepth;
+  private boolean cancellationDelivered;
+
+  WaitRunner(String runId, HistoryCursor cursor) {
+    this.runId = runId;
+    this.cursor = cursor;
+  }
+
+  boolean isCancellationDelivered() {
+    return cancellationDelivered;
+  }
+
+  /** Returns whether a cancellation would end a sleep at the handler's position. */
+  boolean canDeliverCancellation() {
+    return shieldDepth == 0 && !cancellationDelivered;
+  }
+
+  <T extends @Nullable Object> T runShielded(Supplier<T> block) {
+    shieldDepth++;
+    try {
+      return block.get();
+    } finally {
+      shieldDepth--;
+    }
+  }
+
   /**
    * Returns the recorded wait, which ended with events or a timeout.
    *
@@ -22,15 +54,52 @@ record WaitRunner(String runId, HistoryCursor cursor) {
   WaitEntry await(List<String> names, int maxEvents, WaitOptions options) {
     HistoryEntry recorded = cursor.peek();
     if (recorded == null) {
-      recorded = cursor.resolve(createEntry(names, maxEvents, options));
+      // A cancellation closes the mailbox, so a shielded wait for events could only time out.
+      boolean shielded =
+          shieldDepth > 0
+              && names.stream().allMatch(name -> name.startsWith(Limits.CHILD_EVENT_PREFIX));
+      recorded = openWait(createWait(names, maxEvents, options).setShielded(shielded));
     }
+    return replay(recorded, names, maxEvents, options);
+  }
+
+  void awaitBackoff(String stepName, long backoffMillis, boolean cancellable) {
+    var options = WaitOptions.timeout(Duration.ofMillis(backoffMillis));
+    HistoryEntry recorded = cursor.peek();
+    if (recorded == null) {
+      recorded =
+          openWait(
+              createWait(List.of(), 1, options).setRetriedStep(stepName).setShielded(!cancellable));
+    }
+    replay(recorded, List.of(), 1, options);
+  }
+
+  /** Throws if the node recorded the cancellation in place of a continue-as-new. */
+  void replayCancelledContinuation() {
+    HistoryEntry recorded = cursor.peek();
+    if (recorded != null && recorded.getWait().getReplacesContinueAsNew()) {
+      replay(recorded, List.of(), 1, WaitOptions.NO_TIMEOUT);
+    }
+  }
+
+  private HistoryEntry openWait(WaitEntry.Builder wait) {
+    if (cursor.getTask().getStateMachineVersion() < 2) {
+      wait.clearShielded().clearRetriedStep();
+    }
+    return cursor.resolve(HistoryEntry.newBuilder().setWait(wait).build());
+  }
+
+  private WaitEntry replay(
+      HistoryEntry recorded, List<String> names, int maxEvents, WaitOptions options) {
     WaitEntry wait = recorded.getWait();
     if (!recorded.hasWait() || !hasSameNames(wait, names)) {
-      throw cursor.diverge(recorded, Failures.describeCall(createEntry(names, maxEvents, options)));
+      var attempted = HistoryEntry.newBuilder().setWait(createWait(names, maxEvents, options));
+      throw cursor.diverge(recorded, Failures.describeCall(attempted.build()));
     }
     checkOutcome(recorded, maxEvents, options);
     cursor.advance();
     if (wait.getResolution() == WaitResolution.WAIT_RESOLUTION_CANCELLED) {
+      cancellationDelivered = true;
       throw new RunCancelledException(runId);
     }
     return wait;
@@ -76,7 +145,8 @@ record WaitRunner(String runId, HistoryCursor cursor) {
     return wait.getNamesList().containsAll(names) && names.containsAll(wait.getNamesList());
   }
 
-  private static HistoryEntry createEntry(List<String> names, int maxEvents, WaitOptions options) {
+  private static WaitEntry.Builder createWait(
+      List<String> names, int maxEvents, WaitOptions options) {
     WaitEntry.Builder wait =
         WaitEntry.newBuilder().addAllNames(names).setCloseOnTimeout(options.closesOnTimeout());
     if (maxEvents > 1) {
@@ -88,6 +158,6 @@ record WaitRunner(String runId, HistoryCursor cursor) {
     if (options.deadline() != null) {
       wait.setDeadline(Millis.roundUp(options.deadline()));
     }
-    return HistoryEntry.newBuilder().setWait(wait).build();
+    return wait;
   }
 }

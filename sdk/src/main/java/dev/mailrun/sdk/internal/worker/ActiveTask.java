@@ -77,6 +77,11 @@ final class ActiveTask implements TaskOwner, NodeConnection.ResponseHandler {
   }
 
   @Override
+  public Task getTask() {
+    return task;
+  }
+
+  @Override
   public boolean isOwned() {
     return owned;
   }

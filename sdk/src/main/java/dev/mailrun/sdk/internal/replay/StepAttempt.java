@@ -1,0 +1,67 @@
+package dev.mailrun.sdk.internal.replay;
+
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.sdk.workflow.StepContext;
+import dev.mailrun.sdk.workflow.TerminalException;
+
+/** One execution of a step's function, on any thread. */
+final class StepAttempt implements StepContext {
+  private final StepBranch branch;
+  private final StepSignals signals;
+  private final boolean cancellable;
+  private volatile boolean timedOut;
+
+  StepAttempt(StepBranch branch, StepSignals signals, boolean cancellable) {
+    this.branch = branch;
+    this.signals = signals;
+    this.cancellable = cancellable;
+  }
+
+  @Override
+  public String idempotencyKey() {
+    return StepKeys.formatKey(branch.run(), branch.step().name(), branch.keyIndex());
+  }
+
+  @Override
+  public int attempt() {
+    return branch.attempt();
+  }
+
+  @Override
+  public boolean isCancellationRequested() {
+    return signals.isCancellationRequested();
+  }
+
+  @Override
+  public boolean isAborted() {
+    return timedOut || signals.isAborted();
+  }
+
+  StepBranch getBranch() {
+    return branch;
+  }
+
+  /** Performs the attempt. Only an {@link Error} and the failure of a round trip propagate. */
+  StepEntry execute() {
+    if (!signals.enterStep(cancellable)) {
+      return branch.createCancellation("the attempt was not started");
+    }
+    Object result;
+    try {
+      result = branch.step().function().execute(this);
+    } catch (TerminalException e) {
+      return branch.createFailure(e, false);
+    } catch (Exception e) {
+      return cancellable && isCancellationRequested()
+          ? branch.createCancellation("the attempt ended with " + e)
+          : branch.createFailure(e, true);
+    } finally {
+      signals.exitStep();
+    }
+    return branch.createSuccess(result);
+  }
+
+  void markTimedOut() {
+    timedOut = true;
+  }
+}
