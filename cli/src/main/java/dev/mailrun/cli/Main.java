@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.client.BackupCommand;
 import dev.mailrun.cli.client.ClusterCommand;
@@ -63,6 +64,7 @@ public final class Main {
           new Subcommand("cluster", ClusterCommand.class),
           new Subcommand("backup", BackupCommand.class),
           new Subcommand("restore", RestoreCommand.class),
+          new Subcommand("fork", ForkCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
           new Subcommand("client-aot-training", ClientAotTrainingCommand.class),
           new Subcommand("server-aot-training", ServerAotTrainingCommand.class),

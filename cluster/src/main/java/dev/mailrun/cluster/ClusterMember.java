@@ -1,9 +1,10 @@
 package dev.mailrun.cluster;
 
+import java.util.concurrent.TimeUnit;
+import dev.mailrun.cluster.peer.PeerDirectory;
 import static dev.mailrun.cluster.AdminErrors.createError;
 
 import dev.mailrun.cluster.control.StatusBuilder;
-import dev.mailrun.cluster.formation.AddressBook;
 import dev.mailrun.cluster.formation.Founder;
 import dev.mailrun.cluster.formation.Joiner;
 import dev.mailrun.cluster.formation.MembershipStore;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * have an ID, a map, a clock and replicas.
  */
 public final class ClusterMember {
+  private static final long TOUCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final MemberSettings settings;
   private final MemberEnvironment environment;
   private final ReplicaManagerFactory replicaManagerFactory;
@@ -47,7 +50,6 @@ public final class ClusterMember {
   private final MembershipStore store;
   private final ConnectionMessenger messenger;
   private final SeedClient seedClient;
-  private final AddressBook addressBook;
   private final Joiner joiner;
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private LoadSource loadSource = _ -> 0;
@@ -91,11 +93,9 @@ public final class ClusterMember {
     this.self = describeSelf(settings, supportedStateMachineVersion, initialSettings);
     this.store = new MembershipStore(environment);
     this.seedClient = new SeedClient(environment.loop(), environment.network());
-    this.addressBook =
-        new AddressBook(environment.loop(), seedClient, settings.seedAddresses(), () -> topology);
     this.messenger =
         new ConnectionMessenger(
-            environment.loop(), environment.turns(), environment.network(), addressBook::findNode);
+            environment.loop(), environment.turns(), environment.network(), new KnownPeers(), environment.onFatalError());
     this.joiner =
         new Joiner(
             environment.loop(),
@@ -109,10 +109,12 @@ public final class ClusterMember {
   /** Opens the peer port and, on a node that has joined before, recovers the replicas. */
   public void start() throws IOException {
     store.load();
+    checkAddress();
+    scheduleTouch();
     var seedService =
         new SeedService(
-            environment.loop(), joiner, store, addressBook, () -> topology, this::requestJoin);
-    var peerListener = new PeerListener(environment.loop(), messenger, seedService);
+            environment.loop(), joiner, store, () -> topology, this::requestJoin);
+    var peerListener = new PeerListener(environment.loop(), messenger, seedClient, seedService);
     listener =
         environment.network().listen(settings.peerListenAddress(), peerListener::createHandler);
     if (store.getNodeId() == 0) {
@@ -178,12 +180,33 @@ public final class ClusterMember {
   public void shutDown(Runnable onStopped) {
     stopping = true;
     joiner.stop();
-    addressBook.stop();
     store.close();
     if (joined == null) {
       environment.loop().execute(() -> closePeerPort(onStopped));
     } else {
       joined.shutDown(() -> closePeerPort(onStopped));
+    }
+  }
+
+  /** Peers recognize a node by its address, so a node ID keeps one address for life. */
+  private void checkAddress() {
+    NodeInfo listed = new Topology(store.getMap()).findNode(getNodeId());
+    if (listed != null && !listed.getPeerAddress().equals(settings.peerAddress())) {
+      throw new IllegalStateException(
+          ("The data directory belongs to the node with the peer address %s, not %s. To move one"
+                  + " node, start it with an empty directory. To copy or move a whole cluster, run"
+                  + " `mailrun fork` on each directory")
+              .formatted(listed.getPeerAddress(), settings.peerAddress()));
+    }
+  }
+
+  private void scheduleTouch() {
+    environment.loop().schedule(TOUCH_INTERVAL_NANOS, this::touchDirectory);
+  }
+
+  private void touchDirectory() {
+    if (!stopping) {
+      environment.runBlocking(environment.directory()::touch, this::scheduleTouch);
     }
   }
 
@@ -206,9 +229,8 @@ public final class ClusterMember {
     }
     var storedTopology = new Topology(map);
     installTopology(storedTopology);
-    addressBook.start(getNodeId(), settings.peerAddress());
     messenger.start(
-        new ConnectionMessenger.Identity(map.getClusterId(), getNodeId(), settings.peerAddress()));
+        new ConnectionMessenger.Identity(map.getClusterId(), getNodeId(), settings.peerAddress(), environment.random().nextLong(1, Long.MAX_VALUE)));
     joined =
         new JoinedMember(
             new JoinedMember.Context(
@@ -227,7 +249,6 @@ public final class ClusterMember {
 
   private void installTopology(Topology newTopology) {
     topology = newTopology;
-    addressBook.removeRecordedRelocations();
     store.saveMap(newTopology.getMap());
     mapListeners.forEach(mapListener -> mapListener.accept(newTopology.getMap()));
   }
@@ -277,5 +298,23 @@ public final class ClusterMember {
         .setSupportedStateMachineVersion(stateMachineVersion)
         .setInitialSettings(initialSettings)
         .build();
+  }
+
+  private final class KnownPeers implements PeerDirectory {
+    @Override
+    public @Nullable NodeInfo findNode(int nodeId) {
+      return topology == null ? null : topology.findNode(nodeId);
+    }
+
+    @Override
+    public boolean isBanned(int nodeId) {
+      return store.isBanned(nodeId);
+    }
+
+    /** Without a controller, a node that joined later may be all that is left of a majority. */
+    @Override
+    public boolean mayBeAssigned(int nodeId) {
+      return nodeId <= store.getMap().getLastNodeId() || joined == null || !joined.isMapCurrent();
+    }
   }
 }

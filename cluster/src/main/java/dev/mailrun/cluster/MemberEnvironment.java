@@ -39,4 +39,14 @@ public record MemberEnvironment(
           }
         });
   }
+
+  /** The same, for work without a result. */
+  public void runBlocking(Runnable work, Runnable onDone) {
+    runBlocking(
+        () -> {
+          work.run();
+          return true;
+        },
+        _ -> onDone.run());
+  }
 }

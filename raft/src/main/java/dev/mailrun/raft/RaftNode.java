@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * receives the initial state and membership in a snapshot.
  */
 public final class RaftNode {
-  /** Puts a forced membership into a term that no lost replica can have reached. */
-  private static final long FORCED_TERM_INCREMENT = 1 << 20;
+  /** A forced membership raises the term by this power of 2, beyond that of any lost replica. */
+  public static final int FORCED_TERM_BITS = 20;
 
   private final ReplicaState state;
   private final Elector elector;
@@ -231,7 +231,7 @@ public final class RaftNode {
           "membership %s must contain node %d as a voter".formatted(membership, state.nodeId));
     }
     becomeFollower(0);
-    long term = getTerm() + FORCED_TERM_INCREMENT;
+    long term = getTerm() + (1L << FORCED_TERM_BITS);
     state.saveHardState(new HardState(term, state.nodeId, false));
     state.append(
         new Entry(state.log.getLastIndex() + 1, term, Entry.Type.MEMBERSHIP, membership.encode()));

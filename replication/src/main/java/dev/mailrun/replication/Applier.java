@@ -19,10 +19,7 @@ final class Applier implements Replica {
   /** Application pauses at this multiple of the checkpoint size. */
   private static final int MAX_DIRTY_CHECKPOINTS = 4;
 
-  /** A forced configuration raises the term by this many bits' worth; see {@link RaftNode}. */
-  private static final int FORCED_TERM_BITS = 20;
-
-  private static final int VERSION_INDEX_BITS = 48;
+  static final int VERSION_INDEX_BITS = 48;
 
   private final HostContext context;
   private final ReplicationSettings.Apply settings;
@@ -74,7 +71,7 @@ final class Applier implements Replica {
    * outranks those that the lost replicas may have committed at higher indexes.
    */
   static long computeConfigurationVersion(Entry entry) {
-    return ((entry.term() >> FORCED_TERM_BITS) << VERSION_INDEX_BITS) | entry.index();
+    return ((entry.term() >> RaftNode.FORCED_TERM_BITS) << VERSION_INDEX_BITS) | entry.index();
   }
 
   long getAppliedIndex() {

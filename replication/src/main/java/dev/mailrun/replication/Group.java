@@ -86,6 +86,14 @@ final class Group implements RaftHost, RaftLog {
     return applier;
   }
 
+  /** Returns the number of forced recoveries that the member has seen. */
+  int getRecoveryEpoch() {
+    return (int)
+        Math.max(
+            durable.getHardState().term() >> RaftNode.FORCED_TERM_BITS,
+            removedVersion >> Applier.VERSION_INDEX_BITS);
+  }
+
   /** Gives the member state that is in the store, and that a restart would find or recreate. */
   void attachState(AppliedState state) {
     durable.alignWith(state);

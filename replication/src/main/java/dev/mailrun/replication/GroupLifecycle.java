@@ -27,6 +27,9 @@ final class GroupLifecycle {
   /** The index, term and configuration version of a new group's state. */
   static final long INITIAL_VERSION = 1;
 
+  /** A recreated group starts at an index that the lost one cannot have reached. */
+  private static final int RECOVERY_INDEX_BITS = 32;
+
   private final HostContext context;
   private final LogTruncator truncator;
   private final IntConsumer onGroupStarted;
@@ -70,9 +73,10 @@ final class GroupLifecycle {
     return group;
   }
 
-  void bootstrap(int groupId, SlotRange slots, List<Integer> voters, ByteString metadata) {
+  /** Creates a group whose log supersedes every log of a lower {@code recoveryEpoch}. */
+  void bootstrap(int groupId, SlotRange slots, List<Integer> voters, ByteString metadata, int recoveryEpoch) {
     Group existing = context.groups.get(groupId);
-    boolean used = existing != null && (existing.busy || existing.getLastIndex() > 0);
+    boolean used = existing != null && (existing.busy || existing.getApplier() != null || (existing.getLastIndex() > 0 && existing.getRecoveryEpoch() >= recoveryEpoch));
     if (used || context.isOccupied(slots, groupId)) {
       return;
     }
@@ -85,13 +89,19 @@ final class GroupLifecycle {
       group.durable.setSuspect(false);
       group.restartRaft();
     }
+    var start =
+        new Entry(
+            ((long) recoveryEpoch << RECOVERY_INDEX_BITS) + INITIAL_VERSION,
+            ((long) recoveryEpoch << RaftNode.FORCED_TERM_BITS) + INITIAL_VERSION,
+            Entry.Type.MEMBERSHIP,
+            Membership.ofVoters(voters).encode());
     AppliedState state =
         AppliedState.newBuilder()
-            .setIndex(INITIAL_VERSION)
-            .setTerm(INITIAL_VERSION)
-            .setConfigurationVersion(INITIAL_VERSION)
+            .setIndex(start.index())
+            .setTerm(start.term())
+            .setConfigurationVersion(Applier.computeConfigurationVersion(start))
             .setSlots(Records.encodeSlots(slots))
-            .setMembership(Membership.ofVoters(voters).encode())
+            .setMembership(start.data())
             .setMetadata(metadata)
             .build();
     installState(group, state, () -> prepareStart(group, voters.getFirst() == context.nodeId));

@@ -208,7 +208,7 @@ public final class ReplicaHost implements ReplicaManager {
               .formatted(context.nodeId, groupId, voters));
     }
     if (!context.shuttingDown) {
-      lifecycle.bootstrap(groupId, slots, voters, metadata);
+      lifecycle.bootstrap(groupId, slots, voters, metadata, 0);
     }
   }
 
@@ -340,6 +340,19 @@ public final class ReplicaHost implements ReplicaManager {
       context.requestTurn();
     }
     return true;
+  }
+
+  @Override
+  public int getRecoveryEpoch(int groupId) {
+    Group group = context.groups.get(groupId);
+    return group == null ? 0 : group.getRecoveryEpoch();
+  }
+
+  @Override
+  public void recreateGroup(int groupId, SlotRange slots, ByteString metadata, int recoveryEpoch) {
+    if (!context.shuttingDown) {
+      lifecycle.bootstrap(groupId, slots, List.of(context.nodeId), metadata, recoveryEpoch);
+    }
   }
 
   @Override

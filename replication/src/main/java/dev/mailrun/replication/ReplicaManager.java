@@ -82,6 +82,20 @@ public interface ReplicaManager {
   boolean forceSingleVoter(int groupId);
 
   /**
+   * Returns the number of forced recoveries of the group that this node has seen, also if it no
+   * longer has a replica.
+   */
+  int getRecoveryEpoch(int groupId);
+
+  /**
+   * Creates a group that has lost every replica anew, with this node as its only voter. The replica
+   * appears after a flush of the store.
+   *
+   * @param recoveryEpoch above that of every remaining node, so that former members can return
+   */
+  void recreateGroup(int groupId, SlotRange slots, ByteString metadata, int recoveryEpoch);
+
+  /**
    * Transfers every leadership, checkpoints and flushes, and then runs {@code onStopped} on the
    * loop. No transfer is awaited for longer than one election timeout.
    */

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.RecoverRequest;
@@ -101,6 +102,9 @@ final class LostMajorityScenario {
     List<SimulatedNode> nodes = simulation.cluster.getNodes();
     SimulatedNode node = nodes.get(simulation.random.nextInt(nodes.size()));
     var request = RecoverRequest.newBuilder().setPartitionId(groupId);
+    if (groupId == Topology.CONTROLLER_GROUP_ID) {
+      lostNodeIds.forEach(nodeId -> request.addLostNodes(nodeId.toString()));
+    }
     executeRequest(
         node,
         request,

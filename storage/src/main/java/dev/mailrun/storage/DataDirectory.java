@@ -171,7 +171,7 @@ public final class DataDirectory implements AutoCloseable {
       return Origin.COPY;
     }
     if (format == null) {
-      return hasData() ? Origin.COPY : Origin.NEW;
+      return hasData(disk) ? Origin.COPY : Origin.NEW;
     }
     int version = format.asReadOnlyByteBuffer().getInt();
     if (version != FORMAT_VERSION) {
@@ -200,7 +200,8 @@ public final class DataDirectory implements AutoCloseable {
         && recordedNanos == disk.getTimes(getPath(FORMAT_NAME)).changedNanos();
   }
 
-  private boolean hasData() {
+  /** Returns whether a node has ever used {@code disk}. */
+  public static boolean hasData(Disk disk) {
     return disk.exists(WalSegment.DIRECTORY)
         || disk.list(METADATA_DIRECTORY).stream().anyMatch(n -> !n.endsWith(TEMPORARY_SUFFIX));
   }

@@ -148,10 +148,17 @@ public final class ClusterCommand {
         description = "Act. Without this option the command only reports what may be lost.")
     private boolean acceptDataLoss;
 
+    @Option(
+        names = "--lost",
+        paramLabel = "NODE[,NODE...]",
+        description = "For partition 0: the names or IDs of all nodes that are gone for good.")
+    private @Nullable String lostNodes;
+
     @Override
     JsonNode execute(ApiClient client) throws IOException, InterruptedException {
       return client.call(
           ApiRequest.of("POST", "v1", "cluster", "partitions", partitionId, "recover")
+              .withParameter("lost", lostNodes)
               .withParameter("acceptDataLoss", acceptDataLoss));
     }
 

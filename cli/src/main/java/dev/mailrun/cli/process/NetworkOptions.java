@@ -1,5 +1,7 @@
 package dev.mailrun.cli.process;
 
+import java.net.InetSocketAddress;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.server.security.NodeSecurity;
@@ -80,24 +82,35 @@ final class NetworkOptions {
     return formatAddress(listenHost, CLIENT_PORT_OFFSET);
   }
 
-  MemberSettings createMemberSettings(ClusterTimeouts timeouts) throws IOException {
+  /** Returns the addresses of a node whose advertised host and port are {@code httpAddress}. */
+  static NodeAddresses deriveAddresses(String httpAddress) {
+    InetSocketAddress parsed = Addresses.parse(httpAddress);
+    var options = new NetworkOptions();
+    options.advertisedHost = parsed.getHostString();
+    options.port = parsed.getPort();
+    return options.getAdvertisedAddresses();
+  }
+
+  private NodeAddresses getAdvertisedAddresses() {
     if (port < 1 || port > MAX_PORT) {
       throw new IllegalArgumentException("--port must be 1 to " + MAX_PORT + ", but is " + port);
     }
+    String host = advertisedHost == null ? listenHost : advertisedHost;
+    return new NodeAddresses(
+        formatAddress(host, PEER_PORT_OFFSET), formatAddress(host, CLIENT_PORT_OFFSET), formatAddress(host, 0));
+  }
+
+  MemberSettings createMemberSettings(ClusterTimeouts timeouts) throws IOException {
+    NodeAddresses advertised = getAdvertisedAddresses();
     if (advertisedHost == null && resolveListenHost().isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "--listen " + listenHost + " needs --advertise with the host name of this node");
     }
-    String host = advertisedHost == null ? listenHost : advertisedHost;
-    String peerAddress = formatAddress(host, PEER_PORT_OFFSET);
     return new MemberSettings(
-        name == null ? peerAddress : name,
+        name == null ? advertised.peer() : name,
         zone,
         formatAddress(listenHost, PEER_PORT_OFFSET),
-        peerAddress,
-        formatAddress(host, CLIENT_PORT_OFFSET),
-        formatAddress(host, 0),
-        seeds.stream().map(this::completeSeed).toList(),
+advertised.peer(), advertised.client(), advertised.http(),        seeds.stream().map(this::completeSeed).toList(),
         timeouts);
   }
 

@@ -25,6 +25,7 @@ final class AdminService implements ClusterAdmin {
   private final ReportRoute route;
   private final ControllerHost controllerHost;
   private final CallClient calls;
+  private final RecoveryService recoveries;
 
   AdminService(
       ControlContext context,
@@ -38,6 +39,7 @@ final class AdminService implements ClusterAdmin {
     this.calls =
         new CallClient(
             context.environment().loop(), channel, context.environment().random().nextLong());
+    this.recoveries = new RecoveryService(context, calls, route);
   }
 
   @Override
@@ -49,7 +51,7 @@ final class AdminService implements ClusterAdmin {
       case CHANGE_SETTINGS ->
           new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
               .start(request.getChangeSettings().getChanges());
-      case RECOVER -> recoverGroup(request.getRecover(), onResponse);
+      case RECOVER -> recoveries.recoverGroup(request.getRecover(), onResponse);
       case KIND_NOT_SET -> onResponse.accept(createError(INVALID_ARGUMENT, "The request is empty"));
     }
   }
@@ -64,27 +66,14 @@ final class AdminService implements ClusterAdmin {
         reply ->
             channel.send(senderId, ControlMessage.newBuilder().setReply(reply.setId(call.getId())));
     Controller controller = controllerHost.getController();
-    if (call.hasInspectGroupId()) {
-      ReplicaStatus replica = context.replicas().getStatus(call.getInspectGroupId());
-      onReply.accept(Reply.newBuilder().setInspection(GroupRecovery.inspectReplica(replica)));
-    } else if (call.hasForce()) {
-      onReply.accept(Reply.newBuilder().setForced(forceSingleVoter(call.getForce())));
-    } else if (controller != null && call.hasAdmin()) {
+    if (controller != null && call.hasAdmin()) {
       new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
     } else if (controller != null && call.hasReplacePartitionId()) {
       new ControllerCommands(controller, onReply)
           .replacePartition(call.getReplacePartitionId(), senderId);
+    } else {
+      recoveries.onCall(call, onReply);
     }
-  }
-
-  private boolean forceSingleVoter(ForceRequest request) {
-    ReplicaStatus replica = context.replicas().getStatus(request.getGroupId());
-    if (replica == null) {
-      return false;
-    }
-    return replica.role() == ReplicaStatus.Role.LEADER
-        || (replica.term() == request.getTerm()
-            && context.replicas().forceSingleVoter(request.getGroupId()));
   }
 
   private void forwardToController(AdminRequest request, Consumer<AdminResponse> onResponse) {
@@ -102,13 +91,4 @@ final class AdminService implements ClusterAdmin {
         });
   }
 
-  private void recoverGroup(RecoverRequest request, Consumer<AdminResponse> onResponse) {
-    PartitionInfo group = context.getTopology().findGroup(request.getPartitionId());
-    if (group == null) {
-      onResponse.accept(createError(NOT_FOUND, "No partition has ID " + request.getPartitionId()));
-    } else {
-      new GroupRecovery(context, calls, route, group, request.getAcceptDataLoss(), onResponse)
-          .start();
-    }
-  }
 }

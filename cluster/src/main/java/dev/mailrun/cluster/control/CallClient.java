@@ -1,5 +1,9 @@
 package dev.mailrun.cluster.control;
 
+import java.time.Duration;
+import java.util.TreeMap;
+import java.util.Collection;
+import java.util.function.IntFunction;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.Reply;
@@ -13,7 +17,7 @@ import java.util.function.IntSupplier;
 /** Sends idempotent calls on the control channel, and repeats each until it gets a reply. */
 final class CallClient {
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int MAX_ATTEMPTS = 10;
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
 
   private final EventLoop loop;
   private final ControlChannel channel;
@@ -29,8 +33,33 @@ final class CallClient {
 
   /** Runs {@code onReply} once: with the first reply, or after 5 s with one that has no kind. */
   void send(IntSupplier destination, Call.Builder call, Consumer<Reply> onReply) {
+    send(destination, call, DEFAULT_TIMEOUT, onReply);
+  }
+
+  void send(IntSupplier destination, Call.Builder call, Duration timeout, Consumer<Reply> onReply) {
     callbacksById.put(++lastCallId, onReply);
-    sendAttempt(destination, call.setId(lastCallId).build(), 0);
+    sendAttempt(destination, call.setId(lastCallId).build(), timeout.toNanos() / RETRY_INTERVAL_NANOS);
+  }
+
+  /** Calls each of {@code nodeIds}, which is not empty, and passes on the replies by node ID. */
+  void sendToAll(
+      Collection<Integer> nodeIds,
+      IntFunction<Call.Builder> createCall,
+      Consumer<Map<Integer, Reply>> onReplies) {
+    Map<Integer, Reply> replies = new TreeMap<>();
+    int nodeCount = nodeIds.size();
+    for (int nodeId : nodeIds) {
+      send(
+          () -> nodeId,
+          createCall.apply(nodeId),
+          reply -> {
+            replies.put(nodeId, reply);
+            if (replies.size() == nodeCount) {
+              replies.values().removeIf(r -> r.getKindCase() == Reply.KindCase.KIND_NOT_SET);
+              onReplies.accept(replies);
+            }
+          });
+    }
   }
 
   void onReply(Reply reply) {
@@ -40,12 +69,12 @@ final class CallClient {
     }
   }
 
-  private void sendAttempt(IntSupplier destination, Call call, int attemptCount) {
-    if (attemptCount == MAX_ATTEMPTS) {
+  private void sendAttempt(IntSupplier destination, Call call, long remainingCount) {
+    if (remainingCount == 0) {
       onReply(Reply.newBuilder().setId(call.getId()).build());
     } else if (callbacksById.containsKey(call.getId())) {
       channel.send(destination.getAsInt(), ControlMessage.newBuilder().setCall(call));
-      loop.schedule(RETRY_INTERVAL_NANOS, () -> sendAttempt(destination, call, attemptCount + 1));
+      loop.schedule(RETRY_INTERVAL_NANOS, () -> sendAttempt(destination, call, remainingCount - 1));
     }
   }
 }

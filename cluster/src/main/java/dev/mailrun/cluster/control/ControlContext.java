@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
@@ -22,6 +23,7 @@ public record ControlContext(
     MemberEnvironment environment,
     ConnectionMessenger messenger,
     ClusterClock clock,
+    MembershipStore store,
     MapHistory history,
     ReplicaManager replicas,
     Supplier<LoadSource> loadSource) {

@@ -62,6 +62,11 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     return admin;
   }
 
+  /** Returns whether this node has the map that a leading controller had seconds ago. */
+  public boolean isMapCurrent() {
+    return route.isMapCurrent();
+  }
+
   public void requestJoin(Applicant applicant) {
     reporter.addApplicant(applicant);
   }

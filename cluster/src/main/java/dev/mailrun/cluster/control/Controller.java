@@ -1,5 +1,7 @@
 package dev.mailrun.cluster.control;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapDeltas;
@@ -45,6 +47,7 @@ final class Controller {
   private final SlowNodeTracker slowNodes = new SlowNodeTracker();
   private final ReportTable reports = new ReportTable();
   private final Map<String, Applicant> applicantsByName = new TreeMap<>();
+  private final Set<Integer> bannedNodeIds = new TreeSet<>();
 
   /** The version for which the last round found nothing to change. */
   private long settledVersion;
@@ -76,6 +79,7 @@ final class Controller {
   void addReports(ReportBatch batch) {
     for (NodeReport report : batch.getReportsList()) {
       reports.add(report);
+      bannedNodeIds.addAll(report.getBannedNodeIdsList());
       failureDetector.recordReport(report.getNodeId());
     }
     for (Applicant applicant : batch.getApplicantsList()) {
@@ -91,7 +95,7 @@ final class Controller {
 
   /** Returns whether {@link #getTopology} is the committed map and a change may be proposed. */
   boolean canPropose() {
-    return !machine.isProposalPending() && history.getVersion() == machine.getMap().getVersion();
+    return !machine.isProposalPending() && getTopology().getMap().equals(machine.getMap());
   }
 
   boolean isWarmedUp() {
@@ -151,6 +155,7 @@ final class Controller {
     ClusterMap map = machine.getMap();
     Observations observations = collectObservations();
     ClusterMap next = MapEdits.completeChanges(map, observations.reportsByGroupId());
+    next = MapEdits.banNodes(next, bannedNodeIds);
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values());
     next = MapEdits.raiseStateMachineVersion(next);
@@ -199,9 +204,10 @@ final class Controller {
     }
   }
 
-  /** After a forced recovery of the controller group, other nodes may know later versions. */
+  /** After a forced recovery or a fork, the nodes' map may differ from the committed one. */
   private void adoptNewerMap() {
-    machine.propose(MapUpdate.newBuilder().setMap(getTopology().getMap()).build(), () -> {});
+    ClusterMap.Builder map = getTopology().getMap().toBuilder().setVersion(history.getVersion() + 1);
+    machine.propose(MapUpdate.newBuilder().setMap(map).build(), () -> {});
   }
 
   private long countLiveNodes(ClusterMap map) {

@@ -65,7 +65,7 @@ final class ControllerCommands {
 
   private void setIntent(SetIntentRequest request) {
     ClusterMap map = controller.getTopology().getMap();
-    NodeInfo node = findNode(request.getNode());
+    NodeInfo node = controller.getTopology().findNodeByNameOrId(request.getNode());
     if (request.getIntent() == NodeIntent.UNRECOGNIZED) {
       reply(createError(INVALID_ARGUMENT, "Unknown intent " + request.getIntentValue()));
     } else if (node == null) {
@@ -102,17 +102,6 @@ final class ControllerCommands {
               AdminError.Code.UNAVAILABLE,
               "Another command changed the settings at the same time"));
     }
-  }
-
-  private @Nullable NodeInfo findNode(String nameOrId) {
-    NodeInfo named = controller.getTopology().findNodeByName(nameOrId);
-    if (named != null) {
-      return named;
-    }
-    return controller.getTopology().getMap().getNodesList().stream()
-        .filter(node -> Integer.toString(node.getId()).equals(nameOrId))
-        .findFirst()
-        .orElse(null);
   }
 
   private static boolean hasSpareNode(ClusterMap map) {

@@ -34,6 +34,18 @@ final class MapEdits {
     return next.build();
   }
 
+  /** Records the bans of a recovery, and starts to remove those nodes. */
+  static ClusterMap banNodes(ClusterMap map, Collection<Integer> nodeIds) {
+    ClusterMap next = map;
+    for (int nodeId : nodeIds) {
+      if (!next.getBannedNodeIdsList().contains(nodeId)) {
+        next = setIntent(next, nodeId, NodeIntent.NODE_INTENT_REMOVE);
+        next = next.toBuilder().addBannedNodeIds(nodeId).build();
+      }
+    }
+    return next;
+  }
+
   /** Updates each node's state and details, and drops removed nodes that hold no replica. */
   static ClusterMap updateNodes(
       ClusterMap map, IntPredicate isDead, IntFunction<@Nullable NodeReport> reports) {
@@ -42,7 +54,8 @@ final class MapEdits {
     ClusterMap.Builder next = map.toBuilder().clearNodes();
     for (NodeInfo node : map.getNodesList()) {
       if (node.getIntent() != NodeIntent.NODE_INTENT_REMOVE || holderIds.contains(node.getId())) {
-        next.addNodes(updateNode(node, isDead.test(node.getId()), reports.apply(node.getId())));
+        boolean dead = isDead.test(node.getId()) || map.getBannedNodeIdsList().contains(node.getId());
+        next.addNodes(updateNode(node, dead, reports.apply(node.getId())));
       }
     }
     return next.build();

@@ -1,5 +1,11 @@
 package dev.mailrun.cluster.formation;
 
+import java.util.List;
+import java.util.Collection;
+import java.util.ArrayList;
+import static dev.mailrun.cluster.formation.MembershipFiles.ADMISSION_FILE;
+import static dev.mailrun.cluster.formation.MembershipFiles.MEMBERSHIP_FILE;
+import static dev.mailrun.cluster.formation.MembershipFiles.deriveMembership;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -25,15 +31,12 @@ import org.slf4j.LoggerFactory;
  * its disk token. An emptied, restored or damaged directory therefore never does so a second time.
  */
 public final class MembershipStore {
-  private static final String ADMISSION_FILE = "admission";
-  private static final String MEMBERSHIP_FILE = "membership";
   private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Logger LOG = LoggerFactory.getLogger(MembershipStore.class);
 
   private final MemberEnvironment environment;
   private AdmissionRecord admissionRecord = AdmissionRecord.getDefaultInstance();
   private MembershipRecord membership = MembershipRecord.getDefaultInstance();
-  private boolean damaged;
+  private List<Runnable> nextWriteCallbacks = new ArrayList<>();
   private boolean dirty;
   private boolean writing;
   private boolean closed;
@@ -45,13 +48,13 @@ public final class MembershipStore {
   /** Reads the files. It blocks, and must precede the recovery of the replicas. */
   public void load() {
     DataDirectory directory = environment.directory();
-    AdmissionRecord storedAdmission = readFile(ADMISSION_FILE, AdmissionRecord.parser());
-    MembershipRecord storedMembership = readFile(MEMBERSHIP_FILE, MembershipRecord.parser());
+    var files = new MembershipFiles(directory);
+    AdmissionRecord storedAdmission = files.getAdmission();
     if (storedAdmission != null) {
       admissionRecord = storedAdmission;
     }
-    membership = storedMembership != null ? storedMembership : deriveMembership(admissionRecord);
-    boolean untrusted = damaged || directory.getOrigin() == DataDirectory.Origin.COPY;
+    membership = files.getMembership();
+    boolean untrusted = files.isDamaged() || directory.getOrigin() == DataDirectory.Origin.COPY;
     if (getNodeId() != 0 && untrusted) {
       membership = membership.toBuilder().setBootstrapPending(false).build();
       directory.write(MEMBERSHIP_FILE, membership.toByteString());
@@ -102,6 +105,25 @@ public final class MembershipStore {
     }
   }
 
+  public boolean isBanned(int nodeId) {
+    return membership.getBannedNodeIdsList().contains(nodeId)
+        || getMap().getBannedNodeIdsList().contains(nodeId);
+  }
+
+  /** Returns the nodes that this node has banned, and the map has not. */
+  public List<Integer> listUnpublishedBans() {
+    return membership.getBannedNodeIdsList().stream()
+        .filter(nodeId -> !getMap().getBannedNodeIdsList().contains(nodeId))
+        .toList();
+  }
+
+  /** Bans {@code nodeIds} at once and for ever. */
+  public void banNodes(Collection<Integer> nodeIds, Runnable onDurable) {
+    List<Integer> addedIds = nodeIds.stream().filter(nodeId -> !isBanned(nodeId)).toList();
+    nextWriteCallbacks.add(onDurable);
+    saveMembership(membership.toBuilder().addAllBannedNodeIds(addedIds).build());
+  }
+
   public void markBootstrapped() {
     saveMembership(membership.toBuilder().setBootstrapPending(false).build());
   }
@@ -109,22 +131,6 @@ public final class MembershipStore {
   /** Starts no further writes. */
   public void close() {
     closed = true;
-  }
-
-  private static MembershipRecord deriveMembership(AdmissionRecord record) {
-    Admission admission = record.getAdmission();
-    Founding founding = admission.getFounding();
-    // Founders have the IDs from 1, in the order of the tokens.
-    int index = admission.getNodeId() - 1;
-    boolean founder =
-        index >= 0
-            && index < founding.getDiskTokensCount()
-            && founding.getDiskTokens(index) == record.getDiskToken();
-    return MembershipRecord.newBuilder()
-        .setNodeId(admission.getNodeId())
-        .setMap(admission.hasMap() ? admission.getMap() : founding.getMap())
-        .setBootstrapPending(founder)
-        .build();
   }
 
   private void saveMembership(MembershipRecord newMembership) {
@@ -139,10 +145,13 @@ public final class MembershipStore {
       writing = true;
       // The end of the bootstrap must not wait.
       long pauseNanos = isBootstrapPending() ? 0 : MIN_WRITE_INTERVAL_NANOS;
+      List<Runnable> callbacks = nextWriteCallbacks;
+      nextWriteCallbacks = new ArrayList<>();
       writeFile(
           MEMBERSHIP_FILE,
           membership,
-          () -> environment.loop().schedule(pauseNanos, this::allowNextWrite));
+          () -> {environment.loop().schedule(pauseNanos, this::allowNextWrite);
+callbacks.forEach(Runnable::run);});
     }
   }
 
@@ -153,21 +162,7 @@ public final class MembershipStore {
 
   private void writeFile(String name, MessageLite contents, Runnable onDurable) {
     environment.runBlocking(
-        () -> {
-          environment.directory().write(name, contents.toByteString());
-          return name;
-        },
-        _ -> onDurable.run());
+() -> environment.directory().write(name, contents.toByteString()), onDurable);
   }
 
-  private <T> @Nullable T readFile(String name, Parser<T> parser) {
-    try {
-      ByteString contents = environment.directory().read(name);
-      return contents == null ? null : parser.parseFrom(contents);
-    } catch (CorruptionException | InvalidProtocolBufferException e) {
-      LOG.warn("Ignoring the damaged file {}: {}", name, e.getMessage());
-      damaged = true;
-      return null;
-    }
-  }
 }

@@ -31,7 +31,6 @@ public final class SeedService implements PeerListener.SeedHandler {
   private final EventLoop loop;
   private final Joiner joiner;
   private final MembershipStore store;
-  private final AddressBook addressBook;
   private final Supplier<@Nullable Topology> topologySource;
   private final Consumer<Applicant> onNewNode;
 
@@ -42,13 +41,11 @@ public final class SeedService implements PeerListener.SeedHandler {
       EventLoop loop,
       Joiner joiner,
       MembershipStore store,
-      AddressBook addressBook,
       Supplier<@Nullable Topology> topologySource,
       Consumer<Applicant> onNewNode) {
     this.loop = loop;
     this.joiner = joiner;
     this.store = store;
-    this.addressBook = addressBook;
     this.topologySource = topologySource;
     this.onNewNode = onNewNode;
   }
@@ -60,11 +57,7 @@ public final class SeedService implements PeerListener.SeedHandler {
       case APPLY -> onResponse.accept(handleApplication(request.getApply()));
       case LIST_APPLICANTS -> onResponse.accept(listApplicants());
       case FOUND -> acceptFounding(request.getFound(), () -> onResponse.accept(createResponse()));
-      case RELOCATE -> {
-        addressBook.addRelocation(request.getRelocate());
-        onResponse.accept(
-            createResponse().toBuilder().addAllRelocations(addressBook.listRelocations()).build());
-      }
+      case IDENTIFY -> onResponse.accept(SeedResponse.getDefaultInstance());
       case KIND_NOT_SET -> onResponse.accept(createRefusal("the request type is not supported"));
     }
   }
@@ -84,7 +77,7 @@ public final class SeedService implements PeerListener.SeedHandler {
       return createRefusal(refusal);
     }
     NodeInfo previous = topology == null ? null : JoinRules.findPreviousIdentity(topology, node);
-    if (topology != null && previous != null) {
+    if (topology != null && previous != null && !store.isBanned(previous.getId())) {
       Admission admission = createAdmission(topology, previous.getId());
       return createResponse().toBuilder().setAdmission(admission).build();
     }

@@ -38,7 +38,12 @@ public final class MapHistory {
     if (map.getVersion() == getVersion()) {
       return;
     }
-    if (update.hasMap()) {
+    // The controller's log in a forked directory may be ahead of the map that was forked.
+    boolean predatesFork = !map.getClusterId().equals(topology.getMap().getClusterId());
+    if (predatesFork) {
+      map = MapForks.translateMap(map, topology.getMap());
+    }
+    if (update.hasMap() || predatesFork) {
       deltas.add(MapDeltas.computeDelta(topology.getMap(), map));
     } else {
       update.getDeltasList().stream()

@@ -66,6 +66,14 @@ public final class Topology {
     return null;
   }
 
+  /** Finds a node as operators name it: by its name, or else by its ID in decimal. */
+  public @Nullable NodeInfo findNodeByNameOrId(String nameOrId) {
+    NodeInfo named = findNodeByName(nameOrId);
+    return named == null && nameOrId.matches("[1-9][0-9]{0,8}")
+        ? findNode(Integer.parseInt(nameOrId))
+        : named;
+  }
+
   public boolean isAlive(int nodeId) {
     NodeInfo node = nodesById.get(nodeId);
     return node != null && node.getState() != NodeState.NODE_STATE_DEAD;

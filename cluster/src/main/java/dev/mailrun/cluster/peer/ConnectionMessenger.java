@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.peer;
 
+import java.util.function.Consumer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.cluster.wire.Envelope;
@@ -28,12 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionMessenger implements PeerMessenger {
   /** What this node states in a handshake. */
-  public record Identity(String clusterId, int nodeId, String peerAddress) {}
+  public record Identity(String clusterId, int nodeId, String peerAddress, long processId) {}
 
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final Network network;
-  private final IntFunction<@Nullable NodeInfo> nodeLookup;
+  private final PeerDirectory directory;
+  private final Consumer<? super FencedException> onFenced;
   private final Map<Integer, Receiver> receiversByWireId = new TreeMap<>();
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Queue<Peer> peersToFlush = new ArrayDeque<>();
@@ -44,11 +46,12 @@ public final class ConnectionMessenger implements PeerMessenger {
       EventLoop loop,
       TurnScheduler turns,
       Network network,
-      IntFunction<@Nullable NodeInfo> nodeLookup) {
+      PeerDirectory directory, Consumer<? super FencedException> onFenced) {
     this.loop = loop;
     this.turns = turns;
     this.network = network;
-    this.nodeLookup = nodeLookup;
+    this.directory = directory;
+    this.onFenced = onFenced;
   }
 
   /** Adds the SEND stage. It follows the stages that exist, and so carries their messages too. */
@@ -103,13 +106,17 @@ public final class ConnectionMessenger implements PeerMessenger {
     return identity;
   }
 
+  PeerDirectory getDirectory() {
+    return directory;
+  }
+
   /** Takes over an inbound connection whose hello was verified. */
   ConnectionHandler acceptLink(int nodeId, Connection connection) {
     return getPeer(nodeId).acceptLink(connection);
   }
 
   private @Nullable Peer enqueue(int nodeId, PeerChannel channel, MessageLite message) {
-    if (identity == null || nodeId == identity.nodeId()) {
+    if (identity == null || nodeId == identity.nodeId() || directory.isBanned(nodeId)) {
       return null;
     }
     Peer peer = getPeer(nodeId);
@@ -142,7 +149,7 @@ public final class ConnectionMessenger implements PeerMessenger {
   private final class PeerHost implements Peer.Host {
     @Override
     public @Nullable Connection connect(int nodeId, ConnectionHandler handler) {
-      NodeInfo node = nodeLookup.apply(nodeId);
+      NodeInfo node = directory.findNode(nodeId);
       if (node == null || identity == null) {
         return null;
       }
@@ -150,6 +157,7 @@ public final class ConnectionMessenger implements PeerMessenger {
           Hello.newBuilder()
               .setClusterId(identity.clusterId())
               .setSenderNodeId(identity.nodeId())
+              .setSenderProcessId(identity.processId())
               .setSenderPeerAddress(identity.peerAddress())
               .setReceiverNodeId(nodeId)
               .setReceiverName(node.getName());
@@ -167,9 +175,16 @@ public final class ConnectionMessenger implements PeerMessenger {
     @Override
     public void onMessage(int nodeId, Envelope envelope) throws InvalidProtocolBufferException {
       Receiver receiver = receiversByWireId.get(envelope.getChannel());
-      if (receiver != null) {
+      if (directory.isBanned(nodeId)) {
+        getPeer(nodeId).close();
+      } else if (receiver != null) {
         receiver.onMessage(nodeId, envelope.getBody());
       }
+    }
+
+    @Override
+    public void onFenced(FencedException cause) {
+      onFenced.accept(cause);
     }
 
     @Override

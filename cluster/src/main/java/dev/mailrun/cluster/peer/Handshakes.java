@@ -11,4 +11,9 @@ final class Handshakes {
   static Handshake.Builder newHandshake() {
     return Handshake.newBuilder().setProtocolVersion(PROTOCOL_VERSION);
   }
+
+  /** The other side closes the connection after it has read {@code reason}. */
+  static Handshake createRefusal(String reason) {
+    return newHandshake().setRefusal(reason).build();
+  }
 }

@@ -53,6 +53,8 @@ final class Peer {
     void onWritable();
 
     void onDisconnect(int nodeId);
+
+    void onFenced(FencedException cause);
   }
 
   private final int nodeId;
@@ -314,12 +316,15 @@ final class Peer {
         markEstablished();
         return;
       }
-      if (!handshake.getRefusal().equals(lastRefusal)) {
-        lastRefusal = handshake.getRefusal();
+      String reason = TextFormat.escapeBytes(handshake.getRefusalBytes());
+      if (handshake.getFenced()) {
+        host.onFenced(new FencedException(nodeId, reason));
+      } else if (!reason.equals(lastRefusal)) {
+        lastRefusal = reason;
         LOG.error(
             "The process at the address of node {} refuses the connection: {}",
             nodeId,
-            TextFormat.escapeBytes(handshake.getRefusalBytes()));
+reason);
       }
       close();
     }

@@ -26,11 +26,13 @@ public final class PeerListener {
 
   private final EventLoop loop;
   private final ConnectionMessenger messenger;
+  private final SeedClient seedClient;
   private final SeedHandler seedHandler;
 
-  public PeerListener(EventLoop loop, ConnectionMessenger messenger, SeedHandler seedHandler) {
+  public PeerListener(EventLoop loop, ConnectionMessenger messenger, SeedClient seedClient, SeedHandler seedHandler) {
     this.loop = loop;
     this.messenger = messenger;
+    this.seedClient = seedClient;
     this.seedHandler = seedHandler;
   }
 
@@ -38,9 +40,24 @@ public final class PeerListener {
     return new InboundHandler();
   }
 
+  private void handleSeedRequest(SeedRequest request, Consumer<SeedResponse> onResponse) {
+    ConnectionMessenger.Identity identity = messenger.getIdentity();
+    if (request.hasIdentify() && identity != null) {
+      onResponse.accept(
+          SeedResponse.newBuilder()
+              .setClusterId(identity.clusterId())
+              .setNodeId(identity.nodeId())
+              .setProcessId(identity.processId())
+              .build());
+    } else {
+      seedHandler.onSeedRequest(request, onResponse);
+    }
+  }
+
   private final class InboundHandler implements ConnectionHandler {
     private EventLoop.@Nullable ScheduledTask timeout;
     private boolean handshakeReceived;
+    private @Nullable Connection dialBack;
     private @Nullable ConnectionHandler link;
 
     @Override
@@ -68,6 +85,10 @@ public final class PeerListener {
     @Override
     public void onClose(Connection connection, @Nullable Throwable cause) {
       cancelTimeout();
+      if (dialBack != null) {
+        dialBack.close();
+        dialBack = null;
+      }
       if (link != null) {
         link.onClose(connection, cause);
       }
@@ -75,9 +96,9 @@ public final class PeerListener {
 
     private void handleHandshake(Connection connection, Handshake handshake) {
       if (handshake.getProtocolVersion() != Handshakes.PROTOCOL_VERSION) {
-        refuse(connection, "it supports only peer protocol version " + Handshakes.PROTOCOL_VERSION);
+        connection.send(Handshakes.createRefusal("it supports only peer protocol version " + Handshakes.PROTOCOL_VERSION));
       } else if (handshake.hasSeedRequest()) {
-        seedHandler.onSeedRequest(
+        handleSeedRequest(
             handshake.getSeedRequest(),
             response ->
                 connection.send(Handshakes.newHandshake().setSeedResponse(response).build()));
@@ -91,19 +112,34 @@ public final class PeerListener {
       if (identity == null) {
         seedHandler.onUnexpectedHello(hello);
         connection.close();
-      } else if (!identity.clusterId().equals(hello.getClusterId())) {
-        refuse(connection, "it belongs to another cluster, " + identity.clusterId());
-      } else if (identity.nodeId() != hello.getReceiverNodeId()) {
-        refuse(connection, "its node ID is " + identity.nodeId());
+        return;
+      }
+      var verifier = new HelloVerifier(identity, messenger.getDirectory(), hello);
+      Handshake refusal = verifier.checkHello();
+      if (refusal != null) {
+        connection.send(refusal);
+      } else {
+        dialBack =
+            seedClient.send(
+                verifier.getSenderAddress(),
+                SeedRequest.newBuilder().setIdentify(true).build(),
+                holder -> answerHello(connection, hello, verifier.checkHolder(holder)));
+      }
+    }
+
+    private void answerHello(Connection connection, Hello hello, @Nullable Handshake refusal) {
+      if (dialBack == null) {
+        return; // The sender has closed the connection.
+      }
+      dialBack = null;
+      if (messenger.getIdentity() == null) {
+        connection.close();
+      } else if (refusal != null) {
+        connection.send(refusal);
       } else {
         cancelTimeout();
         link = messenger.acceptLink(hello.getSenderNodeId(), connection);
       }
-    }
-
-    /** The other side closes the connection after it has read the reason. */
-    private void refuse(Connection connection, String reason) {
-      connection.send(Handshakes.newHandshake().setRefusal(reason).build());
     }
 
     private void cancelTimeout() {

@@ -24,13 +24,17 @@ public final class SeedClient {
     this.network = network;
   }
 
-  /** Calls {@code onResponse} exactly once, with null if the seed did not answer. */
-  public void send(
+  /**
+   * Calls {@code onResponse} exactly once, with null if the seed did not answer. Closing the result
+   * abandons the request.
+   */
+  public Connection send(
       String address, SeedRequest request, Consumer<@Nullable SeedResponse> onResponse) {
     var exchange = new Exchange(onResponse);
     Connection connection = network.connect(address, exchange);
     exchange.timeout = loop.schedule(TIMEOUT_NANOS, connection::close);
     connection.send(Handshakes.newHandshake().setSeedRequest(request).build());
+    return connection;
   }
 
   private static final class Exchange implements ConnectionHandler {

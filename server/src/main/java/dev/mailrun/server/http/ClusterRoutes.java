@@ -36,7 +36,7 @@ final class ClusterRoutes {
         createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
         createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
         Route.of(POST, "/v1/cluster/partitions/{id}/recover", Right.ADMIN, this::recoverPartition)
-            .withQueryParameters("acceptDataLoss"));
+            .withQueryParameters("acceptDataLoss", "lost"));
   }
 
   private void showStatus(Exchange exchange) {
@@ -70,6 +70,10 @@ final class ClusterRoutes {
         RecoverRequest.newBuilder()
             .setPartitionId(Math.clamp(exchange.getPathNumber("{id}"), 0, Integer.MAX_VALUE))
             .setAcceptDataLoss(exchange.getQueryFlag("acceptDataLoss"));
+    String lostNodes = exchange.getQueryParameter("lost");
+    if (lostNodes != null) {
+      recover.addAllLostNodes(List.of(lostNodes.split(",", -1)));
+    }
     execute(exchange, AdminRequest.newBuilder().setRecover(recover));
   }
 

@@ -439,6 +439,10 @@ paths:
           in: query
           description: Without it, the answer only reports what may be lost.
           schema: {type: boolean}
+        - name: lost
+          in: query
+          description: For partition 0, the comma-separated names or IDs of all nodes that are gone for good.
+          schema: {type: string}
       responses:
         "200":
           description: What may be, or may have been, lost.

@@ -1,5 +1,9 @@
 package dev.mailrun.simulator.membership;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.mailrun.cluster.peer.SeedClient;
+import dev.mailrun.cluster.peer.PeerDirectory;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -100,6 +104,39 @@ class ConnectionMessengerTest {
     assertThat(first.disconnectCount).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void fencesACopyOfARunningNodeOfAnyRelease(long processId) {
+    var copy = new Endpoint(network.addMachine("copy"), 1, processId);
+    first.send(2, "a");
+    runMillis(100);
+    copy.send(2, "forged");
+    runMillis(100);
+    first.send(2, "b");
+    runMillis(100);
+
+    assertThat(second.received).containsExactly("a", "b");
+    assertThat(copy.fenced).isTrue();
+    assertThat(first.disconnectCount + second.disconnectCount).isZero();
+  }
+
+  @Test
+  void refusesACopyOfANodeThatIsCutOff() {
+    network.partition(List.of(first.machine), List.of(second.machine));
+    new Endpoint(network.addMachine("copy"), 1).send(2, "forged");
+    runMillis(10_000);
+
+    assertThat(second.received).isEmpty();
+  }
+
+  @Test
+  void refusesANodeIdThatTheClusterHasNotAssigned() {
+    new Endpoint(network.addMachine("node4"), 4).send(2, "forged");
+    runMillis(1_000);
+
+    assertThat(second.received).isEmpty();
+  }
+
   @Test
   void boundsTheQueueOfAPeer() {
     String megabyte = "x".repeat(1 << 20);
@@ -118,14 +155,19 @@ class ConnectionMessengerTest {
     scheduler.runFor(Duration.ofMillis(millis));
   }
 
-  private static final class Endpoint implements PeerMessenger.Receiver, PeerListener.SeedHandler {
+  private static final class Endpoint implements PeerMessenger.Receiver, PeerDirectory, PeerListener.SeedHandler {
     final Machine machine;
     final SimulatedProcess process;
     final ConnectionMessenger messenger;
     final List<String> received = new ArrayList<>();
     int disconnectCount;
+    boolean fenced;
 
     Endpoint(Machine machine, int nodeId) {
+      this(machine, nodeId, machine.toString().hashCode());
+    }
+
+    Endpoint(Machine machine, int nodeId, long processId) {
       this.machine = machine;
       this.process =
           machine.startProcess(
@@ -137,10 +179,10 @@ class ConnectionMessengerTest {
               process,
               new TurnScheduler(process),
               process,
-              id -> NodeInfo.newBuilder().setPeerAddress("node" + id + ":7422").build());
+              this, _ -> fenced = true);
       messenger.register(PeerChannel.CONTROL, this);
-      messenger.start(new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422"));
-      process.listen(machine + ":7422", new PeerListener(process, messenger, this)::createHandler);
+      messenger.start(new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422", processId));
+      process.listen(machine + ":7422", new PeerListener(process, messenger, new SeedClient(process, process), this)::createHandler);
     }
 
     void send(int nodeId, String text) {
@@ -150,6 +192,21 @@ class ConnectionMessengerTest {
     @Override
     public void onMessage(int nodeId, ByteString message) throws InvalidProtocolBufferException {
       received.add(BytesValue.parseFrom(message).getValue().toStringUtf8());
+    }
+
+    @Override
+    public NodeInfo findNode(int nodeId) {
+      return NodeInfo.newBuilder().setPeerAddress("node" + nodeId + ":7422").build();
+    }
+
+    @Override
+    public boolean isBanned(int nodeId) {
+      return false;
+    }
+
+    @Override
+    public boolean mayBeAssigned(int nodeId) {
+      return nodeId <= 3;
     }
 
     @Override

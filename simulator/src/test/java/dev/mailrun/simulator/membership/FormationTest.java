@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.membership;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.mailrun.cluster.wire.AdminError.Code.ALREADY_INITIALIZED;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
@@ -111,24 +112,13 @@ class FormationTest {
   }
 
   @Test
-  void allNodesMayRestartAtNewAddresses() {
-    var cluster = MemberCluster.form(1, 5, 1);
-    List<MemberNode> oldNodes = List.copyOf(cluster.nodes);
-    oldNodes.forEach(MemberNode::losePower);
-    List<MemberNode> newNodes = oldNodes.stream().map(_ -> cluster.createNode()).toList();
+  void aDirectoryRefusesToStartAtAnotherAddress() {
+    var cluster = MemberCluster.form(1, 3, 1);
+    MemberNode copy = cluster.createNode();
+    copy.disk = cluster.getNode(0).disk.copyBlocks();
+    copy.store = cluster.getNode(0).store.copyFlushed();
 
-    for (int index = 0; index < newNodes.size(); index++) {
-      MemberNode node = newNodes.get(index);
-      node.disk = oldNodes.get(index).disk;
-      node.store = oldNodes.get(index).store;
-      node.seedAddresses = List.of(newNodes.getLast().getPeerAddress());
-      node.start();
-    }
-
-    cluster.waitUntil("ready", () -> newNodes.stream().allMatch(node -> node.member.isReady()));
-    cluster.waitUntilSettled();
-    assertThat(cluster.getNodeById(1)).isSameAs(newNodes.getFirst());
-    cluster.verifyKeys();
+    assertThatThrownBy(copy::start).hasMessageContainingAll("node0000:7422", "mailrun fork");
   }
 
   @Test

@@ -1,5 +1,11 @@
 package dev.mailrun.simulator.membership;
 
+import dev.mailrun.replication.ReplicaStatus;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.mailrun.protocol.NodeIntent;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +53,7 @@ class LostMajorityTest {
   void rebuildsTheControllerAndPartitionsFromSurvivors() {
     destroyNodes(1, 2);
 
-    assertThat(recover(0, true).getRecovery().getSurvivorNodeId()).isEqualTo(3);
+    assertThat(recover(0, true, "1", "2").getRecovery().getSurvivorNodeId()).isEqualTo(3);
     recoverUnavailablePartitions();
 
     cluster.waitUntilSettled();
@@ -59,7 +65,7 @@ class LostMajorityTest {
     PartitionInfo lastLost = cluster.getMap().getPartitions(3);
     destroyNodes(1, 2, 3);
 
-    assertThat(recover(0, true).getRecovery().getExecuted()).isTrue();
+    assertThat(recover(0, true, "1", "2", "3").getRecovery().getExecuted()).isTrue();
     cluster.runSeconds(30);
     assertThat(recover(1, false).getRecovery().getWarning()).contains("Every run in slots 0 to");
     cluster.committedKeys.removeIf(key -> KeyWriter.getSlot(key) < lastLost.getEndSlot());
@@ -87,6 +93,96 @@ class LostMajorityTest {
     assertThat(second.getError().getMessage()).contains("changed during the inspection");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4_900, 15_000})
+  void twoRequestsYieldOneController(int intervalMillis) {
+    destroyNodes(1, 2, 3);
+    List<AdminResponse> responses = new ArrayList<>();
+    AdminRequest request = createRequest(0, true, "1", "2", "node0002").build();
+
+    cluster.getNodeById(5).member.getAdmin().execute(request, responses::add);
+    cluster.scheduler.runFor(Duration.ofMillis(intervalMillis));
+    operatorNode.member.getAdmin().execute(request, responses::add);
+    cluster.waitUntil("both are answered", () -> responses.size() == 2);
+
+    assertThat(responses).filteredOn(AdminResponse::hasRecovery).hasSize(1);
+    cluster.runSeconds(20);
+    assertThat(cluster.listUpNodes())
+        .flatMap(node -> node.member.listReplicas())
+        .filteredOn(replica -> replica.groupId() == 0 && replica.role() == ReplicaStatus.Role.LEADER)
+        .hasSize(1);
+  }
+
+  @Test
+  void refusesUnlessExactlyTheSilentNodesAreNamed() {
+    destroyNodes(1, 2, 5);
+
+    assertThat(recover(0, true, "1", "2").getError().getMessage())
+        .endsWith("No answer from: node0004");
+    assertThat(recover(0, true, "1", "2", "5", "6").getError().getMessage())
+        .endsWith("are not lost: node0005");
+    assertThat(recover(0, false, "1", "2", "5").hasRecovery()).isTrue();
+
+    // None of these requests has banned a node.
+    Stream.of(1, 2, 5).map(cluster::getNodeById).forEach(MemberNode::start);
+    cluster.waitUntilSettled();
+    assertThat(cluster.listUpNodes()).hasSize(7);
+  }
+
+  @Test
+  void lostNodesStopWhenTheyReturnAndJoinOnceEmptied() {
+    List<MemberNode> lostNodes = List.of(cluster.getNodeById(4), cluster.getNodeById(5));
+    destroyNodes(4, 5);
+    recoverUnavailablePartitions();
+
+    lostNodes.forEach(MemberNode::start);
+    cluster.waitUntil("they stop", () -> lostNodes.stream().noneMatch(MemberNode::isUp));
+    lostNodes.forEach(MemberNode::emptyDisk);
+    lostNodes.forEach(MemberNode::start);
+
+    cluster.waitUntilSettled();
+    assertThat(lostNodes).map(node -> node.member.getNodeId()).containsExactlyInAnyOrder(8, 9);
+    cluster.verifyKeys();
+  }
+
+  @Test
+  void theLastOfThreeNodesRecoversAndGrowsAgain() {
+    var small = MemberCluster.form(1, 3, 1);
+    List<MemberNode> lostNodes = small.nodes.subList(0, 2);
+    lostNodes.forEach(MemberNode::losePower);
+    small.execute(small.getNode(2), createRequest(0, true, "1", "2"));
+    small.runSeconds(10);
+    for (PartitionInfo partition : small.getMap().getPartitionsList()) {
+      small.execute(small.getNode(2), createRequest(partition.getId(), true));
+    }
+
+    lostNodes.forEach(MemberNode::emptyDisk);
+    lostNodes.forEach(MemberNode::start);
+
+    small.waitUntilSettled();
+    assertThat(small.getMap().getPartitionsList()).allMatch(p -> p.getReplicaNodeIdsCount() == 3);
+    small.verifyKeys();
+  }
+
+  @Test
+  void formerControllersCanRecreateAndJoinTheGroup() {
+    for (MemberNode node : cluster.nodes.subList(0, 3)) {
+      cluster.setIntent(node.name, NodeIntent.NODE_INTENT_DRAIN);
+    }
+    cluster.waitUntilSettled();
+    List<Integer> controllerIds = cluster.getMap().getControllerNodeIdsList();
+    cluster.runSeconds(5);
+    destroyNodes(controllerIds.stream().mapToInt(id -> id).toArray());
+    String[] lostNodes = controllerIds.stream().map(String::valueOf).toArray(String[]::new);
+
+    AdminResponse response = cluster.execute(cluster.getNode(1), createRequest(0, true, lostNodes));
+
+    assertThat(response.getRecovery().getExecuted()).as("%s", response).isTrue();
+    cluster.runSeconds(10);
+    cluster.setIntent(cluster.getNode(1).name, NodeIntent.NODE_INTENT_SERVE);
+    cluster.waitUntil("node 2 is a controller", () -> cluster.getNode(1).host.getStatus(0) != null);
+  }
+
   private void destroyNodes(int... nodeIds) {
     for (int nodeId : nodeIds) {
       cluster.getNodeById(nodeId).losePower();
@@ -107,13 +203,13 @@ class LostMajorityTest {
     }
   }
 
-  private AdminResponse recover(int partitionId, boolean acceptDataLoss) {
-    return cluster.execute(operatorNode, createRequest(partitionId, acceptDataLoss));
+  private AdminResponse recover(int partitionId, boolean acceptDataLoss, String... lostNodes) {
+    return cluster.execute(operatorNode, createRequest(partitionId, acceptDataLoss, lostNodes));
   }
 
-  private static AdminRequest.Builder createRequest(int partitionId, boolean acceptDataLoss) {
+  private static AdminRequest.Builder createRequest(int partitionId, boolean acceptDataLoss, String... lostNodes) {
     var request =
         RecoverRequest.newBuilder().setPartitionId(partitionId).setAcceptDataLoss(acceptDataLoss);
-    return AdminRequest.newBuilder().setRecover(request);
+    return AdminRequest.newBuilder().setRecover(request.addAllLostNodes(List.of(lostNodes)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.membership;
 
+import dev.mailrun.cluster.peer.FencedException;
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.LoadSource;
@@ -173,6 +174,9 @@ final class MemberNode {
   }
 
   private void fail(Throwable failure) {
-    throw new AssertionError(name + " stopped", failure);
+    if (!(failure instanceof FencedException)) {
+      throw new AssertionError(name + " stopped", failure);
+    }
+    process.execute(this::losePower);
   }
 }

@@ -1,0 +1,66 @@
+package dev.mailrun.cli.process;
+
+import java.util.Map;
+import dev.mailrun.protocol.NodeInfo;
+import java.util.concurrent.Callable;
+import java.nio.file.Files;
+import dev.mailrun.storage.FileSystemDisk;
+import java.nio.file.Path;
+import dev.mailrun.cluster.formation.Fork;
+import java.util.LinkedHashMap;
+import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.CommandException;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code mailrun fork}. */
+@Command(
+    description = "Make a stopped data directory part of a new cluster, for a drill or a move.",
+    footer = "%nRun it on the directory of every node, with the same NAME and --nodes.")
+public final class ForkCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Parameters(paramLabel = "NAME", description = "A name that no earlier fork had.")
+  private String name = "";
+
+  @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "It is changed in place.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "NODE=HOST:PORT",
+      description = "For every node, by name or ID: its new --advertise and --port.")
+  private Map<String, String> httpAddressesByNode = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() {
+    Map<String, NodeAddresses> addressesByNode = new LinkedHashMap<>();
+    httpAddressesByNode.forEach(
+        (node, address) -> addressesByNode.put(node, NetworkOptions.deriveAddresses(address)));
+    var fork = new Fork(name, addressesByNode);
+    if (!Files.isDirectory(dataDirectory) || !DataDirectory.hasData(new FileSystemDisk(dataDirectory))) {
+      throw new IllegalArgumentException(dataDirectory + " is not a data directory");
+    }
+    try (DataDirectory directory = DataDirectory.open(new FileSystemDisk(dataDirectory))) {
+      NodeInfo node = fork.applyTo(directory);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "%s is node %d of cluster %s, at %s.%n"
+                  + "Timeouts are held until 'mailrun timeouts release --cluster'.%n",
+              dataDirectory, node.getId(), fork.getClusterId(), node.getHttpAddress())
+          .flush();
+    } catch (IllegalStateException e) {
+      throw new CommandException(ExitCode.FAILED, String.valueOf(e.getMessage()));
+    }
+    return ExitCode.OK;
+  }
+}

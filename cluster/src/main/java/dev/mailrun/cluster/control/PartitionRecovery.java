@@ -1,0 +1,159 @@
+package dev.mailrun.cluster.control;
+
+import java.util.List;
+import dev.mailrun.protocol.PartitionInfo;
+import java.util.function.Consumer;
+import dev.mailrun.cluster.map.Topology;
+import java.util.Objects;
+import com.google.protobuf.ByteString;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.protocol.SlotRange;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static dev.mailrun.cluster.AdminErrors.createError;
+import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
+import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
+import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
+import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.Reply;
+
+
+/**
+ * Recovers a partition, on the node that the operator asked. The controller decides which replicas
+ * are lost: those on nodes that it has marked dead. Those nodes are banned, because together they
+ * would be a second majority.
+ */
+final class PartitionRecovery extends GroupRecovery {
+  private final ReportRoute route;
+  private final int maxEndSlot;
+
+  PartitionRecovery(
+      ControlContext context,
+      CallClient calls,
+      ReportRoute route,
+      PartitionInfo group,
+      boolean execute,
+      Consumer<AdminResponse> onResponse) {
+    super(context, calls, group, execute, onResponse);
+    this.route = route;
+    this.maxEndSlot = findMaxEndSlot();
+  }
+
+  @Override
+  void start() {
+    calls.sendToAll(
+        Topology.listInvolvedNodeIds(group),
+        _ -> Call.newBuilder().setInspectGroupId(group.getId()),
+        this::handleInspections);
+  }
+
+  private void handleInspections(Map<Integer, Reply> replies) {
+    replies.forEach((nodeId, reply) -> inspectionsByNodeId.put(nodeId, reply.getInspection()));
+    // The inspection of a silent node takes seconds, in which another recovery may have finished.
+    if (!Objects.equals(group, context.getTopology().findGroup(group.getId()))
+        || maxEndSlot != findMaxEndSlot()) {
+      refuse(UNAVAILABLE, "The partition changed during the inspection; check it again");
+      return;
+    }
+    if (refuseIfMajorityExists()) {
+      return;
+    }
+    String obstacle = findObstacle();
+    if (obstacle != null) {
+      refuse(FAILED_PRECONDITION, obstacle);
+    } else if (execute) {
+      context.store().banNodes(listLostNodeIds(), this::rebuildGroup);
+    } else {
+      sendReport();
+    }
+  }
+
+  @Override
+  List<Integer> listLostNodeIds() {
+    return Topology.listInvolvedNodeIds(group).stream()
+        .filter(nodeId -> !inspectionsByNodeId.containsKey(nodeId))
+        .toList();
+  }
+
+  /** A replica that missed a finished split would serve slots that another partition owns. */
+  @Override
+  boolean isUsable(int nodeId) {
+    return super.isUsable(nodeId) && getInspection(nodeId).getEndSlot() <= maxEndSlot;
+  }
+
+  /** Returns the end of the group's slots, including those of a pending split. */
+  private int findMaxEndSlot() {
+    return context.getTopology().getMap().getPartitionsList().stream()
+        .filter(child -> child.getParentId() == group.getId())
+        .mapToInt(PartitionInfo::getEndSlot)
+        .max()
+        .orElse(group.getEndSlot());
+  }
+
+
+  private @Nullable String findObstacle() {
+    int survivorId = chooseSurvivor();
+    if (survivorId == 0 && group.getParentId() != 0) {
+      return "The slots are still being split off; recover partition %d first"
+          .formatted(group.getParentId());
+    }
+    if (survivorId == 0 && hasOverlappingReplica()) {
+      return "This node holds an outdated replica of these slots; use another node";
+    }
+    return findUnconfirmedLoss();
+  }
+
+  /** Guards against recovering on a node that is merely cut off from a working majority. */
+  private @Nullable String findUnconfirmedLoss() {
+    if (!route.isMapCurrent()) {
+      return "No controller is reachable; if it has lost its majority, recover partition 0 first";
+    }
+    for (int nodeId : listLostNodeIds()) {
+      if (context.getTopology().isAlive(nodeId)) {
+        return "Node %d did not answer, but the controller has not marked it dead"
+            .formatted(nodeId);
+      }
+    }
+    return null;
+  }
+
+  private boolean hasOverlappingReplica() {
+    SlotRange slots = Topology.getSlots(group);
+    return context.replicas().listReplicas().stream().anyMatch(r -> r.slots().overlaps(slots));
+  }
+
+
+  @Override
+  void recreateGroup() {
+    calls.send(
+        route::chooseController,
+        Call.newBuilder().setReplacePartitionId(group.getId()),
+        reply -> {
+          if (reply.hasReplacement()) {
+            bootstrapReplacement(reply.getReplacement().getId());
+          } else {
+            finish(false);
+          }
+        });
+  }
+
+  private void bootstrapReplacement(int groupId) {
+    List<Integer> voters = List.of(context.getNodeId());
+    context.replicas().bootstrapGroup(groupId, Topology.getSlots(group), voters, ByteString.EMPTY);
+    awaitReplica(groupId);
+  }
+
+  @Override
+  String describeLoss(int survivorId) {
+    String slots = "slots %d to %d".formatted(group.getFirstSlot(), group.getEndSlot() - 1);
+    if (survivorId == 0) {
+      return "No usable replica is left. Every run in " + slots + " is lost.";
+    }
+    return ("Node %d has the log up to index %d. Anything that the lost replicas committed after it"
+            + " is lost for the runs in %s: acknowledged sends may vanish, a wait may get a"
+            + " different outcome, and steps may run again.")
+        .formatted(survivorId, getInspection(survivorId).getLastIndex(), slots);
+  }
+
+}

@@ -1,0 +1,152 @@
+package dev.mailrun.cluster.control;
+
+import java.util.List;
+import dev.mailrun.protocol.PartitionInfo;
+import java.util.function.Consumer;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.ForceRequest;
+import java.time.Duration;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.cluster.wire.SurveyRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.ReplicaInspection;
+import dev.mailrun.cluster.wire.Survey;
+import dev.mailrun.cluster.wire.ControllerRecoveryRequest;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.cluster.wire.RecoverRequest;
+import org.jspecify.annotations.Nullable;
+import static dev.mailrun.cluster.AdminErrors.createError;
+import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
+import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
+import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
+import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.Reply;
+
+
+/** Starts the recoveries that operators request, and serves the calls that recoveries make. */
+final class RecoveryService {
+  /** Covers the three rounds of calls of one recovery, behind an earlier request. */
+  private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(25);
+
+  private final ControlContext context;
+  private final CallClient calls;
+  private final ReportRoute route;
+
+  /** The last call that this node has coordinated. Its response is null while it is running. */
+  private long coordinatedCallId;
+
+  private @Nullable AdminResponse coordinatedResponse = AdminResponse.getDefaultInstance();
+
+  RecoveryService(ControlContext context, CallClient calls, ReportRoute route) {
+    this.context = context;
+    this.calls = calls;
+    this.route = route;
+  }
+
+  void recoverGroup(RecoverRequest request, Consumer<AdminResponse> onResponse) {
+    PartitionInfo group = context.getTopology().findGroup(request.getPartitionId());
+    if (group == null) {
+      onResponse.accept(createError(NOT_FOUND, "No partition has ID " + request.getPartitionId()));
+    } else if (group.getId() == Topology.CONTROLLER_GROUP_ID) {
+      forwardToCoordinator(request, onResponse);
+    } else if (request.getLostNodesCount() > 0) {
+      onResponse.accept(createError(INVALID_ARGUMENT, "--lost applies only to partition 0"));
+    } else {
+      new PartitionRecovery(context, calls, route, group, request.getAcceptDataLoss(), onResponse)
+          .start();
+    }
+  }
+
+  /** Ignores a call that is not part of a recovery. */
+  void onCall(Call call, Consumer<Reply.Builder> onReply) {
+    switch (call.getKindCase()) {
+      case INSPECT_GROUP_ID ->
+          onReply.accept(Reply.newBuilder().setInspection(inspectGroup(call.getInspectGroupId())));
+      case FORCE -> onReply.accept(Reply.newBuilder().setForced(forceSingleVoter(call.getForce())));
+      case SURVEY -> answerSurvey(call.getSurvey(), onReply);
+      case RECOVER_CONTROLLER -> coordinateRecovery(call, onReply);
+      default -> {}
+    }
+  }
+
+  private void forwardToCoordinator(RecoverRequest request, Consumer<AdminResponse> onResponse) {
+    var recovery = ControllerRecoveryRequest.newBuilder().setExecute(request.getAcceptDataLoss());
+    for (String name : request.getLostNodesList()) {
+      NodeInfo node = context.getTopology().findNodeByNameOrId(name);
+      if (node == null) {
+        onResponse.accept(createError(NOT_FOUND, "No node has the name or ID " + name));
+        return;
+      }
+      recovery.addLostNodeIds(node.getId());
+    }
+    List<Integer> survivorIds =
+        ControllerRecovery.listSurvivorIds(context, recovery.getLostNodeIdsList());
+    calls.send(
+        () -> survivorIds.isEmpty() ? context.getNodeId() : survivorIds.getFirst(),
+        Call.newBuilder().setRecoverController(recovery),
+        COORDINATOR_TIMEOUT,
+        reply ->
+            onResponse.accept(
+                reply.hasAdmin()
+                    ? reply.getAdmin()
+                    : createError(
+                        UNAVAILABLE,
+                        "The surviving node with the lowest ID did not answer; name every node"
+                            + " that is gone for good with --lost")));
+  }
+
+  /** A call that arrives during another recovery gets no reply, so its caller repeats it. */
+  private void coordinateRecovery(Call call, Consumer<Reply.Builder> onReply) {
+    if (coordinatedResponse == null) {
+      return;
+    }
+    if (call.getId() == coordinatedCallId) {
+      onReply.accept(Reply.newBuilder().setAdmin(coordinatedResponse));
+      return;
+    }
+    coordinatedCallId = call.getId();
+    coordinatedResponse = null;
+    Consumer<AdminResponse> onResponse =
+        response -> {
+          coordinatedResponse = response;
+          onReply.accept(Reply.newBuilder().setAdmin(response));
+        };
+    new ControllerRecovery(context, calls, call.getRecoverController(), onResponse).start();
+  }
+
+  private void answerSurvey(SurveyRequest request, Consumer<Reply.Builder> onReply) {
+    Runnable sendReply = () -> onReply.accept(Reply.newBuilder().setSurvey(createSurvey(request)));
+    if (request.getBannedNodeIdsCount() == 0) {
+      sendReply.run();
+    } else {
+      context.store().banNodes(request.getBannedNodeIdsList(), sendReply);
+    }
+  }
+
+  private Survey.Builder createSurvey(SurveyRequest request) {
+    Survey.Builder survey =
+        Survey.newBuilder()
+            .setController(inspectGroup(Topology.CONTROLLER_GROUP_ID))
+            .addAllBannedNodeIds(context.store().listUnpublishedBans());
+    if (request.getMapVersion() < context.history().getVersion()) {
+      survey.setMapUpdate(context.history().createUpdate(request.getMapVersion()));
+    }
+    return survey;
+  }
+
+  private ReplicaInspection.Builder inspectGroup(int groupId) {
+    return GroupRecovery.inspectReplica(context.replicas().getStatus(groupId)).toBuilder()
+        .setRecoveryEpoch(context.replicas().getRecoveryEpoch(groupId));
+  }
+
+  private boolean forceSingleVoter(ForceRequest request) {
+    ReplicaStatus replica = context.replicas().getStatus(request.getGroupId());
+    if (replica == null) {
+      return false;
+    }
+    return replica.role() == ReplicaStatus.Role.LEADER
+        || (replica.term() == request.getTerm()
+            && context.replicas().forceSingleVoter(request.getGroupId()));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.mailrun.cluster.formation;
+
+import dev.mailrun.cluster.wire.MembershipRecord;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.cluster.wire.AdmissionRecord;
+import java.util.Map;
+import dev.mailrun.protocol.NodeInfo;
+import java.util.List;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.map.MapForks;
+import dev.mailrun.cluster.map.SettingsEdits;
+import java.util.Objects;
+import dev.mailrun.cluster.wire.Admission;
+import java.util.HashMap;
+import java.util.stream.Collectors;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+
+/**
+ * Turns the stopped data directories of one cluster into those of another, which has its own ID and
+ * addresses and so never exchanges a message with the first. Every directory needs an equal fork.
+ *
+ * <p>Copies may be of different ages, so every replica becomes suspect. Senders have not reached the
+ * copy since it was taken, so its timeouts are held.
+ *
+ * @param name determines the new cluster ID
+ * @param addressesByNode the new addresses of every node, by its name or ID
+ */
+public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
+  public Fork {
+    if (!name.matches("[A-Za-z0-9_.-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "The name of a fork must be 1 to 64 letters, digits, periods, hyphens and underscores");
+    }
+    if (addressesByNode.values().stream().map(NodeAddresses::peer).distinct().count()
+        < addressesByNode.size()) {
+      throw new IllegalArgumentException("Two nodes have the same new address");
+    }
+  }
+
+  /** The prefix keeps it from being the ID of a cluster that was formed by init. */
+  public String getClusterId() {
+    return "fork-" + name;
+  }
+
+  /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
+  public NodeInfo applyTo(DataDirectory directory) {
+    MembershipRecord membership = new MembershipFiles(directory).getMembership();
+    ClusterMap map = membership.getMap();
+    var topology = new Topology(map);
+    if (topology.findNode(membership.getNodeId()) == null) {
+      throw new IllegalArgumentException(directory.getDisk() + " holds no member of a cluster");
+    }
+    Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
+    if (!map.getClusterId().equals(getClusterId())) {
+      map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
+      writeMap(directory, membership, SettingsEdits.holdTimeoutsOfCopy(map));
+    } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {
+      throw new IllegalArgumentException(
+          "%s already belongs to a fork named %s, with other addresses; choose another name"
+              .formatted(directory.getDisk(), name));
+    }
+    return Objects.requireNonNull(new Topology(map).findNode(membership.getNodeId()));
+  }
+
+  private Map<Integer, NodeAddresses> resolveNodes(Topology topology) {
+    Map<Integer, NodeAddresses> addressesByNodeId = new HashMap<>();
+    addressesByNode.forEach(
+        (nameOrId, addresses) -> {
+          NodeInfo node = topology.findNodeByNameOrId(nameOrId);
+          if (node != null) {
+            addressesByNodeId.put(node.getId(), addresses);
+          }
+        });
+    List<NodeInfo> nodes = topology.getMap().getNodesList();
+    if (addressesByNodeId.size() != nodes.size() || addressesByNode.size() != nodes.size()) {
+      throw new IllegalArgumentException(
+          "Give one new address for each of these nodes: "
+              + nodes.stream()
+                  .map(node -> "%s (ID %d)".formatted(node.getName(), node.getId()))
+                  .collect(Collectors.joining(", ")));
+    }
+    return addressesByNodeId;
+  }
+
+  /** The last write makes the fork take effect. */
+  private static void writeMap(DataDirectory directory, MembershipRecord membership, ClusterMap map) {
+    directory.markAsCopy();
+    var admission = Admission.newBuilder().setNodeId(membership.getNodeId()).setMap(map);
+    directory.write(
+        MembershipFiles.ADMISSION_FILE,
+        AdmissionRecord.newBuilder().setAdmission(admission).build().toByteString());
+    directory.write(
+        MembershipFiles.MEMBERSHIP_FILE,
+        membership.toBuilder().setMap(map).setBootstrapPending(false).build().toByteString());
+  }
+}

@@ -1,0 +1,48 @@
+package dev.mailrun.cluster.map;
+
+import java.util.Map;
+import dev.mailrun.protocol.NodeInfo;
+import java.util.stream.Collectors;
+import dev.mailrun.protocol.ClusterMap;
+/** Translates the maps of a cluster into those of its fork. No function changes a version. */
+public final class MapForks {
+  /** For a node that joined after the forked map. The name never resolves (RFC 6761). */
+  private static final String NO_ADDRESS = "not-forked.invalid:1";
+
+  /** The advertised addresses of one node. */
+  public record NodeAddresses(String peer, String client, String http) {
+    public static NodeAddresses of(NodeInfo node) {
+      return new NodeAddresses(
+          node.getPeerAddress(), node.getClientAddress(), node.getHttpAddress());
+    }
+  }
+
+  private MapForks() {}
+
+  /** Returns {@code map} with {@code clusterId}, and with none of its own addresses. */
+  public static ClusterMap replaceIdentity(
+      ClusterMap map, String clusterId, Map<Integer, NodeAddresses> addressesByNodeId) {
+    ClusterMap.Builder fork = map.toBuilder().setClusterId(clusterId);
+    var unreachable = new NodeAddresses(NO_ADDRESS, NO_ADDRESS, NO_ADDRESS);
+    for (NodeInfo.Builder node : fork.getNodesBuilderList()) {
+      NodeAddresses addresses = addressesByNodeId.getOrDefault(node.getId(), unreachable);
+      node.setPeerAddress(addresses.peer())
+          .setClientAddress(addresses.client())
+          .setHttpAddress(addresses.http());
+    }
+    return fork.build();
+  }
+
+  public static Map<Integer, NodeAddresses> indexAddresses(ClusterMap map) {
+    return map.getNodesList().stream().collect(Collectors.toMap(NodeInfo::getId, NodeAddresses::of));
+  }
+
+  /** Returns the placement of {@code original} with the identity and settings of {@code fork}. */
+  static ClusterMap translateMap(ClusterMap original, ClusterMap fork) {
+    return replaceIdentity(original, fork.getClusterId(), indexAddresses(fork)).toBuilder()
+        .setSettings(fork.getSettings())
+        .setStateMachineVersion(
+            Math.max(original.getStateMachineVersion(), fork.getStateMachineVersion()))
+        .build();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.mailrun.cluster.peer;
+
+import dev.mailrun.cluster.wire.Handshake;
+import dev.mailrun.cluster.wire.SeedResponse;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.cluster.wire.Hello;
+import org.jspecify.annotations.Nullable;
+/**
+ * Decides whether the sender of a hello is the node that it claims to be, by dialing back.
+ *
+ * <p>Everything on a disk can be copied, so nothing stored there proves an identity. An address
+ * does: a node keeps it for life, and it leads to one process. A hello is therefore accepted only if
+ * the address that the receiver knows for the sender answers with the hello's random process ID.
+ * Silence is a refusal, because the real node may be merely cut off. Outbound connections need no
+ * check, since they go to that address.
+ *
+ * <p>The first release has process ID 0 in both messages, so it passes during an upgrade, and stops
+ * passing for a node as soon as that node is upgraded.
+ */
+final class HelloVerifier {
+  private final ConnectionMessenger.Identity identity;
+  private final PeerDirectory directory;
+  private final Hello hello;
+
+  HelloVerifier(ConnectionMessenger.Identity identity, PeerDirectory directory, Hello hello) {
+    this.identity = identity;
+    this.directory = directory;
+    this.hello = hello;
+  }
+
+  /** Returns the refusal that needs no dial back, or null. */
+  @Nullable Handshake checkHello() {
+    int senderId = hello.getSenderNodeId();
+    if (!identity.clusterId().equals(hello.getClusterId())) {
+      return Handshakes.createRefusal("it belongs to another cluster, " + identity.clusterId());
+    }
+    if (identity.nodeId() != hello.getReceiverNodeId()) {
+      return Handshakes.createRefusal("its node ID is " + identity.nodeId());
+    }
+    if (directory.isBanned(senderId)) {
+      return createFence(
+          "`mailrun cluster recover` declared node %d lost; empty its data directory to join again"
+              .formatted(senderId));
+    }
+    return directory.mayBeAssigned(senderId)
+        ? null
+        : Handshakes.createRefusal("its map does not list node " + senderId + " yet");
+  }
+
+  /** A node that has just joined, or has been removed, is known only by its own statement. */
+  String getSenderAddress() {
+    NodeInfo sender = directory.findNode(hello.getSenderNodeId());
+    return sender == null ? hello.getSenderPeerAddress() : sender.getPeerAddress();
+  }
+
+  /** Returns a refusal, or null if {@code holder}, the answer of the address, is the sender. */
+  @Nullable Handshake checkHolder(@Nullable SeedResponse holder) {
+    boolean member = holder != null && holder.getClusterId().equals(identity.clusterId());
+    if (holder != null && member && holder.getProcessId() == hello.getSenderProcessId()) {
+      return null;
+    }
+    if (holder != null && member && holder.getNodeId() == hello.getSenderNodeId()) {
+      return createFence(
+          "another process runs as node %d at %s; a copied data directory needs `mailrun fork`"
+              .formatted(holder.getNodeId(), getSenderAddress()));
+    }
+    return Handshakes.createRefusal("it cannot reach this process at " + getSenderAddress());
+  }
+
+  private static Handshake createFence(String reason) {
+    return Handshakes.createRefusal(reason).toBuilder().setFenced(true).build();
+  }
+}

@@ -1,0 +1,15 @@
+package dev.mailrun.cluster.peer;
+
+import dev.mailrun.protocol.NodeInfo;
+import org.jspecify.annotations.Nullable;
+/** What a member knows about the other nodes of its cluster. */
+public interface PeerDirectory {
+  /** Returns null if the map does not list the node. */
+  @Nullable NodeInfo findNode(int nodeId);
+
+  /** Returns whether a recovery has declared the node lost, so that no message may pass. */
+  boolean isBanned(int nodeId);
+
+  /** Returns false if the cluster is known not to have assigned {@code nodeId}. */
+  boolean mayBeAssigned(int nodeId);
+}
