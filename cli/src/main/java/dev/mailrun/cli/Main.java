@@ -1,6 +1,5 @@
 package dev.mailrun.cli;
 
-import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.client.BackupCommand;
 import dev.mailrun.cli.client.ClusterCommand;
@@ -18,6 +17,7 @@ import dev.mailrun.cli.dev.DemoCommand;
 import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.dev.ServerAotTrainingCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
+import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
 import dev.mailrun.protocol.PrintableText;

@@ -1,7 +1,5 @@
 package dev.mailrun.cluster;
 
-import java.util.concurrent.TimeUnit;
-import dev.mailrun.cluster.peer.PeerDirectory;
 import static dev.mailrun.cluster.AdminErrors.createError;
 
 import dev.mailrun.cluster.control.StatusBuilder;
@@ -11,6 +9,7 @@ import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.formation.SeedService;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.peer.PeerListener;
 import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.time.ClusterClock;
@@ -28,7 +27,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,11 @@ public final class ClusterMember {
     this.seedClient = new SeedClient(environment.loop(), environment.network());
     this.messenger =
         new ConnectionMessenger(
-            environment.loop(), environment.turns(), environment.network(), new KnownPeers(), environment.onFatalError());
+            environment.loop(),
+            environment.turns(),
+            environment.network(),
+            new KnownPeers(),
+            environment.onFatalError());
     this.joiner =
         new Joiner(
             environment.loop(),
@@ -112,8 +117,7 @@ public final class ClusterMember {
     checkAddress();
     scheduleTouch();
     var seedService =
-        new SeedService(
-            environment.loop(), joiner, store, () -> topology, this::requestJoin);
+        new SeedService(environment.loop(), joiner, store, () -> topology, this::requestJoin);
     var peerListener = new PeerListener(environment.loop(), messenger, seedClient, seedService);
     listener =
         environment.network().listen(settings.peerListenAddress(), peerListener::createHandler);
@@ -230,7 +234,11 @@ public final class ClusterMember {
     var storedTopology = new Topology(map);
     installTopology(storedTopology);
     messenger.start(
-        new ConnectionMessenger.Identity(map.getClusterId(), getNodeId(), settings.peerAddress(), environment.random().nextLong(1, Long.MAX_VALUE)));
+        new ConnectionMessenger.Identity(
+            map.getClusterId(),
+            getNodeId(),
+            settings.peerAddress(),
+            environment.random().nextLong(1, Long.MAX_VALUE)));
     joined =
         new JoinedMember(
             new JoinedMember.Context(
@@ -307,6 +315,16 @@ public final class ClusterMember {
     }
 
     @Override
+    public void banNodes(Collection<Integer> nodeIds, Runnable onDurable) {
+      store.banNodes(nodeIds, onDurable);
+    }
+
+    @Override
+    public List<Integer> listUnpublishedBans() {
+      return store.listUnpublishedBans();
+    }
+
+    @Override
     public boolean isBanned(int nodeId) {
       return store.isBanned(nodeId);
     }
@@ -314,7 +332,7 @@ public final class ClusterMember {
     /** Without a controller, a node that joined later may be all that is left of a majority. */
     @Override
     public boolean mayBeAssigned(int nodeId) {
-      return nodeId <= store.getMap().getLastNodeId() || joined == null || !joined.isMapCurrent();
+      return nodeId <= store.getMap().getLastNodeId() || joined == null || !joined.isReady();
     }
   }
 }

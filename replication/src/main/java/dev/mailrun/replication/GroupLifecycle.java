@@ -74,9 +74,14 @@ final class GroupLifecycle {
   }
 
   /** Creates a group whose log supersedes every log of a lower {@code recoveryEpoch}. */
-  void bootstrap(int groupId, SlotRange slots, List<Integer> voters, ByteString metadata, int recoveryEpoch) {
+  void bootstrap(
+      int groupId, SlotRange slots, List<Integer> voters, ByteString metadata, int recoveryEpoch) {
     Group existing = context.groups.get(groupId);
-    boolean used = existing != null && (existing.busy || existing.getApplier() != null || (existing.getLastIndex() > 0 && existing.getRecoveryEpoch() >= recoveryEpoch));
+    boolean used =
+        existing != null
+            && (existing.busy
+                || existing.getApplier() != null
+                || (existing.getLastIndex() > 0 && existing.getRecoveryEpoch() >= recoveryEpoch));
     if (used || context.isOccupied(slots, groupId)) {
       return;
     }

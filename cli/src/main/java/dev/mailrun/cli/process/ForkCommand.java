@@ -1,17 +1,17 @@
 package dev.mailrun.cli.process;
 
-import java.util.Map;
-import dev.mailrun.protocol.NodeInfo;
-import java.util.concurrent.Callable;
-import java.nio.file.Files;
-import dev.mailrun.storage.FileSystemDisk;
-import java.nio.file.Path;
-import dev.mailrun.cluster.formation.Fork;
-import java.util.LinkedHashMap;
-import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.CommandException;
-import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cluster.formation.Fork;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.FileSystemDisk;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,7 +28,11 @@ public final class ForkCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "A name that no earlier fork had.")
   private String name = "";
 
-  @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "It is changed in place.")
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "It is changed in place.")
   private Path dataDirectory = Path.of("");
 
   @Option(
@@ -46,7 +50,8 @@ public final class ForkCommand implements Callable<Integer> {
     httpAddressesByNode.forEach(
         (node, address) -> addressesByNode.put(node, NetworkOptions.deriveAddresses(address)));
     var fork = new Fork(name, addressesByNode);
-    if (!Files.isDirectory(dataDirectory) || !DataDirectory.hasData(new FileSystemDisk(dataDirectory))) {
+    if (!Files.isDirectory(dataDirectory)
+        || !DataDirectory.hasData(new FileSystemDisk(dataDirectory))) {
       throw new IllegalArgumentException(dataDirectory + " is not a data directory");
     }
     try (DataDirectory directory = DataDirectory.open(new FileSystemDisk(dataDirectory))) {

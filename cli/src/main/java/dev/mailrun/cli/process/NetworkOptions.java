@@ -1,15 +1,15 @@
 package dev.mailrun.cli.process;
 
-import java.net.InetSocketAddress;
-import dev.mailrun.cluster.map.MapForks.NodeAddresses;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.server.security.Webhook;
 import dev.mailrun.transport.netty.Addresses;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,9 @@ final class NetworkOptions {
     }
     String host = advertisedHost == null ? listenHost : advertisedHost;
     return new NodeAddresses(
-        formatAddress(host, PEER_PORT_OFFSET), formatAddress(host, CLIENT_PORT_OFFSET), formatAddress(host, 0));
+        formatAddress(host, PEER_PORT_OFFSET),
+        formatAddress(host, CLIENT_PORT_OFFSET),
+        formatAddress(host, 0));
   }
 
   MemberSettings createMemberSettings(ClusterTimeouts timeouts) throws IOException {
@@ -110,7 +112,10 @@ final class NetworkOptions {
         name == null ? advertised.peer() : name,
         zone,
         formatAddress(listenHost, PEER_PORT_OFFSET),
-advertised.peer(), advertised.client(), advertised.http(),        seeds.stream().map(this::completeSeed).toList(),
+        advertised.peer(),
+        advertised.client(),
+        advertised.http(),
+        seeds.stream().map(this::completeSeed).toList(),
         timeouts);
   }
 

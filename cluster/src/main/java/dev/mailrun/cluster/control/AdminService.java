@@ -3,7 +3,6 @@ package dev.mailrun.cluster.control;
 import static dev.mailrun.cluster.AdminErrors.createError;
 import static dev.mailrun.cluster.wire.AdminError.Code.ALREADY_INITIALIZED;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
-import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
 
 import dev.mailrun.cluster.ClusterAdmin;
@@ -11,11 +10,7 @@ import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
-import dev.mailrun.cluster.wire.ForceRequest;
-import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.Reply;
-import dev.mailrun.protocol.PartitionInfo;
-import dev.mailrun.replication.ReplicaStatus;
 import java.util.function.Consumer;
 
 /** Executes operators' commands on a member, and serves the calls that other members make. */
@@ -90,5 +85,4 @@ final class AdminService implements ClusterAdmin {
           }
         });
   }
-
 }

@@ -1,17 +1,17 @@
 package dev.mailrun.cluster.control;
 
-import java.time.Duration;
-import java.util.TreeMap;
-import java.util.Collection;
-import java.util.function.IntFunction;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.transport.EventLoop;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
 /** Sends idempotent calls on the control channel, and repeats each until it gets a reply. */
@@ -38,7 +38,8 @@ final class CallClient {
 
   void send(IntSupplier destination, Call.Builder call, Duration timeout, Consumer<Reply> onReply) {
     callbacksById.put(++lastCallId, onReply);
-    sendAttempt(destination, call.setId(lastCallId).build(), timeout.toNanos() / RETRY_INTERVAL_NANOS);
+    sendAttempt(
+        destination, call.setId(lastCallId).build(), timeout.toNanos() / RETRY_INTERVAL_NANOS);
   }
 
   /** Calls each of {@code nodeIds}, which is not empty, and passes on the replies by node ID. */

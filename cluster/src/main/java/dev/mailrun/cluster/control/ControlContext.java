@@ -1,12 +1,12 @@
 package dev.mailrun.cluster.control;
 
-import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaManager;
@@ -23,10 +23,13 @@ public record ControlContext(
     MemberEnvironment environment,
     ConnectionMessenger messenger,
     ClusterClock clock,
-    MembershipStore store,
     MapHistory history,
     ReplicaManager replicas,
     Supplier<LoadSource> loadSource) {
+
+  PeerDirectory store() {
+    return messenger.getDirectory();
+  }
 
   int getNodeId() {
     return self.getId();

@@ -1,7 +1,5 @@
 package dev.mailrun.cluster.control;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapDeltas;
@@ -20,7 +18,9 @@ import dev.mailrun.cluster.wire.ReportBatch;
 import dev.mailrun.protocol.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The controller, for the duration of one leadership. In each round it records the reported facts
@@ -206,7 +206,8 @@ final class Controller {
 
   /** After a forced recovery or a fork, the nodes' map may differ from the committed one. */
   private void adoptNewerMap() {
-    ClusterMap.Builder map = getTopology().getMap().toBuilder().setVersion(history.getVersion() + 1);
+    ClusterMap.Builder map =
+        getTopology().getMap().toBuilder().setVersion(history.getVersion() + 1);
     machine.propose(MapUpdate.newBuilder().setMap(map).build(), () -> {});
   }
 

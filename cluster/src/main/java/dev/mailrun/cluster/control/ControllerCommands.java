@@ -18,7 +18,6 @@ import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Serves the calls that need the leading controller. Without a reply, the caller retries. */
 final class ControllerCommands {

@@ -1,27 +1,24 @@
 package dev.mailrun.cluster.control;
 
-import java.util.List;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
+import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
+
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ControllerRecoveryRequest;
+import dev.mailrun.cluster.wire.ReplicaInspection;
+import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.cluster.wire.SurveyRequest;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import java.util.Collection;
-import dev.mailrun.cluster.wire.SurveyRequest;
-import dev.mailrun.cluster.wire.AdminResponse;
-import dev.mailrun.cluster.wire.ReplicaInspection;
-import dev.mailrun.protocol.ClusterMap;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.mailrun.cluster.wire.ControllerRecoveryRequest;
+import java.util.List;
 import java.util.Map;
-import static dev.mailrun.cluster.AdminErrors.createError;
-import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
-import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
-import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
-import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
-import dev.mailrun.cluster.wire.Call;
-import dev.mailrun.cluster.wire.Reply;
-
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Recovers the controller group. No majority can arbitrate, so the operator names the lost nodes,
@@ -50,7 +47,12 @@ final class ControllerRecovery extends GroupRecovery {
       CallClient calls,
       ControllerRecoveryRequest request,
       Consumer<AdminResponse> onResponse) {
-    super(context, calls, context.getTopology().getControllerGroup(), request.getExecute(), onResponse);
+    super(
+        context,
+        calls,
+        context.getTopology().getControllerGroup(),
+        request.getExecute(),
+        onResponse);
     this.namedNodeIds = request.getLostNodeIdsList();
     this.lostNodeIds = new TreeSet<>(namedNodeIds);
   }
@@ -96,7 +98,8 @@ final class ControllerRecovery extends GroupRecovery {
   private void handleSurvey(Map<Integer, Reply> replies, Runnable nextStep) {
     List<Integer> answeringIds = namedNodeIds.stream().filter(replies::containsKey).toList();
     if (!answeringIds.isEmpty()) {
-      refuse(FAILED_PRECONDITION, "These nodes answer, and are not lost: " + joinNames(answeringIds));
+      refuse(
+          FAILED_PRECONDITION, "These nodes answer, and are not lost: " + joinNames(answeringIds));
       return;
     }
     for (Reply reply : replies.values()) {
@@ -117,7 +120,8 @@ final class ControllerRecovery extends GroupRecovery {
           "Every node must answer, or be named with --lost if it is gone for good. No answer from: "
               + joinNames(silentIds));
     } else if (survivorIds.indexOf(context.getNodeId()) != 0) {
-      refuse(UNAVAILABLE, "The nodes changed during the survey; repeat the command on another node");
+      refuse(
+          UNAVAILABLE, "The nodes changed during the survey; repeat the command on another node");
     } else {
       nextStep.run();
     }

@@ -1,28 +1,25 @@
 package dev.mailrun.cluster.control;
 
-import java.util.List;
-import dev.mailrun.protocol.PartitionInfo;
-import java.util.function.Consumer;
-import dev.mailrun.cluster.wire.ForceRequest;
-import dev.mailrun.cluster.wire.RecoveryReport;
-import java.util.concurrent.TimeUnit;
-import java.util.Comparator;
-import java.util.Collection;
-import dev.mailrun.cluster.wire.AdminResponse;
-import dev.mailrun.cluster.wire.ReplicaInspection;
-import dev.mailrun.replication.ReplicaStatus;
-import java.util.TreeMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.mailrun.cluster.wire.AdminError;
 import static dev.mailrun.cluster.AdminErrors.createError;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
-import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
-import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
-import dev.mailrun.cluster.wire.Call;
-import dev.mailrun.cluster.wire.Reply;
 
+import dev.mailrun.cluster.wire.AdminError;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ForceRequest;
+import dev.mailrun.cluster.wire.RecoveryReport;
+import dev.mailrun.cluster.wire.ReplicaInspection;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ReplicaStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request to recover a group that has lost its majority. A subclass inspects the replicas and
@@ -32,7 +29,6 @@ import dev.mailrun.cluster.wire.Reply;
 abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecovery {
   private static final long BOOTSTRAP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int BOOTSTRAP_POLL_COUNT = 100;
-
 
   final ControlContext context;
   final CallClient calls;
@@ -71,7 +67,6 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
         .setEndSlot(replica.slots().endSlot())
         .build();
   }
-
 
   abstract void start();
 
@@ -113,7 +108,9 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
         2 * healthyCount > voters.size()
             || inspectionsByNodeId.values().stream().anyMatch(ReplicaInspection::getLeading);
     if (exists) {
-      refuse(FAILED_PRECONDITION, "Group %d has a majority and needs no recovery".formatted(group.getId()));
+      refuse(
+          FAILED_PRECONDITION,
+          "Group %d has a majority and needs no recovery".formatted(group.getId()));
     }
     return exists;
   }
@@ -147,7 +144,6 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
           .schedule(BOOTSTRAP_POLL_NANOS, () -> pollReplica(groupId, remainingPollCount - 1));
     }
   }
-
 
   final void finish(boolean confirmed) {
     if (confirmed) {

@@ -54,7 +54,8 @@ final class MapEdits {
     ClusterMap.Builder next = map.toBuilder().clearNodes();
     for (NodeInfo node : map.getNodesList()) {
       if (node.getIntent() != NodeIntent.NODE_INTENT_REMOVE || holderIds.contains(node.getId())) {
-        boolean dead = isDead.test(node.getId()) || map.getBannedNodeIdsList().contains(node.getId());
+        boolean dead =
+            isDead.test(node.getId()) || map.getBannedNodeIdsList().contains(node.getId());
         next.addNodes(updateNode(node, dead, reports.apply(node.getId())));
       }
     }

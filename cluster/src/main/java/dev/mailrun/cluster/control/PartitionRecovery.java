@@ -1,23 +1,20 @@
 package dev.mailrun.cluster.control;
 
-import java.util.List;
-import dev.mailrun.protocol.PartitionInfo;
-import java.util.function.Consumer;
-import dev.mailrun.cluster.map.Topology;
-import java.util.Objects;
-import com.google.protobuf.ByteString;
-import dev.mailrun.cluster.wire.AdminResponse;
-import dev.mailrun.protocol.SlotRange;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import static dev.mailrun.cluster.AdminErrors.createError;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
-import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
-import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.Reply;
-
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.SlotRange;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers a partition, on the node that the operator asked. The controller decides which replicas
@@ -91,7 +88,6 @@ final class PartitionRecovery extends GroupRecovery {
         .orElse(group.getEndSlot());
   }
 
-
   private @Nullable String findObstacle() {
     int survivorId = chooseSurvivor();
     if (survivorId == 0 && group.getParentId() != 0) {
@@ -122,7 +118,6 @@ final class PartitionRecovery extends GroupRecovery {
     SlotRange slots = Topology.getSlots(group);
     return context.replicas().listReplicas().stream().anyMatch(r -> r.slots().overlaps(slots));
   }
-
 
   @Override
   void recreateGroup() {
@@ -155,5 +150,4 @@ final class PartitionRecovery extends GroupRecovery {
             + " different outcome, and steps may run again.")
         .formatted(survivorId, getInspection(survivorId).getLastIndex(), slots);
   }
-
 }

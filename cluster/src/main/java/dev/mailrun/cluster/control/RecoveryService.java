@@ -1,28 +1,27 @@
 package dev.mailrun.cluster.control;
 
-import java.util.List;
-import dev.mailrun.protocol.PartitionInfo;
-import java.util.function.Consumer;
-import dev.mailrun.cluster.map.Topology;
-import dev.mailrun.cluster.wire.ForceRequest;
-import java.time.Duration;
-import dev.mailrun.protocol.NodeInfo;
-import dev.mailrun.cluster.wire.SurveyRequest;
-import dev.mailrun.cluster.wire.AdminResponse;
-import dev.mailrun.cluster.wire.ReplicaInspection;
-import dev.mailrun.cluster.wire.Survey;
-import dev.mailrun.cluster.wire.ControllerRecoveryRequest;
-import dev.mailrun.replication.ReplicaStatus;
-import dev.mailrun.cluster.wire.RecoverRequest;
-import org.jspecify.annotations.Nullable;
 import static dev.mailrun.cluster.AdminErrors.createError;
-import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
-import dev.mailrun.cluster.wire.Call;
-import dev.mailrun.cluster.wire.Reply;
 
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ControllerRecoveryRequest;
+import dev.mailrun.cluster.wire.ForceRequest;
+import dev.mailrun.cluster.wire.RecoverRequest;
+import dev.mailrun.cluster.wire.ReplicaInspection;
+import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.cluster.wire.Survey;
+import dev.mailrun.cluster.wire.SurveyRequest;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ReplicaStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the recoveries that operators request, and serves the calls that recoveries make. */
 final class RecoveryService {

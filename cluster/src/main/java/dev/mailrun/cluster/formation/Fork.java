@@ -1,27 +1,27 @@
 package dev.mailrun.cluster.formation;
 
+import dev.mailrun.cluster.map.MapForks;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.cluster.map.SettingsEdits;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.Admission;
+import dev.mailrun.cluster.wire.AdmissionRecord;
 import dev.mailrun.cluster.wire.MembershipRecord;
 import dev.mailrun.protocol.ClusterMap;
-import dev.mailrun.cluster.wire.AdmissionRecord;
-import java.util.Map;
 import dev.mailrun.protocol.NodeInfo;
-import java.util.List;
-import dev.mailrun.cluster.map.Topology;
-import dev.mailrun.cluster.map.MapForks;
-import dev.mailrun.cluster.map.SettingsEdits;
-import java.util.Objects;
-import dev.mailrun.cluster.wire.Admission;
-import java.util.HashMap;
-import java.util.stream.Collectors;
 import dev.mailrun.storage.DataDirectory;
-import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * Turns the stopped data directories of one cluster into those of another, which has its own ID and
  * addresses and so never exchanges a message with the first. Every directory needs an equal fork.
  *
- * <p>Copies may be of different ages, so every replica becomes suspect. Senders have not reached the
- * copy since it was taken, so its timeouts are held.
+ * <p>Copies may be of different ages, so every replica becomes suspect. Senders have not reached
+ * the copy since it was taken, so its timeouts are held.
  *
  * @param name determines the new cluster ID
  * @param addressesByNode the new addresses of every node, by its name or ID
@@ -84,7 +84,8 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
   }
 
   /** The last write makes the fork take effect. */
-  private static void writeMap(DataDirectory directory, MembershipRecord membership, ClusterMap map) {
+  private static void writeMap(
+      DataDirectory directory, MembershipRecord membership, ClusterMap map) {
     directory.markAsCopy();
     var admission = Admission.newBuilder().setNodeId(membership.getNodeId()).setMap(map);
     directory.write(

@@ -20,8 +20,11 @@ public final class JoinRules {
    */
   public static @Nullable NodeInfo findPreviousIdentity(Topology topology, NodeInfo applicant) {
     NodeInfo node = topology.findNodeByName(applicant.getName());
-    return node != null && node.getPeerAddress().equals(applicant.getPeerAddress())
- && !topology.getMap().getBannedNodeIdsList().contains(node.getId()) ? node : null;
+    return node != null
+            && node.getPeerAddress().equals(applicant.getPeerAddress())
+            && !topology.getMap().getBannedNodeIdsList().contains(node.getId())
+        ? node
+        : null;
   }
 
   /**

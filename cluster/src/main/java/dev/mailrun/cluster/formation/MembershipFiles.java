@@ -1,17 +1,18 @@
 package dev.mailrun.cluster.formation;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.mailrun.cluster.wire.Admission;
+import dev.mailrun.cluster.wire.AdmissionRecord;
 import dev.mailrun.cluster.wire.Founding;
 import dev.mailrun.cluster.wire.MembershipRecord;
-import com.google.protobuf.ByteString;
 import dev.mailrun.storage.CorruptionException;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.mailrun.storage.DataDirectory;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.mailrun.cluster.wire.AdmissionRecord;
-import com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Reads the two files that hold a node's identity. Either is enough to recover it. */
 final class MembershipFiles {
   static final String ADMISSION_FILE = "admission";
@@ -59,7 +60,6 @@ final class MembershipFiles {
         .setBootstrapPending(founder)
         .build();
   }
-
 
   private <T> @Nullable T readFile(DataDirectory directory, String name, Parser<T> parser) {
     try {

@@ -1,27 +1,21 @@
 package dev.mailrun.cluster.formation;
 
-import java.util.List;
-import java.util.Collection;
-import java.util.ArrayList;
 import static dev.mailrun.cluster.formation.MembershipFiles.ADMISSION_FILE;
 import static dev.mailrun.cluster.formation.MembershipFiles.MEMBERSHIP_FILE;
 import static dev.mailrun.cluster.formation.MembershipFiles.deriveMembership;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.wire.Admission;
 import dev.mailrun.cluster.wire.AdmissionRecord;
 import dev.mailrun.cluster.wire.Founding;
 import dev.mailrun.cluster.wire.MembershipRecord;
 import dev.mailrun.protocol.ClusterMap;
-import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.DataDirectory;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's identity and last map in its data directory, so that a restart needs neither a
@@ -150,8 +144,10 @@ public final class MembershipStore {
       writeFile(
           MEMBERSHIP_FILE,
           membership,
-          () -> {environment.loop().schedule(pauseNanos, this::allowNextWrite);
-callbacks.forEach(Runnable::run);});
+          () -> {
+            environment.loop().schedule(pauseNanos, this::allowNextWrite);
+            callbacks.forEach(Runnable::run);
+          });
     }
   }
 
@@ -162,7 +158,6 @@ callbacks.forEach(Runnable::run);});
 
   private void writeFile(String name, MessageLite contents, Runnable onDurable) {
     environment.runBlocking(
-() -> environment.directory().write(name, contents.toByteString()), onDurable);
+        () -> environment.directory().write(name, contents.toByteString()), onDurable);
   }
-
 }

@@ -1,9 +1,10 @@
 package dev.mailrun.cluster.map;
 
-import java.util.Map;
-import dev.mailrun.protocol.NodeInfo;
-import java.util.stream.Collectors;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** Translates the maps of a cluster into those of its fork. No function changes a version. */
 public final class MapForks {
   /** For a node that joined after the forked map. The name never resolves (RFC 6761). */
@@ -34,7 +35,8 @@ public final class MapForks {
   }
 
   public static Map<Integer, NodeAddresses> indexAddresses(ClusterMap map) {
-    return map.getNodesList().stream().collect(Collectors.toMap(NodeInfo::getId, NodeAddresses::of));
+    return map.getNodesList().stream()
+        .collect(Collectors.toMap(NodeInfo::getId, NodeAddresses::of));
   }
 
   /** Returns the placement of {@code original} with the identity and settings of {@code fork}. */

@@ -1,6 +1,5 @@
 package dev.mailrun.cluster.peer;
 
-import java.util.function.Consumer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.cluster.wire.Envelope;
@@ -20,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,8 @@ public final class ConnectionMessenger implements PeerMessenger {
       EventLoop loop,
       TurnScheduler turns,
       Network network,
-      PeerDirectory directory, Consumer<? super FencedException> onFenced) {
+      PeerDirectory directory,
+      Consumer<? super FencedException> onFenced) {
     this.loop = loop;
     this.turns = turns;
     this.network = network;
@@ -106,7 +106,7 @@ public final class ConnectionMessenger implements PeerMessenger {
     return identity;
   }
 
-  PeerDirectory getDirectory() {
+  public PeerDirectory getDirectory() {
     return directory;
   }
 

@@ -1,16 +1,17 @@
 package dev.mailrun.cluster.peer;
 
 import dev.mailrun.cluster.wire.Handshake;
+import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
-import dev.mailrun.cluster.wire.Hello;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides whether the sender of a hello is the node that it claims to be, by dialing back.
  *
  * <p>Everything on a disk can be copied, so nothing stored there proves an identity. An address
- * does: a node keeps it for life, and it leads to one process. A hello is therefore accepted only if
- * the address that the receiver knows for the sender answers with the hello's random process ID.
+ * does: a node keeps it for life, and it leads to one process. A hello is therefore accepted only
+ * if the address that the receiver knows for the sender answers with the hello's random process ID.
  * Silence is a refusal, because the real node may be merely cut off. Outbound connections need no
  * check, since they go to that address.
  *

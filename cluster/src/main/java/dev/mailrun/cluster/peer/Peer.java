@@ -322,9 +322,7 @@ final class Peer {
       } else if (!reason.equals(lastRefusal)) {
         lastRefusal = reason;
         LOG.error(
-            "The process at the address of node {} refuses the connection: {}",
-            nodeId,
-reason);
+            "The process at the address of node {} refuses the connection: {}", nodeId, reason);
       }
       close();
     }

@@ -1,7 +1,10 @@
 package dev.mailrun.cluster.peer;
 
 import dev.mailrun.protocol.NodeInfo;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** What a member knows about the other nodes of its cluster. */
 public interface PeerDirectory {
   /** Returns null if the map does not list the node. */
@@ -12,4 +15,8 @@ public interface PeerDirectory {
 
   /** Returns false if the cluster is known not to have assigned {@code nodeId}. */
   boolean mayBeAssigned(int nodeId);
+
+  void banNodes(Collection<Integer> nodeIds, Runnable onDurable);
+
+  List<Integer> listUnpublishedBans();
 }

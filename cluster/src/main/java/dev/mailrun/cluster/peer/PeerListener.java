@@ -29,7 +29,11 @@ public final class PeerListener {
   private final SeedClient seedClient;
   private final SeedHandler seedHandler;
 
-  public PeerListener(EventLoop loop, ConnectionMessenger messenger, SeedClient seedClient, SeedHandler seedHandler) {
+  public PeerListener(
+      EventLoop loop,
+      ConnectionMessenger messenger,
+      SeedClient seedClient,
+      SeedHandler seedHandler) {
     this.loop = loop;
     this.messenger = messenger;
     this.seedClient = seedClient;
@@ -96,7 +100,9 @@ public final class PeerListener {
 
     private void handleHandshake(Connection connection, Handshake handshake) {
       if (handshake.getProtocolVersion() != Handshakes.PROTOCOL_VERSION) {
-        connection.send(Handshakes.createRefusal("it supports only peer protocol version " + Handshakes.PROTOCOL_VERSION));
+        connection.send(
+            Handshakes.createRefusal(
+                "it supports only peer protocol version " + Handshakes.PROTOCOL_VERSION));
       } else if (handshake.hasSeedRequest()) {
         handleSeedRequest(
             handshake.getSeedRequest(),

@@ -1,16 +1,14 @@
 package dev.mailrun.simulator.membership;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.mailrun.cluster.peer.SeedClient;
-import dev.mailrun.cluster.peer.PeerDirectory;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.peer.PeerListener;
+import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
@@ -25,10 +23,13 @@ import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionMessengerTest {
   private final Scheduler scheduler = new Scheduler(null);
@@ -155,7 +156,8 @@ class ConnectionMessengerTest {
     scheduler.runFor(Duration.ofMillis(millis));
   }
 
-  private static final class Endpoint implements PeerMessenger.Receiver, PeerDirectory, PeerListener.SeedHandler {
+  private static final class Endpoint
+      implements PeerMessenger.Receiver, PeerDirectory, PeerListener.SeedHandler {
     final Machine machine;
     final SimulatedProcess process;
     final ConnectionMessenger messenger;
@@ -176,13 +178,14 @@ class ConnectionMessengerTest {
               });
       this.messenger =
           new ConnectionMessenger(
-              process,
-              new TurnScheduler(process),
-              process,
-              this, _ -> fenced = true);
+              process, new TurnScheduler(process), process, this, _ -> fenced = true);
       messenger.register(PeerChannel.CONTROL, this);
-      messenger.start(new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422", processId));
-      process.listen(machine + ":7422", new PeerListener(process, messenger, new SeedClient(process, process), this)::createHandler);
+      messenger.start(
+          new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422", processId));
+      process.listen(
+          machine + ":7422",
+          new PeerListener(process, messenger, new SeedClient(process, process), this)
+              ::createHandler);
     }
 
     void send(int nodeId, String text) {
@@ -197,6 +200,14 @@ class ConnectionMessengerTest {
     @Override
     public NodeInfo findNode(int nodeId) {
       return NodeInfo.newBuilder().setPeerAddress("node" + nodeId + ":7422").build();
+    }
+
+    @Override
+    public void banNodes(Collection<Integer> nodeIds, Runnable onDurable) {}
+
+    @Override
+    public List<Integer> listUnpublishedBans() {
+      return List.of();
     }
 
     @Override

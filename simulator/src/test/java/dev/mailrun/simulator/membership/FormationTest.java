@@ -1,6 +1,5 @@
 package dev.mailrun.simulator.membership;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.mailrun.cluster.wire.AdminError.Code.ALREADY_INITIALIZED;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
@@ -8,6 +7,7 @@ import static dev.mailrun.cluster.wire.AdminError.Code.NOT_ENOUGH_NODES;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
 import static dev.mailrun.protocol.NodeIntent.NODE_INTENT_REMOVE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.wire.AdminError;

@@ -1,11 +1,5 @@
 package dev.mailrun.simulator.membership;
 
-import dev.mailrun.replication.ReplicaStatus;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.mailrun.protocol.NodeIntent;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +9,16 @@ import dev.mailrun.cluster.wire.PartitionHealth;
 import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.RecoveryReport;
+import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In the ring of seven nodes, nodes 1 to 3 are the controllers and hold partitions 1 to 4. */
 class LostMajorityTest {
@@ -109,7 +109,8 @@ class LostMajorityTest {
     cluster.runSeconds(20);
     assertThat(cluster.listUpNodes())
         .flatMap(node -> node.member.listReplicas())
-        .filteredOn(replica -> replica.groupId() == 0 && replica.role() == ReplicaStatus.Role.LEADER)
+        .filteredOn(
+            replica -> replica.groupId() == 0 && replica.role() == ReplicaStatus.Role.LEADER)
         .hasSize(1);
   }
 
@@ -207,7 +208,8 @@ class LostMajorityTest {
     return cluster.execute(operatorNode, createRequest(partitionId, acceptDataLoss, lostNodes));
   }
 
-  private static AdminRequest.Builder createRequest(int partitionId, boolean acceptDataLoss, String... lostNodes) {
+  private static AdminRequest.Builder createRequest(
+      int partitionId, boolean acceptDataLoss, String... lostNodes) {
     var request =
         RecoverRequest.newBuilder().setPartitionId(partitionId).setAcceptDataLoss(acceptDataLoss);
     return AdminRequest.newBuilder().setRecover(request.addAllLostNodes(List.of(lostNodes)));

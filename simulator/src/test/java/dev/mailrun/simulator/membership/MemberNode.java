@@ -1,12 +1,12 @@
 package dev.mailrun.simulator.membership;
 
-import dev.mailrun.cluster.peer.FencedException;
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.ReplicaManagerFactory;
+import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostExecutors;
 import dev.mailrun.replication.Replica;
