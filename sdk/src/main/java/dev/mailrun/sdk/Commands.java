@@ -31,7 +31,8 @@ final class Commands {
 
   static SendResult toSendResult(Command command, CommandResult result) {
     if (result.getCode() == ResultCode.RESULT_CODE_UNKNOWN) {
-      throw new OutcomeUnknownException(result.getMessage(), command.getSend().getReferenceId());
+      throw new OutcomeUnknownException(
+          result.getMessage(), command.hasSend() ? command.getSend().getReferenceId() : null);
     }
     return switch (result.getCode()) {
       case RESULT_CODE_ACCEPTED -> new SendResult.Accepted(result.getSequence());
@@ -47,7 +48,8 @@ final class Commands {
   static StartResult toStartResult(CommandResult result) {
     return switch (result.getCode()) {
       case RESULT_CODE_STARTED -> StartResult.STARTED;
-      case RESULT_CODE_ALREADY_EXISTS -> StartResult.ALREADY_EXISTS;
+      case RESULT_CODE_ALREADY_EXISTS ->
+          result.getConflict() ? StartResult.CONFLICT : StartResult.ALREADY_EXISTS;
       default -> throw createException(result.getCode(), result.getMessage());
     };
   }

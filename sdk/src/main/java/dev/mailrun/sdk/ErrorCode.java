@@ -9,6 +9,10 @@ public enum ErrorCode {
   /** A wait with {@code closeOnTimeout} has timed out on this event name. */
   EVENT_CLOSED,
   EVENT_NOT_FOUND,
+  /** The dead letter is acknowledged, or was re-sent to another run. */
+  DEAD_LETTER_RESOLVED,
+  /** A handler received the dead letter; see {@link ResendOptions#withForce}. */
+  FORCE_REQUIRED,
   PAYLOAD_TOO_LARGE,
   /** The run has reached its byte quota. */
   QUOTA_EXCEEDED,

@@ -9,6 +9,7 @@ import java.util.Optional;
  * An event in the mailbox of a run.
  *
  * @param payload empty in listings, and once the history retention has removed it
+ * @param deadLetter present if the state is {@link State#DEAD_LETTER}
  */
 public record EventInfo(
     long sequence,
@@ -16,7 +17,8 @@ public record EventInfo(
     String referenceId,
     Instant acceptedAt,
     State state,
-    Optional<EncodedValue> payload) {
+    Optional<EncodedValue> payload,
+    Optional<DeadLetterStatus> deadLetter) {
 
   /** What has happened to an event. */
   public enum State {
@@ -43,7 +45,8 @@ public record EventInfo(
         event.getReferenceId(),
         Instant.ofEpochMilli(event.getAcceptedAt()),
         state,
-        EncodedValue.fromProto(event.hasPayload(), event.getPayload()));
+        EncodedValue.fromProto(event.hasPayload(), event.getPayload()),
+        DeadLetterStatus.fromProto(event));
   }
 
   static List<EventInfo> fromProtos(List<MailboxEvent> events) {

@@ -1,5 +1,6 @@
 package dev.mailrun.testkit;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
 import dev.mailrun.engine.Delivery;
@@ -37,7 +38,16 @@ final class LocalNode implements RequestSession {
 
   @Override
   public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
-    execute(() -> callback.accept(partition.apply(command)));
+    execute(() -> callback.accept(applyCommand(command)));
+  }
+
+  private CommandResult applyCommand(Command command) {
+    CommandResult result = partition.apply(command);
+    while (command.hasResendDeadLetter() && result.getCode() == RESULT_CODE_OK) {
+      deliverMessage(command.getRunId());
+      result = partition.apply(command);
+    }
+    return result;
   }
 
   @Override

@@ -118,7 +118,7 @@ public final class Dispatcher {
           () -> attemptStart(start, inDoubt || !(failure instanceof RequestRefusedException)));
       return;
     }
-    if (result == StartResult.ALREADY_EXISTS && !inDoubt) {
+    if (result == StartResult.CONFLICT || (result == StartResult.ALREADY_EXISTS && !inDoubt)) {
       findings.addWrongAnswer(start.runId, "existed before its start; was the prefix used before?");
     }
     openCount--;

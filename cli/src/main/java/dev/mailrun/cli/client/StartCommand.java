@@ -45,5 +45,8 @@ public final class StartCommand extends ClientCommand {
   void printText(JsonNode answer, PrintWriter output) {
     boolean started = answer.path("outcome").asText().equals("started");
     output.println(PrintableText.escape(started ? "Started " + runId : runId + " already exists"));
+    if (answer.path("conflict").asBoolean()) {
+      output.println("Conflict: it was started with another workflow or input, which stands");
+    }
   }
 }

@@ -15,6 +15,7 @@ final class ConsoleRoutes {
           "api",
           "chart",
           "cluster",
+          "dead-letter-detail",
           "dead-letters",
           "dom",
           "format",

@@ -38,7 +38,7 @@ final class DeadLetterRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(GET, "/v1/dead-letters", Right.READ, this::listDeadLetters),
+        Route.of(GET, "/v1/dead-letters", Right.READ, this::listDeadLetters).withPaging(),
         Route.of(POST, PATH + "/acknowledge", Right.ADMIN, this::acknowledgeDeadLetter),
         Route.of(POST, PATH + "/resend", Right.ADMIN, this::resendDeadLetter));
   }

@@ -92,6 +92,15 @@ public final class JsonBody {
     return source == null ? 0 : Long.parseLong(source);
   }
 
+  /** Returns false for an absent field. */
+  public boolean getBoolean(String field) {
+    Value value = values.get(field);
+    if (value != null && value.type() != JsonToken.VALUE_NULL && !value.type().isBoolean()) {
+      throw Problem.invalidArgument("The field \"" + field + "\" must be true or false");
+    }
+    return value != null && value.type() == JsonToken.VALUE_TRUE;
+  }
+
   public String requireString(String field) {
     String text = getString(field);
     if (text == null) {

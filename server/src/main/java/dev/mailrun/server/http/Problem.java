@@ -49,6 +49,9 @@ public final class Problem extends RuntimeException {
       case RESULT_CODE_EVENT_NOT_FOUND -> new Problem(NOT_FOUND, "event_not_found", detail);
       case RESULT_CODE_RUN_CLOSED -> new Problem(CONFLICT, "run_closed", detail);
       case RESULT_CODE_EVENT_CLOSED -> new Problem(CONFLICT, "event_closed", detail);
+      case RESULT_CODE_DEAD_LETTER_RESOLVED ->
+          new Problem(CONFLICT, "dead_letter_resolved", detail);
+      case RESULT_CODE_FORCE_REQUIRED -> new Problem(CONFLICT, "force_required", detail);
       case RESULT_CODE_PAYLOAD_TOO_LARGE ->
           new Problem(REQUEST_ENTITY_TOO_LARGE, "payload_too_large", detail);
       case RESULT_CODE_QUOTA_EXCEEDED ->

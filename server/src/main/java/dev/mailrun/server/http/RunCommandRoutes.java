@@ -59,7 +59,12 @@ final class RunCommandRoutes {
       return describeOutcome(HttpResponseStatus.CREATED, "started");
     }
     if (result.getCode() == ResultCode.RESULT_CODE_ALREADY_EXISTS) {
-      return describeOutcome(HttpResponseStatus.OK, "already_exists");
+      return Response.json(
+          HttpResponseStatus.OK,
+          json -> {
+            json.writeStringField("outcome", "already_exists");
+            json.writeBooleanField("conflict", result.getConflict());
+          });
     }
     throw Problem.fromResult(result.getCode(), result.getMessage());
   }
@@ -91,7 +96,7 @@ final class RunCommandRoutes {
     return Response.json(status, json -> json.writeStringField("outcome", outcome));
   }
 
-  private static Command.Builder createCommand(Exchange exchange) {
+  static Command.Builder createCommand(Exchange exchange) {
     return Command.newBuilder().setRunId(exchange.getPathParameter("{runId}"));
   }
 

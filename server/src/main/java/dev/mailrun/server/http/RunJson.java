@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.MailboxEvent;
@@ -75,8 +76,31 @@ final class RunJson {
     if (event.getAcknowledged()) {
       json.writeBooleanField("acknowledged", true);
     }
+    if (event.hasDeadLetter()) {
+      writeDeadLetter(json, event.getDeadLetter());
+    }
     if (event.hasPayload()) {
       Payloads.writePayload(json, "payload", event.getPayload());
+    }
+  }
+
+  private static void writeDeadLetter(JsonGenerator json, DeadLetterDetail letter)
+      throws IOException {
+    Json.writeEnum(json, "cause", letter.getCause(), "DEAD_LETTER_CAUSE_");
+    if (!letter.getDecodeError().isEmpty()) {
+      json.writeStringField("decodeError", letter.getDecodeError());
+    }
+    json.writeNumberField("completedStepCount", letter.getCompletedSteps().getCount());
+    json.writeArrayFieldStart("completedSteps");
+    for (String name : letter.getCompletedSteps().getNamesList()) {
+      json.writeString(name);
+    }
+    json.writeEndArray();
+    if (!letter.getResentToRunId().isEmpty()) {
+      json.writeStringField("resentToRunId", letter.getResentToRunId());
+    }
+    if (letter.getResentSequence() != 0) {
+      json.writeNumberField("resentSequence", letter.getResentSequence());
     }
   }
 

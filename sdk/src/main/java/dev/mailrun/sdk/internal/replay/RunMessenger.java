@@ -5,6 +5,7 @@ import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEventEntry;
@@ -15,12 +16,29 @@ import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Replays or records the operations that reach other runs through the outbox. */
-record RunMessenger(
-    HistoryCursor cursor, WaitRunner waits, ValueConverter values, EventDecoder decoder) {
+final class RunMessenger {
+  private final HistoryCursor cursor;
+  private final WaitRunner waits;
+  private final ValueConverter values;
+  private final EventDecoder decoder;
+
+  /** Outcomes that a wait for another child with the same run ID has read. */
+  private final List<MailboxEvent> unclaimedOutcomes = new ArrayList<>();
+
+  RunMessenger(
+      HistoryCursor cursor, WaitRunner waits, ValueConverter values, EventDecoder decoder) {
+    this.cursor = cursor;
+    this.waits = waits;
+    this.values = values;
+    this.decoder = decoder;
+  }
+
   <R> ChildRun<R> startChild(
       String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
     var request =
@@ -40,7 +58,7 @@ record RunMessenger(
       throw new TerminalException(
           "child run \"" + runId + "\" was not started: " + formatCode(start.getResult()));
     }
-    return new Child<>(runId, resultType);
+    return new Child<>(runId, start.getInstanceId(), resultType);
   }
 
   long send(String runId, EventKey<?> key, @Nullable Object payload) {
@@ -74,12 +92,17 @@ record RunMessenger(
 
   private final class Child<R> implements ChildRun<R> {
     private final String runId;
+
+    /** 0 if state machine version 1 started the child. */
+    private final long instanceId;
+
     private final TypeToken<R> resultType;
     private @Nullable ChildOutcome outcome;
     private long outcomeSequence;
 
-    Child(String runId, TypeToken<R> resultType) {
+    Child(String runId, long instanceId, TypeToken<R> resultType) {
       this.runId = runId;
+      this.instanceId = instanceId;
       this.resultType = resultType;
     }
 
@@ -100,8 +123,23 @@ record RunMessenger(
       return decoder.decodeChildResult(outcomeSequence, outcome.getResult(), resultType);
     }
 
+    /** Children with one run ID share an event name, so the reference ID identifies the sender. */
+    private MailboxEvent awaitOwnEvent() {
+      String name = Limits.CHILD_EVENT_PREFIX + runId;
+      String prefix = instanceId == 0 ? "" : OutboxReferenceIds.formatPrefix(instanceId);
+      for (int index = 0; ; index++) {
+        if (index == unclaimedOutcomes.size()) {
+          unclaimedOutcomes.add(waits.awaitEvent(name));
+        }
+        MailboxEvent event = unclaimedOutcomes.get(index);
+        if (event.getName().equals(name) && event.getReferenceId().startsWith(prefix)) {
+          return unclaimedOutcomes.remove(index);
+        }
+      }
+    }
+
     private ChildOutcome awaitOutcome() {
-      MailboxEvent event = waits.awaitEvent(Limits.CHILD_EVENT_PREFIX + runId);
+      MailboxEvent event = awaitOwnEvent();
       outcomeSequence = event.getSequence();
       try {
         return ChildOutcome.parseFrom(event.getPayload().getData());

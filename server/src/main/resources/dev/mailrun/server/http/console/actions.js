@@ -1,6 +1,7 @@
 // The buttons and dialogs that change a run or a dead letter.
 
 import {encodeHeaderValue, postJson, requestJson} from './api.js';
+import {createDeadLetterDetail} from './dead-letter-detail.js';
 import {
   createAlert,
   createButton,
@@ -66,17 +67,23 @@ export function createDeadLetterActions(runId, event, reload) {
     openDialog(
       {
         title: createTitle('Re-send'),
-        explanation:
-          'The event goes to another run under its reference ID, and is then acknowledged.',
+        explanation: 'The event moves to one run. If that run refuses it, it stays a dead letter.',
         fields: [
           createInput('Target run ID', 'runId', {required: true}),
           createInput('Workflow to start if that run does not exist', 'workflow'),
+          event.cause !== 'unread' && createDeadLetterDetail(event),
+          event.cause !== 'unread' &&
+            createInput('Re-send it although its effects may repeat', 'force', {
+              type: 'checkbox',
+              required: true,
+            }),
         ],
         submitLabel: 'Re-send event',
-        submit: ({runId: targetRunId, workflow}) =>
+        submit: ({runId: targetRunId, workflow, force}) =>
           postJson([...path, 'resend'], {
             runId: targetRunId,
             startWorkflow: workflow || undefined,
+            force: force ? true : undefined,
           }).then(describeOutcome),
       },
       reload,

@@ -1,6 +1,7 @@
 // The list of dead letters.
 
 import {createDeadLetterActions} from './actions.js';
+import {createDeadLetterDetail} from './dead-letter-detail.js';
 import {createElement, createHeading, createName, createRunLink} from './dom.js';
 import {formatTime} from './format.js';
 import {createPagedTable} from './paged-table.js';
@@ -17,6 +18,7 @@ export async function createDeadLetterView({reload}) {
     ],
     'Reference ID': (letter) => createName(letter.referenceId),
     'Accepted (UTC)': (letter) => formatTime(letter.acceptedAt),
+    Cause: createDeadLetterDetail,
     Actions: (letter) => createDeadLetterActions(letter.runId, letter, reload),
   };
   const table = await createPagedTable({
@@ -25,6 +27,6 @@ export async function createDeadLetterView({reload}) {
     columns,
     emptyMessage: 'There are no dead letters.',
   });
-  const explanation = 'Accepted events that no handler acted on before their run closed';
+  const explanation = 'Accepted events that no handler finished acting on';
   return [createHeading('Dead letters', createElement('span.muted', {}, explanation)), table];
 }

@@ -2,6 +2,7 @@
 
 import {createDeadLetterActions} from './actions.js';
 import {requestJson} from './api.js';
+import {createDeadLetterDetail} from './dead-letter-detail.js';
 import {
   createAlert,
   createBadge,
@@ -128,6 +129,7 @@ function describeEvent(run, event, entries, reload) {
           {},
           `Late: ${formatDuration(event.acceptedAt - missedWait.deadline)} after the deadline`,
         ),
+      event.cause != null && createDeadLetterDetail(event),
       createEventPayload(run.runId, event.sequence),
       state === 'dead_letter' && createDeadLetterActions(run.runId, event, reload),
     ],

@@ -1,0 +1,37 @@
+// Explains why an event is a dead letter, what it may have caused, and where it was re-sent.
+
+import {createElement, createName, createRunLink} from './dom.js';
+
+const CAUSES = {
+  unread: 'No handler received it.',
+  undecodable: 'The handler failed to decode it: ',
+  unfinished: 'The run failed or was terminated after reading it.',
+};
+
+export function createDeadLetterDetail(letter) {
+  const {cause, decodeError, resentToRunId, resentSequence} = letter;
+  return createElement(
+    'div.cause',
+    {},
+    createElement('p', {}, CAUSES[cause], decodeError != null && createName(decodeError)),
+    cause !== 'unread' && createCompletedSteps(letter),
+    resentToRunId != null &&
+      createElement(
+        'p',
+        {},
+        resentSequence ? `Re-sent as event #${resentSequence} of ` : 'Being re-sent to ',
+        createRunLink(resentToRunId),
+      ),
+  );
+}
+
+function createCompletedSteps({completedSteps, completedStepCount}) {
+  const omittedCount = completedStepCount - completedSteps.length;
+  return createElement(
+    'p',
+    {},
+    completedStepCount === 0 ? 'No step has completed since.' : 'Steps completed since: ',
+    completedSteps.flatMap((name, index) => [index > 0 && ', ', createName(name)]),
+    omittedCount > 0 && ` and ${omittedCount} more`,
+  );
+}
