@@ -72,8 +72,10 @@ final class Sends {
   /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */
   static @Nullable CommandResult checkQuota(
       long usedBytes, SendEvent send, PartitionPolicy policy) {
+    int reservedBytes =
+        policy.getStateMachineVersion() >= 2 ? Math.max(send.getPrecedingBytes(), 0) : 0;
     // Child outcomes and forwarded events were already accepted elsewhere.
-    if (usedBytes + Mailbox.computeQuotaBytes(send) <= policy.getRunQuotaBytes()
+    if (usedBytes + reservedBytes + Mailbox.computeQuotaBytes(send) <= policy.getRunQuotaBytes()
         || Mailbox.isChildOutcomeName(send.getName())
         || send.getRemainingForwardCount() > 0) {
       return null;

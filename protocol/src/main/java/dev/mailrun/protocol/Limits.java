@@ -29,5 +29,8 @@ public final class Limits {
   /** The version of the task protocol and of the history entries that this SDK understands. */
   public static final int WORKER_PROTOCOL_VERSION = 2;
 
+  /** The most sends that one request carries after its first. */
+  public static final int MAX_FOLLOWING_SENDS = 255;
+
   private Limits() {}
 }

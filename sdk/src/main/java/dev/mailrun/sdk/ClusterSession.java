@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.random.RandomGeneratorFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +27,6 @@ final class ClusterSession implements RequestSession {
   private static final Logger logger = LoggerFactory.getLogger(ClusterSession.class);
   private static final int MAX_QUEUED_SUBMISSIONS = 100_000;
   private static final String QUEUE_FULL_MESSAGE = "The client's I/O thread is behind";
-  private static final int RANDOM_SEED_BYTES = 64;
 
   private final NettyEventLoop loop;
   private final ClusterClient cluster;
@@ -50,14 +47,8 @@ final class ClusterSession implements RequestSession {
     cluster =
         new ClusterClient(
             context,
-            createRandom(),
+            new SecureRandom(),
             new ClusterClient.Settings(options.addresses(), options.accessToken()));
-  }
-
-  private static RandomGenerator createRandom() {
-    var seed = new byte[RANDOM_SEED_BYTES];
-    new SecureRandom().nextBytes(seed);
-    return RandomGeneratorFactory.getDefault().create(seed);
   }
 
   /** Calls {@code callback} once: on the I/O thread, or in this frame if the queue is full. */
@@ -114,14 +105,15 @@ final class ClusterSession implements RequestSession {
     batch.forEach(Runnable::run);
   }
 
-  /** Answers every open request, then stops the I/O thread. */
+  /** Ends the open reads, waits for the result of every command, then stops the I/O thread. */
   @Override
   public void close() {
     synchronized (this) {
-      closed = true;
-    }
-    if (!drained.isDone()) {
-      loop.execute(this::closeOnLoop);
+      if (!closed) {
+        closed = true;
+        // Submissions and refusals at admission are tasks, which run before later ones.
+        loop.execute(() -> cluster.closeAfterCommands(() -> loop.execute(this::stopLoop)));
+      }
     }
     if (!loop.isCurrentThread()) {
       drained.join();
@@ -129,17 +121,8 @@ final class ClusterSession implements RequestSession {
     }
   }
 
-  private void closeOnLoop() {
-    try {
-      runSubmissions();
-      cluster.close();
-    } finally {
-      // Refusals at admission are delivered in tasks, which run before this one.
-      loop.execute(
-          () -> {
-            drained.complete(null);
-            loop.close();
-          });
-    }
+  private void stopLoop() {
+    drained.complete(null);
+    loop.close();
   }
 }

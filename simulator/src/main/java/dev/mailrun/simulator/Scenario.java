@@ -19,6 +19,7 @@ enum Scenario {
   LARGE_CLUSTER(RandomScenarios::runLargeCluster, ClusterShape::drawLarge),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
+  PIPELINING(PipeliningScenario::run),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
@@ -35,7 +36,7 @@ enum Scenario {
               Collections.nCopies(6, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
                   .stream()
                   .flatMap(List::stream),
-              Stream.of(LARGE_CLUSTER, RETENTION, LOST_MAJORITY))
+              Stream.of(LARGE_CLUSTER, RETENTION, LOST_MAJORITY, PIPELINING))
           .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.

@@ -1,7 +1,7 @@
 package dev.mailrun.server.rpc;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Request;
 import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
@@ -49,21 +49,21 @@ public final class AdmissionControl {
    * @param delayedRunCount the runs that earlier commands woke and that wait for this node. They
    *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
    */
-  @Nullable CommandResult admitCommand(Request request, int delayedRunCount) {
+  @Nullable CommandResult admitCommand(Command command, int delayedRunCount) {
     if (commandCount + delayedRunCount >= commandLimit.getLimit()
         || commandBytes >= MAX_COMMAND_BYTES) {
       commandLimit.recordRefusal();
       return NodeResults.OVERLOADED;
     }
     commandCount++;
-    commandBytes += request.getSerializedSize();
+    commandBytes += command.getSerializedSize();
     return null;
   }
 
-  void releaseCommand(Request request, long latencyNanos) {
+  void releaseCommand(Command command, long latencyNanos) {
     commandLimit.recordAnswer(latencyNanos);
     commandCount--;
-    commandBytes -= request.getSerializedSize();
+    commandBytes -= command.getSerializedSize();
   }
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */

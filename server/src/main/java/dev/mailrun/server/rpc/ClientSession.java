@@ -55,6 +55,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return worker;
   }
 
+  /** Returns whether the client may have given up {@code request} and sent its successor. */
+  boolean isExpired(Request request) {
+    return request.hasExpiresAtNodeMillis()
+        && lastFrameNanos / 1_000_000 >= request.getExpiresAtNodeMillis();
+  }
+
   long getLastFrameNanos() {
     return lastFrameNanos;
   }
@@ -102,6 +108,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     for (Request request : frame.getRequestsList()) {
       service.getRequestHandler().handle(this, request);
     }
+    for (long requestId : frame.getCancelledRequestIdsList()) {
+      QueryExecution query = queriesByRequestId.get(requestId);
+      if (query != null) {
+        query.cancel();
+      }
+    }
 
     if (attached != null) {
       frame.getReleasedTasksList().forEach(token -> dispatcher.release(attached, token));
@@ -123,6 +135,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
           Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "The node has not joined a cluster"));
     } else if (!hello.getClusterId().isEmpty()
         && !hello.getClusterId().equals(map.getClusterId())) {
+      getOutput().setOtherCluster(true);
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
@@ -250,7 +263,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       if (worker != null) {
         frame.setWorkerCount(worker.getSmallestPoolSize());
       }
-      connection.send(frame.build());
+      connection.send(frame.setNodeMillis(service.getNanoTime() / 1_000_000).build());
       if (!connection.isWritable()) {
         // A client that does not read its answers cannot make the node buffer more of them.
         connection.setReading(false);

@@ -30,6 +30,10 @@ public final class RequestHandler {
           ResultCode.RESULT_CODE_INVALID_ARGUMENT,
           "The request is not a command or query that a client can submit");
 
+  /** A client that is still waiting repeats the request at the leader that the response names. */
+  private static final CommandResult EXPIRED =
+      Results.create(ResultCode.RESULT_CODE_NOT_LEADER, "The request arrived after its timeout");
+
   private final PartitionContext context;
   private final Partitions partitions;
   private final Dispatcher dispatcher;
@@ -73,12 +77,36 @@ public final class RequestHandler {
 
   /** This and the other handlers return a refusal, or null if they will answer later. */
   private @Nullable CommandResult handleCommand(ClientSession session, Request request) {
-    Command command = request.getCommand();
+    if (session.isExpired(request)) {
+      return EXPIRED;
+    }
+    if (request.getFollowingSendsCount() == 0) {
+      return submitCommand(
+          session, request.getCommand(), result -> respond(session, request, result));
+    }
+    SendGroup.submitSends(
+        request,
+        (command, callback) -> {
+          CommandResult refusal = submitCommand(session, command, callback);
+          if (refusal != null) {
+            callback.accept(refusal);
+          }
+        },
+        results ->
+            session.respond(
+                createResponse(request, results.getFirst())
+                    .addAllFollowingResults(results.subList(1, results.size()))
+                    .build()));
+    return null;
+  }
+
+  private @Nullable CommandResult submitCommand(
+      ClientSession session, Command command, Consumer<CommandResult> callback) {
     CommandResult refusal = checkCommand(session, command);
     if (refusal != null) {
       return refusal;
     }
-    Partition partition = findPartition(request);
+    Partition partition = partitions.findPartition(Slots.computeSlot(command.getRunId()));
     Leadership leadership = partition == null ? null : partition.getLeadership();
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
@@ -88,26 +116,26 @@ public final class RequestHandler {
     refusal =
         addsData && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
-            : admission.admitCommand(request, dispatcher.getDelayedRunCount());
+            : admission.admitCommand(command, dispatcher.getDelayedRunCount());
     if (refusal != null) {
       recordSend(command, refusal, 0);
       return refusal;
     }
     boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
-      admission.releaseCommand(request, 0);
+      admission.releaseCommand(command, 0);
       return NodeResults.DELIVERIES_BLOCKED;
     }
     leadership.submit(
         command,
         result -> {
           long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
-          admission.releaseCommand(request, latencyNanos);
+          admission.releaseCommand(command, latencyNanos);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }
           recordSend(command, result, latencyNanos);
-          respond(session, request, result);
+          callback.accept(result);
         });
     return null;
   }
@@ -204,6 +232,10 @@ public final class RequestHandler {
   }
 
   private void respond(ClientSession session, Request request, CommandResult result) {
+    session.respond(createResponse(request, result).build());
+  }
+
+  private Response.Builder createResponse(Request request, CommandResult result) {
     Response.Builder response = Response.newBuilder().setId(request.getId()).setResult(result);
     if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER
         || result.getCode() == ResultCode.RESULT_CODE_SLOT_MOVED) {
@@ -212,6 +244,6 @@ public final class RequestHandler {
           .setLeaderNodeId(partition == null ? 0 : partition.getReplica().getLeaderNodeId())
           .setMapVersion(mapVersion.getAsLong());
     }
-    session.respond(response.build());
+    return response;
   }
 }

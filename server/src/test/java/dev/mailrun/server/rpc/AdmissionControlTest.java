@@ -3,8 +3,8 @@ package dev.mailrun.server.rpc;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Request;
 import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
@@ -13,8 +13,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionControlTest {
   private final AdmissionControl admission =
       new AdmissionControl(new LeaderHarness().partitions.getContext());
-  private final Request send =
-      Request.newBuilder().setCommand(TestCommands.createSend("run")).build();
+  private final Command send = TestCommands.createSend("run");
 
   @Test
   void delayedRunsAndCommandsShareOneLimit() {

@@ -1,23 +1,37 @@
 package dev.mailrun.transport.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import java.util.function.Consumer;
 
-/** A command or a query together with its callback. */
-sealed interface Call {
+/** What an {@link Operation} asks a leader, together with its callback. */
+interface Call {
   int computeSlot();
 
-  int getByteCount();
+  /**
+   * Creates the request of one attempt.
+   *
+   * @param isProbe whether other calls wait for the answer, to learn who leads the partition
+   */
+  Request.Builder createRequest(long nowNanos, boolean isProbe);
 
-  Request.Builder createRequest();
+  /** Returns whether a node must refuse an attempt that arrives after the call's deadline. */
+  default boolean expiresAtDeadline() {
+    return false;
+  }
+
+  /** Returns false if a leader's {@code response} calls for another attempt. */
+  default boolean isFinal(Response response, boolean inDoubt) {
+    return true;
+  }
 
   /** Passes the final response to the callback, as UNKNOWN if it leaves a doubt open. */
   void complete(Response response, boolean inDoubt);
@@ -30,33 +44,32 @@ sealed interface Call {
     }
 
     @Override
-    public int getByteCount() {
-      return command.getSerializedSize();
-    }
-
-    @Override
-    public Request.Builder createRequest() {
+    public Request.Builder createRequest(long nowNanos, boolean isProbe) {
       return Request.newBuilder().setCommand(command);
     }
 
     @Override
     public void complete(Response response, boolean inDoubt) {
-      CommandResult result = response.getResult();
-      if (inDoubt && !Idempotency.settlesEarlierAttempt(command, result.getCode())) {
-        String lastResult = result.getCode().name().replace("RESULT_CODE_", "");
-        result =
-            Results.create(
-                ResultCode.RESULT_CODE_UNKNOWN,
-                "An attempt may have been applied. The last result was %s. %s"
-                    .formatted(lastResult, result.getMessage())
-                    .strip());
-      }
-      callback.accept(result);
+      callback.accept(Idempotency.applyDoubt(command, response.getResult(), inDoubt));
     }
   }
 
-  /** A read. It changes nothing, so doubt does not affect its result. */
-  record OfQuery(Query query, Consumer<QueryResult> callback) implements Call {
+  /**
+   * A read. It changes nothing, so doubt does not affect its result. All attempts of a long poll
+   * share its wait, and one that is a probe does not wait.
+   */
+  final class OfQuery implements Call {
+    private final Query query;
+    private final Consumer<QueryResult> callback;
+    private final long waitEndNanos;
+    private boolean waitSkipped;
+
+    OfQuery(Query query, long nowNanos, Consumer<QueryResult> callback) {
+      this.query = query;
+      this.callback = callback;
+      this.waitEndNanos = nowNanos + MILLISECONDS.toNanos(query.getDescribe().getWaitMs());
+    }
+
     @Override
     public int computeSlot() {
       return switch (query.getKindCase()) {
@@ -67,13 +80,21 @@ sealed interface Call {
     }
 
     @Override
-    public int getByteCount() {
-      return query.getSerializedSize();
+    public Request.Builder createRequest(long nowNanos, boolean isProbe) {
+      Request.Builder request = Request.newBuilder().setQuery(query);
+      if (query.getDescribe().getWaitMs() > 0) {
+        long waitMillis =
+            Math.ceilDiv(Math.max(waitEndNanos - nowNanos, 0), MILLISECONDS.toNanos(1));
+        waitSkipped = isProbe && waitMillis > 0;
+        request.getQueryBuilder().getDescribeBuilder().setWaitMs(isProbe ? 0 : (int) waitMillis);
+      }
+      return request;
     }
 
     @Override
-    public Request.Builder createRequest() {
-      return Request.newBuilder().setQuery(query);
+    public boolean isFinal(Response response, boolean inDoubt) {
+      QueryResult result = response.getQueryResult();
+      return !waitSkipped || !result.hasRun() || result.getRun().getClosedAt() != 0;
     }
 
     @Override
@@ -81,10 +102,7 @@ sealed interface Call {
       callback.accept(
           response.hasQueryResult()
               ? response.getQueryResult()
-              : QueryResult.newBuilder()
-                  .setCode(response.getResult().getCode())
-                  .setMessage(response.getResult().getMessage())
-                  .build());
+              : Results.toQueryResult(response.getResult()));
     }
   }
 }

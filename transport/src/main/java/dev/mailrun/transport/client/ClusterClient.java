@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal, OVERLOADED, DISK_FULL or UNAVAILABLE (the timeout) means that no attempt of the
  * command was applied or ever will be. Where that is not certain, the result is UNKNOWN. NOT_LEADER
- * and SLOT_MOVED never reach a callback. Concurrent commands may be applied in any order.
+ * and SLOT_MOVED never reach a callback. Concurrent commands may be applied in any order, except
+ * for the sends that a {@link SendSequencer} orders.
  */
 public final class ClusterClient {
   /**
@@ -44,11 +45,23 @@ public final class ClusterClient {
    * @param accessToken empty if the cluster requires none
    * @param maxPendingCount above this many unanswered calls, new calls get OVERLOADED
    * @param maxPendingBytes the same limit for their total size
+   * @param ordersSends whether sends to one run are accepted in the order of their calls
    */
   public record Settings(
-      List<String> seedAddresses, String accessToken, int maxPendingCount, long maxPendingBytes) {
+      List<String> seedAddresses,
+      String accessToken,
+      int maxPendingCount,
+      long maxPendingBytes,
+      boolean ordersSends) {
+    /** Creates the settings of a node, which forwards the calls of independent senders. */
+    public Settings(
+        List<String> seedAddresses, String accessToken, int maxPendingCount, long maxPendingBytes) {
+      this(seedAddresses, accessToken, maxPendingCount, maxPendingBytes, false);
+    }
+
+    /** Creates the settings of an SDK client. */
     public Settings(List<String> seedAddresses, String accessToken) {
-      this(seedAddresses, accessToken, 200_000, 128L << 20);
+      this(seedAddresses, accessToken, 200_000, 128L << 20, true);
     }
 
     @Override
@@ -57,6 +70,10 @@ public final class ClusterClient {
     }
   }
 
+  private static final CommandResult CLOSED =
+      Results.create(RESULT_CODE_UNAVAILABLE, "The client is closed");
+  private static final CommandResult CANCELLED =
+      Results.create(RESULT_CODE_UNAVAILABLE, "The caller cancelled the query");
   private static final long MAX_TIMEOUT_NANOS = DAYS.toNanos(365);
   private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
@@ -76,6 +93,9 @@ public final class ClusterClient {
   private final Router router;
   private final TimerQueue timers;
   private final Set<Operation> pendingOperations = new LinkedHashSet<>();
+  private final SendSequencer sequencer;
+  private @Nullable Runnable onIdle;
+  private int pendingCount;
   private long pendingBytes;
   private int retryTokens = MAX_RETRY_TOKENS;
   private boolean closed;
@@ -87,17 +107,49 @@ public final class ClusterClient {
     this.settings = settings;
     this.router = new Router(context, random, settings, this);
     this.timers = new TimerQueue(loop);
+    this.sequencer = new SendSequencer(loop, this::startCall);
   }
 
   /** Submits a command. A send without a reference ID gets a random one. */
-  public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
-    begin(
-        new Call.OfCommand(Idempotency.addRetryIdentity(command, random), callback), timeoutNanos);
+  public void submit(Command request, long timeoutNanos, Consumer<CommandResult> callback) {
+    Command command = Idempotency.addRetryIdentity(request, random);
+    int byteCount = command.getSerializedSize();
+    boolean isOrdered = settings.ordersSends() && command.hasSend();
+    CommandResult refusal =
+        admitCall(
+            Slots.computeSlot(command.getRunId()),
+            byteCount,
+            isOrdered ? sequencer.countSends(command.getRunId()) : 0);
+    if (refusal != null) {
+      if (isOrdered && Results.isRetryable(refusal)) {
+        sequencer.recordFailure(command, refusal);
+      }
+      loop.execute(() -> callback.accept(refusal));
+      return;
+    }
+    Consumer<CommandResult> onResult = releaseOnResult(byteCount, callback);
+    if (isOrdered) {
+      sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
+    } else {
+      startCall(new Call.OfCommand(command, onResult), computeDeadline(timeoutNanos), false);
+    }
   }
 
-  /** Submits a query. {@code timeoutNanos} must exceed the wait of a long poll. */
-  public void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
-    begin(new Call.OfQuery(query, callback), timeoutNanos);
+  /**
+   * Submits a query. {@code timeoutNanos} must exceed the wait of a long poll.
+   *
+   * @return an action that ends the query as UNAVAILABLE, here and on the leader, if it is pending
+   */
+  public Runnable query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
+    int byteCount = query.getSerializedSize();
+    var call = new Call.OfQuery(query, loop.getNanoTime(), releaseOnResult(byteCount, callback));
+    CommandResult refusal = admitCall(call.computeSlot(), byteCount, 0);
+    if (refusal != null) {
+      loop.execute(() -> callback.accept(Results.toQueryResult(refusal)));
+      return () -> {};
+    }
+    Operation operation = startCall(call, computeDeadline(timeoutNanos), false);
+    return () -> fail(operation, CANCELLED);
   }
 
   /** Adopts {@code map} if it is complete and newer than the current one. */
@@ -124,32 +176,54 @@ public final class ClusterClient {
   /** Fails every pending call in this frame, and closes the connections. */
   public void close() {
     closed = true;
-    CommandResult reason = Results.create(RESULT_CODE_UNAVAILABLE, "The client is closed");
-    List.copyOf(pendingOperations).forEach(operation -> fail(operation, reason));
+    List.copyOf(pendingOperations).forEach(operation -> fail(operation, CLOSED));
     router.close();
   }
 
-  private void begin(Call call, long timeoutNanos) {
-    long deadlineNanos = loop.getNanoTime() + Math.clamp(timeoutNanos, 0, MAX_TIMEOUT_NANOS);
-    var operation = new Operation(this, call, deadlineNanos);
-    CommandResult refusal = checkAdmission(operation);
-    if (refusal != null) {
-      loop.execute(() -> call.complete(Response.newBuilder().setResult(refusal).build(), false));
-      return;
+  /**
+   * Refuses new calls and fails the pending queries. Once every pending command has its result,
+   * closes the connections and runs {@code onClosed}.
+   */
+  public void closeAfterCommands(Runnable onClosed) {
+    closed = true;
+    onIdle = onClosed;
+    for (Operation operation : List.copyOf(pendingOperations)) {
+      if (operation.call instanceof Call.OfQuery) {
+        fail(operation, CLOSED);
+      }
     }
-    pendingOperations.add(operation);
-    pendingBytes += call.getByteCount();
-    timers.setTimer(operation, deadlineNanos);
-    router.dispatch(operation);
+    closeIfIdle();
   }
 
-  private @Nullable CommandResult checkAdmission(Operation operation) {
-    int byteCount = operation.call.getByteCount();
-    if (closed) {
-      return Results.create(RESULT_CODE_UNAVAILABLE, "The client is closed");
+  private void closeIfIdle() {
+    Runnable action = onIdle;
+    if (action != null && pendingCount == 0) {
+      onIdle = null;
+      close();
+      action.run();
     }
-    if (operation.slot < 0 || operation.slot >= Slots.COUNT) {
-      return Results.create(RESULT_CODE_INVALID_ARGUMENT, "Invalid cursor slot " + operation.slot);
+  }
+
+  private long computeDeadline(long timeoutNanos) {
+    return loop.getNanoTime() + Math.clamp(timeoutNanos, 0, MAX_TIMEOUT_NANOS);
+  }
+
+  private Operation startCall(Call call, long deadlineNanos, boolean inDoubt) {
+    var operation = new Operation(this, call, deadlineNanos);
+    operation.inDoubt = inDoubt;
+    pendingOperations.add(operation);
+    timers.setTimer(operation, deadlineNanos);
+    router.dispatch(operation);
+    return operation;
+  }
+
+  /** Returns the refusal, or null after counting the call as pending. */
+  private @Nullable CommandResult admitCall(int slot, int byteCount, int precedingSendCount) {
+    if (closed) {
+      return CLOSED;
+    }
+    if (slot < 0 || slot >= Slots.COUNT) {
+      return Results.create(RESULT_CODE_INVALID_ARGUMENT, "Invalid cursor slot " + slot);
     }
     if (byteCount > Limits.MAX_COMMIT_BYTES) {
       return Results.create(
@@ -157,15 +231,27 @@ public final class ClusterClient {
           "The request has %d bytes, and the payload limit is %d bytes"
               .formatted(byteCount, Limits.MAX_PAYLOAD_BYTES));
     }
-    if (pendingOperations.size() >= settings.maxPendingCount()
-        || pendingBytes + byteCount > settings.maxPendingBytes()) {
+    int maxPartitionCount = settings.maxPendingCount() / PARTITION_SHARE_DIVISOR;
+    if (pendingCount >= settings.maxPendingCount()
+        || pendingBytes + byteCount > settings.maxPendingBytes()
+        || precedingSendCount > maxPartitionCount) {
       return Results.create(RESULT_CODE_OVERLOADED, "Too many requests are pending");
     }
-    if (router.countWaitingOperations(operation.slot)
-        > settings.maxPendingCount() / PARTITION_SHARE_DIVISOR) {
+    if (router.countWaitingOperations(slot) > maxPartitionCount) {
       return Results.create(RESULT_CODE_UNAVAILABLE, "The partition of the run has no leader");
     }
+    pendingCount++;
+    pendingBytes += byteCount;
     return null;
+  }
+
+  private <T> Consumer<T> releaseOnResult(int byteCount, Consumer<T> callback) {
+    return result -> {
+      pendingCount--;
+      pendingBytes -= byteCount;
+      callback.accept(result);
+      closeIfIdle();
+    };
   }
 
   void handleResponse(Operation operation, NodeConnection source, Response response) {
@@ -207,7 +293,12 @@ public final class ClusterClient {
       default -> {
         retryTokens = Math.min(retryTokens + 1, MAX_RETRY_TOKENS);
         router.confirmLeader(operation);
-        complete(operation, response);
+        if (operation.call.isFinal(response, operation.inDoubt)) {
+          complete(operation, response);
+        } else {
+          operation.lastFailure = response.getResult().getMessage();
+          backOff(operation);
+        }
       }
     }
   }
@@ -272,7 +363,7 @@ public final class ClusterClient {
 
   private void complete(Operation operation, Response response) {
     if (pendingOperations.remove(operation)) {
-      pendingBytes -= operation.call.getByteCount();
+
       operation.cancelTimer();
       operation.detach();
       operation.call.complete(response, operation.inDoubt);

@@ -1,7 +1,9 @@
 package dev.mailrun.transport.client;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -52,5 +54,18 @@ final class Idempotency {
       case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED -> command.hasSend();
       default -> false;
     };
+  }
+
+  /** Returns {@code result}, or UNKNOWN if it does not hold for an attempt that is in doubt. */
+  static CommandResult applyDoubt(Command command, CommandResult result, boolean inDoubt) {
+    if (!inDoubt || settlesEarlierAttempt(command, result.getCode())) {
+      return result;
+    }
+    String lastResult = result.getCode().name().replace("RESULT_CODE_", "");
+    return Results.create(
+        ResultCode.RESULT_CODE_UNKNOWN,
+        "An attempt may have been applied. The last result was %s. %s"
+            .formatted(lastResult, result.getMessage())
+            .strip());
   }
 }

@@ -1,6 +1,7 @@
 package dev.mailrun.transport.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ClientFrame;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,11 @@ public final class NodeConnection {
 
     /** If {@code sent} is false, the node has not seen the request and never will. */
     void onConnectionLost(boolean sent, CommandResult reason);
+
+    /** Returns the time on this loop's clock from which the node must refuse the request. */
+    default OptionalLong getExpiryNanos() {
+      return OptionalLong.empty();
+    }
   }
 
   public static final long DEFAULT_SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
@@ -66,7 +73,10 @@ public final class NodeConnection {
   /** A frame takes no further request once it has reached this size. */
   private static final int FRAME_BYTES = 256 << 10;
 
-  private record Exchange(Request request, ResponseHandler handler) {}
+  /** The monotonic clocks of a client and a node differ in rate by less than 1 in this. */
+  private static final int DRIFT_DIVISOR = 1_000;
+
+  private record Exchange(Request.Builder request, ResponseHandler handler) {}
 
   private final String address;
   private final Context context;
@@ -76,6 +86,8 @@ public final class NodeConnection {
   private final Map<Long, Exchange> unanswered = new LinkedHashMap<>();
   private ClientFrame.@Nullable Builder nextFrame;
   private long lastRequestId;
+  private OptionalLong nodeMillis = OptionalLong.empty();
+  private long lastFrameNanos;
   private long silenceTimeoutTicks = DEFAULT_SILENCE_TIMEOUT_NANOS / TICK_NANOS;
   private int ticksSinceReceive;
   private int ticksSinceSend;
@@ -116,7 +128,7 @@ public final class NodeConnection {
     silenceTimeoutTicks = timeoutNanos / TICK_NANOS;
   }
 
-  /** Sends a frame at least every 400 ms and watches the node, also while no request is open. */
+  /** Sends a frame at least every second and watches the node, also while no request is open. */
   public void enableHeartbeats() {
     heartbeatsEnabled = true;
     scheduleTick();
@@ -148,7 +160,7 @@ public final class NodeConnection {
       context.loop().execute(() -> handler.onConnectionLost(false, reason));
       return requestId;
     }
-    unsent.put(requestId, new Exchange(request.setId(requestId).build(), handler));
+    unsent.put(requestId, new Exchange(request.setId(requestId), handler));
     requestFlush();
     scheduleTick();
     return requestId;
@@ -156,7 +168,10 @@ public final class NodeConnection {
 
   /** Forgets a request. Returns true if that is certain to have prevented its transmission. */
   public boolean cancel(long requestId) {
-    unanswered.remove(requestId);
+    Exchange exchange = unanswered.remove(requestId);
+    if (exchange != null && exchange.request().getQuery().getDescribe().getWaitMs() > 0) {
+      editNextFrame().addCancelledRequestIds(requestId);
+    }
     return unsent.remove(requestId) != null;
   }
 
@@ -198,12 +213,25 @@ public final class NodeConnection {
     Iterator<Map.Entry<Long, Exchange>> entries = unsent.entrySet().iterator();
     while (byteCount < FRAME_BYTES && entries.hasNext()) {
       Map.Entry<Long, Exchange> entry = entries.next();
-      Request request = entry.getValue().request();
+      Request request = buildRequest(entry.getValue());
       byteCount += request.getSerializedSize();
       frame.addRequests(request);
       unanswered.put(entry.getKey(), entry.getValue());
       entries.remove();
     }
+  }
+
+  /** The node read its clock before its frame arrived, so the expiry is never late. */
+  private Request buildRequest(Exchange exchange) {
+    OptionalLong expiryNanos = exchange.handler().getExpiryNanos();
+    if (expiryNanos.isPresent() && nodeMillis.isPresent()) {
+      long intervalMillis = NANOSECONDS.toMillis(expiryNanos.getAsLong() - lastFrameNanos);
+      exchange
+          .request()
+          .setExpiresAtNodeMillis(
+              nodeMillis.getAsLong() + intervalMillis - intervalMillis / DRIFT_DIVISOR);
+    }
+    return exchange.request().build();
   }
 
   private void scheduleTick() {
@@ -236,6 +264,10 @@ public final class NodeConnection {
   private void receiveFrame(NodeFrame frame) {
     ticksSinceReceive = 0;
     pingOutstanding = false;
+    if (frame.hasNodeMillis()) {
+      nodeMillis = OptionalLong.of(frame.getNodeMillis());
+      lastFrameNanos = context.loop().getNanoTime();
+    }
     if (!ready && !frame.hasRejection()) {
       ready = true;
       requestFlush();

@@ -2,6 +2,8 @@ package dev.mailrun.transport.client;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +35,12 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
     this.deadlineNanos = deadlineNanos;
   }
 
-  void sendAttempt(int nodeId, NodeConnection target) {
+  void sendAttempt(int nodeId, NodeConnection target, long nowNanos, boolean isProbe) {
     detach();
     attemptCount++;
     lastNodeId = nodeId;
     connection = target;
-    requestId = target.send(call.createRequest(), this);
+    requestId = target.send(call.createRequest(nowNanos, isProbe), this);
   }
 
   void waitIn(Set<Operation> queue) {
@@ -60,7 +62,15 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
   }
 
   @Override
+  public OptionalLong getExpiryNanos() {
+    return call.expiresAtDeadline() ? OptionalLong.of(deadlineNanos) : OptionalLong.empty();
+  }
+
+  @Override
   public void onResponse(Response response) {
+    for (int index = 0; index < response.getFollowingResultsCount(); index++) {
+      inDoubt |= response.getFollowingResults(index).getCode() == ResultCode.RESULT_CODE_UNKNOWN;
+    }
     NodeConnection source = connection;
     connection = null;
     if (source != null) {

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class Router implements NodeConnection.Listener {
   private final ClusterClient client;
   private final ConnectionPool pool;
   private final Set<Operation> operationsWithoutMap = new LinkedHashSet<>();
+  private final Set<String> seedsOfOtherCluster = new HashSet<>();
   private final List<Consumer<RoutingTable>> mapListeners = new ArrayList<>();
 
   /** Parallel to the partition list of {@link #table}. */
@@ -141,7 +143,7 @@ final class Router implements NodeConnection.Listener {
   private boolean trySend(Route route, Operation operation) {
     NodeConnection connection = findConnection(route.targetNodeId);
     if (connection != null) {
-      operation.sendAttempt(route.targetNodeId, connection);
+      operation.sendAttempt(route.targetNodeId, connection, loop.getNanoTime(), route.suspended);
     }
     return connection != null;
   }
@@ -248,6 +250,21 @@ final class Router implements NodeConnection.Listener {
     pool.closeConnections();
   }
 
+  /**
+   * Starts again from the seeds, most of which now belong to another cluster, as after a restore.
+   * One reused address must not take the client from a cluster that is only unreachable.
+   */
+  private void forgetCluster() {
+    for (Route route : routes) {
+      List.copyOf(route.waitingOperations).forEach(waiting -> waiting.waitIn(operationsWithoutMap));
+    }
+    routes = List.of();
+    table = null;
+    seedsOfOtherCluster.clear();
+    pool.closeConnections();
+    refreshMap();
+  }
+
   private ClientHello createHello() {
     return ClientHello.newBuilder()
         .setAccessToken(settings.accessToken())
@@ -259,6 +276,13 @@ final class Router implements NodeConnection.Listener {
   public void onFrame(NodeConnection connection, NodeFrame frame) {
     if (connection.isReady()) {
       lastRejection = null;
+      seedsOfOtherCluster.remove(connection.getAddress());
+    }
+    if (frame.getOtherCluster() && settings.seedAddresses().contains(connection.getAddress())) {
+      seedsOfOtherCluster.add(connection.getAddress());
+      if (seedsOfOtherCluster.size() > settings.seedAddresses().size() / 2) {
+        forgetCluster();
+      }
     }
     if (frame.hasClusterMap()) {
       updateMap(frame.getClusterMap());

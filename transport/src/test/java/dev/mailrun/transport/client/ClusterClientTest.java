@@ -20,6 +20,9 @@ import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
@@ -362,5 +365,58 @@ class ClusterClientTest {
     cluster.advanceMillis(11_000);
     assertThat(results).containsExactly(RESULT_CODE_UNKNOWN, RESULT_CODE_UNAVAILABLE);
     assertThat(first.requests).hasSize(1);
+  }
+
+  private void submitLongPolls(int count, int waitMillis) {
+    for (int index = 0; index < count; index++) {
+      query(
+          Query.newBuilder()
+              .setRunId("run")
+              .setDescribe(DescribeRun.newBuilder().setWaitMs(waitMillis)));
+    }
+  }
+
+  private static Response.Builder answerUnlessWaiting(Request request) {
+    if (!request.hasQuery()) {
+      return FakeCluster.answer(RESULT_CODE_ACCEPTED);
+    }
+    var openRun = QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
+    openRun.getRunBuilder().setRunId("run");
+    return request.getQuery().getDescribe().getWaitMs() > 0
+        ? null
+        : Response.newBuilder().setQueryResult(openRun);
+  }
+
+  @Test
+  void longPollsDoNotDelaySendsAfterALeaderChangeAndKeepTheirEnd() {
+    connect();
+    first.responder = ClusterClientTest::answerUnlessWaiting;
+    second.responder = ClusterClientTest::answerUnlessWaiting;
+    submitLongPolls(3_000, 8_000);
+    cluster.advanceMillis(5_000);
+
+    first.kill();
+    cluster.advanceMillis(1);
+    submit(SEND);
+    cluster.advanceMillis(300);
+
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+    assertThat(second.requests)
+        .extracting(request -> request.getQuery().getDescribe().getWaitMs())
+        .filteredOn(waitMillis -> waitMillis > 0)
+        .hasSize(3_000)
+        .allMatch(waitMillis -> waitMillis <= 3_000);
+  }
+
+  @Test
+  void followsItsSeedsToARestoredCluster() {
+    connect();
+    cluster.map = cluster.map.toBuilder().setClusterId("restored").build();
+    List.of(first, second, third).forEach(FakeCluster.Node::dropConnections);
+
+    submit(SEND);
+    cluster.advanceMillis(3_000);
+
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
   }
 }

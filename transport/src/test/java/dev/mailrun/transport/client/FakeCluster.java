@@ -129,6 +129,11 @@ final class FakeCluster implements Network {
       var reply = NodeFrame.newBuilder();
       if (node.rejection != null) {
         reply.setRejection(node.rejection);
+      } else if (!List.of("", map.getClusterId()).contains(frame.getHello().getClusterId())) {
+        reply
+            .setOtherCluster(true)
+            .getRejectionBuilder()
+            .setCode(ResultCode.RESULT_CODE_UNAVAILABLE);
       } else if (frame.hasKnownMapVersion() && frame.getKnownMapVersion() < map.getVersion()) {
         reply.setClusterMap(map);
       }

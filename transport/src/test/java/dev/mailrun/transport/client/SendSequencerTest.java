@@ -1,0 +1,147 @@
+package dev.mailrun.transport.client;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DISK_FULL;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SendSequencerTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeCluster.Node leader = cluster.getNode(1);
+  private final List<ResultCode> results = new ArrayList<>();
+  private final List<Integer> acceptedIndexes = new ArrayList<>();
+  private final ClusterClient client =
+      new ClusterClient(
+          new NodeConnection.Context(
+              cluster.loop, cluster, FrameBatcher.createAdaptive(cluster.loop)),
+          new SplittableRandom(1),
+          new ClusterClient.Settings(List.of("node:1"), ""));
+  private IntFunction<ResultCode> resultByIndex = index -> RESULT_CODE_ACCEPTED;
+
+  @BeforeEach
+  void installResponder() {
+    leader.responder = this::answerGroup;
+  }
+
+  private Response.Builder answerGroup(Request request) {
+    ResultCode code = applySend(request.getCommand().getSend());
+    Response.Builder response = FakeCluster.answer(code);
+    for (SendEvent send : request.getFollowingSendsList()) {
+      if (code == RESULT_CODE_ACCEPTED || code == RESULT_CODE_EVENT_CLOSED) {
+        code = applySend(send);
+        response.addFollowingResults(CommandResult.newBuilder().setCode(code));
+      }
+    }
+    return response;
+  }
+
+  private ResultCode applySend(SendEvent send) {
+    int index = Integer.parseInt(send.getReferenceId());
+    ResultCode code = resultByIndex.apply(index);
+    if (code == RESULT_CODE_ACCEPTED) {
+      acceptedIndexes.add(index);
+    }
+    return code;
+  }
+
+  private void submitSends(String runId, int firstIndex, int endIndex) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      var send = SendEvent.newBuilder().setName("a").setReferenceId(Integer.toString(index));
+      Command command = Command.newBuilder().setRunId(runId).setSend(send).build();
+      client.submit(command, SECONDS.toNanos(10), result -> results.add(result.getCode()));
+    }
+  }
+
+  @Test
+  void keepsTheOrderThroughRefusalsAndSharesRoundTrips() {
+    var random = new SplittableRandom(2);
+    resultByIndex =
+        index -> random.nextInt(50) == 0 ? RESULT_CODE_OVERLOADED : RESULT_CODE_ACCEPTED;
+
+    submitSends("run", 0, 2_000);
+    cluster.advanceMillis(5_000);
+
+    assertThat(acceptedIndexes).isEqualTo(IntStream.range(0, 2_000).boxed().toList());
+    assertThat(leader.requests).hasSizeLessThan(100);
+  }
+
+  @Test
+  void finalRefusalDoesNotAffectTheSendsBehindIt() {
+    resultByIndex = index -> index % 2 == 0 ? RESULT_CODE_EVENT_CLOSED : RESULT_CODE_ACCEPTED;
+
+    submitSends("run", 0, 4);
+    cluster.advanceMillis(1_000);
+
+    assertThat(acceptedIndexes).containsExactly(1, 3);
+  }
+
+  @Test
+  void retryableRefusalFailsTheSendsBehindItUntilItIsRepeated() {
+    resultByIndex = index -> index == 0 ? RESULT_CODE_DISK_FULL : RESULT_CODE_ACCEPTED;
+    submitSends("run", 0, 2);
+    cluster.advanceMillis(10);
+    submitSends("run", 2, 3);
+    cluster.advanceMillis(10);
+    assertThat(results).hasSize(3).containsOnly(RESULT_CODE_DISK_FULL);
+
+    resultByIndex = index -> RESULT_CODE_ACCEPTED;
+    submitSends("other", 9, 10);
+    submitSends("run", 0, 3);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(9, 0, 1, 2);
+  }
+
+  @Test
+  void sendsThatWereNeverTransmittedAreRefusedBehindAnUnknownOne() {
+    leader.responder = request -> null;
+
+    submitSends("run", 0, 3);
+    cluster.advanceMillis(11_000);
+
+    assertThat(results)
+        .containsExactly(RESULT_CODE_UNKNOWN, RESULT_CODE_UNAVAILABLE, RESULT_CODE_UNAVAILABLE);
+    assertThat(leader.requests).hasSize(1);
+  }
+
+  @Test
+  void nodeThatIgnoresFollowingSendsGetsEachSeparately() {
+    leader.responder = request -> FakeCluster.answer(applySend(request.getCommand().getSend()));
+
+    submitSends("run", 0, 4);
+    cluster.advanceMillis(1_000);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void closingWaitsForEveryPendingSend() {
+    var resultCountAtClose = new AtomicInteger();
+    submitSends("run", 0, 1_000);
+
+    client.closeAfterCommands(() -> resultCountAtClose.set(results.size()));
+    cluster.advanceMillis(1_000);
+
+    assertThat(resultCountAtClose).hasValue(1_000);
+    assertThat(results).containsOnly(RESULT_CODE_ACCEPTED);
+  }
+}
