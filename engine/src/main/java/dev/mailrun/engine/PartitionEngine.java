@@ -209,6 +209,17 @@ public final class PartitionEngine {
     return restore.isInProgress() ? null : CommandItems.createPrefetch(handle, command, context);
   }
 
+  /** Returns a prefetch for {@link #getNextDelivery}, or null if that needs no store read. */
+  public @Nullable ItemPrefetch createDeliveryPrefetch(RunHandle handle) {
+    LogContext current = context;
+    return handle.createPrefetch(copy -> Outbox.getNextDelivery(copy, current));
+  }
+
+  /** Returns the number of runs in memory that are in use or not yet stored. */
+  public int getPinnedRunCount() {
+    return cache.getPinnedCount();
+  }
+
   /** Returns the first message in the run's outbox, or null if it is empty. */
   public @Nullable Delivery getNextDelivery(RunHandle handle) {
     Run run = handle.getRun();

@@ -33,6 +33,7 @@ final class RunCache {
   private @Nullable List<RunHandle> inFlightHandles;
   private long dirtyBytes;
   private long idleBytes;
+  private int idleCount;
   private @Nullable RunHandle oldestIdle;
   private @Nullable RunHandle newestIdle;
 
@@ -115,6 +116,10 @@ final class RunCache {
     dirtyBytes += DECODED_OVERHEAD_BYTES + handle.getEncodedSize();
   }
 
+  int getPinnedCount() {
+    return handles.size() - idleCount;
+  }
+
   long getDirtyBytes() {
     return dirtyBytes + writeBuffer.getDirtyBytes();
   }
@@ -164,6 +169,7 @@ final class RunCache {
     }
     newestIdle = handle;
     idleBytes += estimateIdleBytes(handle);
+    idleCount++;
   }
 
   private void unlinkIdle(RunHandle handle) {
@@ -180,6 +186,7 @@ final class RunCache {
     handle.older = null;
     handle.newer = null;
     idleBytes -= estimateIdleBytes(handle);
+    idleCount--;
   }
 
   private static long estimateIdleBytes(RunHandle handle) {

@@ -7,12 +7,17 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Gauges that count index entries of the led partitions, off the loop and up to a limit. */
+/**
+ * Gauges that count index entries of the led partitions, off the loop. A scan must stay short, so
+ * beyond a partition's share of {@link #MAX_SCANNED_KEYS}, its count is extrapolated from the slots
+ * scanned so far. Run IDs are hashed to slots, which makes those a random sample.
+ */
 public final class IndexGauges {
   private static final long REFRESH_PERIOD_NANOS = SECONDS.toNanos(10);
-  private static final int MAX_COUNT = 100_000;
+  private static final int MAX_SCANNED_KEYS = 100_000;
 
   private record Counts(long runnable, long parked, long deadLetters) {}
 
@@ -52,16 +57,28 @@ public final class IndexGauges {
             });
   }
 
-  private static long countEntries(KeyValueReader store, Table table, List<SlotRange> ranges) {
+  static long countEntries(KeyValueReader store, Table table, List<SlotRange> ranges) {
+    return ranges.stream()
+        .mapToLong(
+            range ->
+                countEntries(store, table, range, Math.ceilDiv(MAX_SCANNED_KEYS, ranges.size())))
+        .sum();
+  }
+
+  private static long countEntries(
+      KeyValueReader store, Table table, SlotRange range, int maxKeyCount) {
     long count = 0;
-    for (SlotRange range : ranges) {
-      try (KeyValueReader.Cursor cursor =
-          store.openCursor(table, Slots.encodeKeyPrefix(range.endSlot()))) {
-        boolean found = cursor.seek(Slots.encodeKeyPrefix(range.firstSlot()));
-        for (; found && count < MAX_COUNT; found = cursor.next()) {
-          count +=
-              table == Table.DEAD_LETTERS ? DeadLetterIndex.countDeadLetters(store, cursor) : 1;
+    int lastSlot = -1;
+    try (KeyValueReader.Cursor cursor =
+        store.openCursor(table, Slots.encodeKeyPrefix(range.endSlot()))) {
+      boolean found = cursor.seek(Slots.encodeKeyPrefix(range.firstSlot()));
+      for (int keyCount = 0; found; found = cursor.next(), keyCount++) {
+        int slot = ByteBuffer.wrap(cursor.getKey()).getShort();
+        if (keyCount >= maxKeyCount && slot != lastSlot) {
+          return count * range.size() / (slot - range.firstSlot());
         }
+        lastSlot = slot;
+        count += table == Table.DEAD_LETTERS ? DeadLetterIndex.countDeadLetters(store, cursor) : 1;
       }
     }
     return count;

@@ -66,6 +66,10 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     return commandCount;
   }
 
+  int getPinnedRunCount() {
+    return engine.getPinnedRunCount();
+  }
+
   void setCacheBytes(long cacheBytes) {
     this.cacheBytes = cacheBytes;
     engine.setCacheBytes(cacheBytes);

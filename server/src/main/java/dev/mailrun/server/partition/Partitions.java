@@ -47,6 +47,12 @@ public final class Partitions implements StateMachine.Factory {
             "mailrun.read.reserved.bytes",
             "Heap reserved for store reads",
             context.readBudget()::getReservedBytes);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.runs.pinned",
+            "Runs in memory that are in use or not yet stored",
+            () -> partitions.stream().mapToInt(Partition::getPinnedRunCount).sum());
     this.cacheBytes = cacheBytes;
   }
 

@@ -136,8 +136,14 @@ public final class ReadBudget {
 
     /** Returns the bytes to the share, on the loop. */
     public void releaseBytes() {
-      share.reservedBytes.addAndGet(-sizeBytes);
-      sizeBytes = 0;
+      shrinkTo(0);
+    }
+
+    /** Returns the bytes beyond {@code keptBytes} to the share, on the loop. */
+    void shrinkTo(long keptBytes) {
+      long releasedBytes = Math.max(0, sizeBytes - keptBytes);
+      share.reservedBytes.addAndGet(-releasedBytes);
+      sizeBytes -= releasedBytes;
       share.scheduleGrants();
     }
   }
