@@ -48,7 +48,10 @@ class RunSemanticsTest {
     @Test
     void startIsIdempotentOnTheRunId() throws Exception {
       assertThat(first.startRun("start", IDLE, "1").summary()).isEqualTo("201 started");
-      assertThat(second.startRun("start", IDLE, "2").summary()).isEqualTo("200 already_exists");
+      assertThat(second.startRun("start", IDLE, "1").text()).contains("\"conflict\":false");
+      Reply conflicting = second.startRun("start", IDLE, "2");
+      assertThat(conflicting.summary()).isEqualTo("200 already_exists");
+      assertThat(conflicting.json().path("conflict").asBoolean()).isTrue();
       assertThat(second.describeRun("start").path("input").asInt()).isEqualTo(1);
     }
 
@@ -314,17 +317,24 @@ class RunSemanticsTest {
           .isEqualTo("202 accepted");
       assertThat(first.get("/v1/runs/receiver/events/1/payload").text()).isEqualTo("two");
       assertThat(listDeadLetters("terminated")).isEmpty();
+
+      assertThat(
+              second.post(resend, "{\"runId\": \"other\", \"startWorkflow\": \"idle\"}").summary())
+          .isEqualTo("409 dead_letter_resolved");
+      assertThat(
+              first.get("/v1/runs/terminated/events").json().at("/events/1/resentToRunId").asText())
+          .isEqualTo("receiver");
     }
 
     @Test
-    void aResendThatConflictsKeepsTheDeadLetter() throws Exception {
+    void aResendIsNoDuplicateOfAnotherEventWithItsReferenceId() throws Exception {
       first.post("/v1/runs/source/events/a?startWorkflow=idle&referenceId=r", "one");
-      first.post("/v1/runs/target/events/a?startWorkflow=idle&referenceId=r", "other");
+      first.post("/v1/runs/target/events/a?startWorkflow=idle&referenceId=r", "one");
       first.post("/v1/runs/source/terminate", "");
       assertThat(
               first.post("/v1/dead-letters/source/1/resend", "{\"runId\": \"target\"}").summary())
-          .isEqualTo("409 reference_conflict");
-      assertThat(listDeadLetters("source")).containsExactly("r");
+          .isEqualTo("202 accepted");
+      assertThat(first.describeRun("target").path("eventCount").asInt()).isEqualTo(2);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DEAD_LETTER_RESOLVED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
 import dev.mailrun.engine.format.PendingResend;
@@ -30,6 +31,8 @@ import dev.mailrun.protocol.SendEvent;
  */
 final class Resends {
   private static final int MAX_PENDING_COUNT = 64;
+  private static final CommandResult PENDING =
+      Results.create(RESULT_CODE_OK, "The re-send is pending");
 
   private Resends() {}
 
@@ -58,7 +61,7 @@ final class Resends {
       return createAlreadyResent(run, letter);
     }
     return isPending(letter)
-        ? RunResults.OK
+        ? PENDING
         : last.getAnswer().toBuilder().setCode(RESULT_CODE_DUPLICATE).build();
   }
 
@@ -143,6 +146,6 @@ final class Resends {
         PendingResend.newBuilder()
             .setRequest(request)
             .setCommittedAt(context.latest() + context.possibleLagMillis()));
-    return RunResults.OK;
+    return PENDING;
   }
 }

@@ -142,6 +142,16 @@ public final class MailrunClient implements AutoCloseable {
             .setAcknowledgeDeadLetter(AcknowledgeDeadLetter.newBuilder().setSequence(sequence)));
   }
 
+  /**
+   * Moves a dead letter to a run, and returns that run's answer. The event reaches at most one run,
+   * under a reference ID that derives from its source. If it is refused, it stays a dead letter.
+   *
+   * @throws OutcomeUnknownException if the re-send may still be pending; repeat the call
+   */
+  public SendResult resendDeadLetter(String runId, long sequence, ResendOptions options) {
+    return executeSend(createCommand(runId).setResendDeadLetter(options.toProto(sequence)).build());
+  }
+
   /** Returns the state of a run, or nothing if there is no such run. */
   public Optional<RunInfo> describe(String runId) {
     return reader.describe(runId);

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code mailrun dead-letters}. */
 @Command(
-    description = "List, acknowledge or re-send events that no handler acted on.",
+    description = "List, acknowledge or re-send events that no handler finished acting on.",
     subcommands = {
       DeadLettersCommand.ListLetters.class,
       DeadLettersCommand.Acknowledge.class,
@@ -37,8 +37,17 @@ public final class DeadLettersCommand {
           .addField("NAME", "name")
           .addTime("ACCEPTED", "acceptedAt")
           .addField("REFERENCE ID", "referenceId")
+          .addField("CAUSE", "cause")
+          .add("COMPLETED STEPS", ListLetters::formatCompletedSteps)
           .printRows(output, answer.path("deadLetters"));
       PageReader.printContinuation(answer, output);
+    }
+
+    private static String formatCompletedSteps(JsonNode letter) {
+      JsonNode names = letter.path("completedSteps");
+      long omittedCount = letter.path("completedStepCount").asLong() - names.size();
+      return Columns.formatValue(names)
+          + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
     }
   }
 
@@ -68,7 +77,7 @@ public final class DeadLettersCommand {
     }
   }
 
-  @Command(name = "resend", description = "Send a dead letter to another run and acknowledge it.")
+  @Command(name = "resend", description = "Move a dead letter to a run.")
   static final class Resend extends LetterCommand {
     @Option(names = "--to", required = true, paramLabel = "RUN_ID", description = "The receiver.")
     private String targetRunId = "";
@@ -76,7 +85,10 @@ public final class DeadLettersCommand {
     @Option(names = "--name", paramLabel = "EVENT", description = "Default: the original name.")
     private @Nullable String name;
 
-    @Option(names = "--reference-id", paramLabel = "ID", description = "Default: the original ID.")
+    @Option(
+        names = "--reference-id",
+        paramLabel = "ID",
+        description = "The end of the new reference ID. Default: the original ID.")
     private @Nullable String referenceId;
 
     @Option(
@@ -85,6 +97,11 @@ public final class DeadLettersCommand {
         description = "Start the receiver with this workflow if it does not exist.")
     private @Nullable String startWorkflow;
 
+    @Option(
+        names = "--force",
+        description = "Re-send an event that a handler received. Its effects may repeat.")
+    private boolean force;
+
     @Override
     JsonNode execute(ApiClient client) throws IOException, InterruptedException {
       JsonNode body =
@@ -92,7 +109,8 @@ public final class DeadLettersCommand {
               .put("runId", targetRunId)
               .put("name", name)
               .put("referenceId", referenceId)
-              .put("startWorkflow", startWorkflow);
+              .put("startWorkflow", startWorkflow)
+              .put("force", force);
       return client.call(createRequest("resend").withJson(body));
     }
 

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import java.util.function.Consumer;
@@ -46,6 +47,13 @@ interface Call {
     @Override
     public Request.Builder createRequest(long nowNanos, boolean isProbe) {
       return Request.newBuilder().setCommand(command);
+    }
+
+    /** OK means that a re-send is in the outbox. A later attempt gets the answer of its target. */
+    @Override
+    public boolean isFinal(Response response, boolean inDoubt) {
+      return !command.hasResendDeadLetter()
+          || response.getResult().getCode() != ResultCode.RESULT_CODE_OK;
     }
 
     @Override

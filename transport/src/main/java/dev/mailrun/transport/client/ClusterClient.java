@@ -296,6 +296,7 @@ public final class ClusterClient {
         if (operation.call.isFinal(response, operation.inDoubt)) {
           complete(operation, response);
         } else {
+          operation.inDoubt |= response.getResult().getCode() == ResultCode.RESULT_CODE_OK;
           operation.lastFailure = response.getResult().getMessage();
           backOff(operation);
         }
