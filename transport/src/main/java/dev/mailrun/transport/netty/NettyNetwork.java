@@ -60,6 +60,7 @@ public final class NettyNetwork implements Network {
   private final @Nullable SslContext clientContext;
   private final @Nullable SslContext serverContext;
   private final HandshakeLimiter handshakeLimiter;
+  private final HostResolver hostResolver;
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
   private final Executor resolver = createResolver();
@@ -70,6 +71,7 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.clientContext = clientContext;
     this.serverContext = serverContext;
+    this.hostResolver = HostResolver.createDefault(loop);
     this.handshakeLimiter = new HandshakeLimiter(loop);
   }
 
@@ -105,7 +107,7 @@ public final class NettyNetwork implements Network {
 
   private void resolveAndOpenChannel(NettyConnection connection, InetSocketAddress target) {
     try {
-      InetAddress resolved = InetAddress.getByName(target.getHostString());
+      InetAddress resolved = hostResolver.resolve(target.getHostString());
       loop.execute(() -> openChannel(connection, target, resolved));
     } catch (UnknownHostException e) {
       loop.execute(() -> connection.closeWithCause(e));
