@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.RunStatus;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -146,6 +148,33 @@ public final class RunHandle {
 
   InlineLimits getInlineLimits() {
     return cache.getInlineLimits();
+  }
+
+  /** Returns whether the last task of the run failed. */
+  public boolean hasTaskFailure() {
+    Run decoded = getRun();
+    return decoded != null && decoded.record.getTaskFailureCount() > 0;
+  }
+
+  /** Returns the least {@code WorkerHello.protocol_version} that can execute the run. */
+  public int getMinWorkerProtocolVersion() {
+    Run decoded = getRun();
+    return decoded == null ? 0 : decoded.record.getMinWorkerProtocolVersion();
+  }
+
+  /** Returns whether the run has handler work, and the history that {@code task} describes. */
+  public boolean matchesTask(ReclaimTask task) {
+    Run decoded = getRun();
+    return decoded != null && RepeatedCommits.matchesTask(decoded, task);
+  }
+
+  /** Returns a failure without a cause, for a task at the current position of an existing run. */
+  public FailTask.Builder createTaskFailure() {
+    Run decoded = requireNonNull(getRun());
+    return FailTask.newBuilder()
+        .setInstanceId(decoded.record.getInstanceId())
+        .setGeneration(decoded.record.getGeneration())
+        .setPosition(decoded.history.getLength());
   }
 
   IndexEntries getIndexEntries() {

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private NodeFrame.@Nullable Builder output;
   private int outputBytes;
   private long lastFrameNanos;
+  private OptionalLong lastSentNanos = OptionalLong.empty();
   private boolean closed;
 
   ClientSession(ClientService service, Dispatcher dispatcher) {
@@ -97,6 +99,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       if (map != null && map.getVersion() > frame.getKnownMapVersion()) {
         getOutput().setClusterMap(map);
       }
+    }
+    if (frame.hasSentNanos()) {
+      lastSentNanos = OptionalLong.of(frame.getSentNanos());
     }
     if (frame.getPing()) {
       getOutput();
@@ -262,6 +267,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (frame != null && !closed && connection != null) {
       if (worker != null) {
         frame.setWorkerCount(worker.getSmallestPoolSize());
+        lastSentNanos.ifPresent(frame::setAcknowledgedNanos);
       }
       connection.send(frame.setNodeMillis(service.getNanoTime() / 1_000_000).build());
       if (!connection.isWritable()) {

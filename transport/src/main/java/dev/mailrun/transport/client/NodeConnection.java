@@ -199,6 +199,9 @@ public final class NodeConnection {
       }
       requestCount += frame.getRequestsCount();
       ticksSinceSend = 0;
+      if (heartbeatsEnabled) {
+        frame.setSentNanos(context.loop().getNanoTime());
+      }
       connection.send(frame.build());
     }
     return requestCount;
