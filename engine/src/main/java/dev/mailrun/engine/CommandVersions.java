@@ -1,9 +1,9 @@
 package dev.mailrun.engine;
 
-import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
-
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.SendEvent;
 
 /**
@@ -18,7 +18,7 @@ public final class CommandVersions {
       case START -> command.getStart().getInstanceId() == 0 ? 1 : 2;
       case SEND -> getRequiredVersion(command.getSend());
       case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER -> 1;
-      case COMMIT -> hasDecodeFailure(command.getCommit()) ? 2 : 1;
+      case COMMIT -> usesVersion2(command.getCommit()) ? 2 : 1;
       case FAIL_TASK -> 1;
       case EXPIRE, PURGE, COMPLETE_DELIVERY, RESTORE -> 1;
       default -> 2;
@@ -29,12 +29,18 @@ public final class CommandVersions {
     return send.hasTargetGeneration() || send.getStart().getInstanceId() != 0 ? 2 : 1;
   }
 
-  private static boolean hasDecodeFailure(CommitTask commit) {
+  static boolean usesVersion2(CommitTask commit) {
     for (int index = 0; index < commit.getEntriesCount(); index++) {
-      if (commit.getEntries(index).getMarker().getKind() == MARKER_KIND_DECODE_FAILURE) {
+      if (usesVersion2(commit.getEntries(index))) {
         return true;
       }
     }
-    return false;
+    return commit.getKeySchemeValue() != 0;
+  }
+
+  private static boolean usesVersion2(HistoryEntry entry) {
+    return entry.getMarker().getKindValue() > MarkerKind.MARKER_KIND_VERSION_VALUE
+        || entry.getMarker().getRetired()
+        || entry.getWait().getShielded();
   }
 }

@@ -13,6 +13,7 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartRun;
@@ -69,7 +70,9 @@ final class Lifecycle {
           .clearAwaitingForwards();
       setFailure(
           run, Failure.newBuilder().setType("Cancelled").setMessage(cancel.getReason()).build());
-      cancelOpenWait(run, now);
+      if (!run.record.getOpenWait().getShielded()) {
+        cancelOpenWait(run, now);
+      }
     }
     return RunResults.createSuccess(run);
   }
@@ -107,7 +110,13 @@ final class Lifecycle {
 
   /** Starts the next generation with an empty history and the same mailbox. */
   static void continueAsNew(Run run, Payload input, LogContext context) {
+    if (Cancellations.interceptContinueAsNew(run, context)) {
+      return;
+    }
     long now = context.now();
+    if (run.record.getKeyScheme() == KeyScheme.KEY_SCHEME_POSITION) {
+      run.record.setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+    }
     if (context.isVersionAtLeast(2)) {
       LastReads.recordContinueAsNew(run);
       Children.recordContinueAsNew(run);

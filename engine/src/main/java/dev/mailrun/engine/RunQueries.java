@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
@@ -53,6 +54,8 @@ final class RunQueries {
             .setGeneration(record.getGeneration())
             .setStartedAt(record.getStartedAt())
             .setClosedAt(record.getClosedAt())
+            .setCancelRequested(record.getCancellation() != CANCELLATION_NONE)
+            .setKeySchemeValue(record.getKeySchemeValue())
             .setTerminated(record.getTerminated())
             .setHistoryLength(run.history.getLength())
             .setEventCount(run.mailbox.getEventCount())

@@ -4,12 +4,14 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
+import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
@@ -46,6 +48,8 @@ final class Tasks {
             .setGeneration(record.getGeneration())
             .setStartedAt(record.getStartedAt())
             .setHistoryLength(run.history.getLength())
+            .setKeySchemeValue(record.getKeySchemeValue())
+            .setCancelRequested(record.getCancellation() != Cancellation.CANCELLATION_NONE)
             .setFirstPosition(firstPosition)
             .addAllHistory(run.history.readPage(firstPosition, MAX_TASK_ENTRIES, true));
     if (record.hasInput()) {
@@ -65,6 +69,19 @@ final class Tasks {
     return RunResults.createSuccess(run);
   }
 
+  static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
+    if (context.isVersionAtLeast(2) && run.hasHandlerWork()) {
+      run.record.setRunnableSince(getRunnableSince(run));
+    }
+    Parking.recordFailure(run, cause, parkAtOnce, context.now());
+  }
+
+  /** Returns a log time that is not after any dispatch since the run last suspended. */
+  static long getRunnableSince(Run run) {
+    long runnableSince = run.record.getRunnableSince();
+    return runnableSince == 0 ? run.record.getDispatchAt() : runnableSince;
+  }
+
   static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
     if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
       return TASK_LOST;
@@ -81,12 +98,19 @@ final class Tasks {
       lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
     }
     endGeneration(run, commit, context);
-    boolean overQuota = parkIfOverQuota(run, context);
+    if (!run.hasHandlerWork() || run.record.getGeneration() != commit.getGeneration()) {
+      run.record.clearRunnableSince();
+    }
+    HistoryEntry resolved =
+        lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;
+    boolean parked =
+        parkIfOverQuota(run, context)
+            || (resolved != null && Cancellations.parkIfIgnored(run, resolved.getWait(), context));
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
-            .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !overQuota);
-    if (lastEntryResolved) {
-      result.setResolvedEntry(run.history.getEntry(run.history.getLength() - 1, true));
+            .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !parked);
+    if (resolved != null) {
+      result.setResolvedEntry(resolved);
     }
     return result.build();
   }
@@ -100,6 +124,12 @@ final class Tasks {
 
   private static void updateAttributes(Run run, CommitTask commit) {
     RunRecord.Builder record = run.record;
+    if (record.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED) {
+      record.setKeySchemeValue(commit.getKeySchemeValue());
+    }
+    if (record.getMinWorkerProtocolVersion() < 2 && CommandVersions.usesVersion2(commit)) {
+      record.setMinWorkerProtocolVersion(2);
+    }
     if (commit.hasStatusValue()) {
       record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));
     }
@@ -157,7 +187,7 @@ final class Tasks {
             + quotaBytes
             + "; continue as new or raise the quota";
     Failure cause = Failure.newBuilder().setType("QuotaExceeded").setMessage(message).build();
-    Parking.recordFailure(run, cause, true, context.now());
+    recordFailure(run, cause, true, context);
     return true;
   }
 }

@@ -41,6 +41,7 @@ final class Waits {
         sequences.isEmpty()
             ? resolveWithoutEvents(run, wait, context.now())
             : WAIT_RESOLUTION_EVENTS;
+    Cancellations.countRepetition(run, resolution, context);
     if (resolution == WAIT_RESOLUTION_OPEN) {
       run.record.setOpenWait(wait);
       return false;
@@ -135,7 +136,7 @@ final class Waits {
   private static WaitResolution resolveWithoutEvents(Run run, WaitEntry.Builder wait, long now) {
     Cancellation cancellation = run.record.getCancellation();
     // Once delivered, a cancellation spares sleeps and child outcomes, which compensation needs.
-    if (cancellation == CANCELLATION_REQUESTED
+    if ((cancellation == CANCELLATION_REQUESTED && !wait.getShielded())
         || (cancellation == CANCELLATION_DELIVERED && hasOnlyClosedNames(run, wait))) {
       return WAIT_RESOLUTION_CANCELLED;
     }

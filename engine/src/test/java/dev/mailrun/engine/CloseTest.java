@@ -187,12 +187,10 @@ class CloseTest extends EngineTestBase {
   }
 
   @Test
-  void nextGenerationReceivesTheCancellationAgain() {
+  void continueAsNewAfterTheDeliveryClosesTheRun() {
     run.openWait(createWait("a"));
     run.cancel();
-    run.continueAsNew();
-    run.openWait(createWait().setTimeoutMs(10));
 
-    assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_CANCELLED);
+    assertThat(run.continueAsNew().getRunStatus()).isEqualTo(RUN_STATUS_CANCELLED);
   }
 }

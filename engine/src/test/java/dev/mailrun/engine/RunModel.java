@@ -113,8 +113,11 @@ final class RunModel {
   }
 
   void continueAsNew() {
+    if (cancellationDelivered) {
+      complete();
+      return;
+    }
     outcomes.clear();
-    cancellationDelivered = false;
   }
 
   private void cancelOpenWait() {

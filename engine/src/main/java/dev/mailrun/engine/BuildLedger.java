@@ -1,0 +1,118 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.EarlierBuilds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The builds that have received tasks of one partition, and when each last lost one. */
+public final class BuildLedger {
+  static final int MAX_INACTIVE_BUILDS = 64;
+
+  private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
+  private long unknownUntil;
+  private long updateCount;
+
+  /**
+   * Creates a ledger.
+   *
+   * @param unknownUntil a run that was runnable at this log time may have lost a task on any build
+   */
+  public BuildLedger(List<BuildRecord> records, long unknownUntil) {
+    records.forEach(record -> getRecords(record.getWorkflow()).add(record));
+    this.unknownUntil = unknownUntil;
+  }
+
+  public List<BuildRecord> listRecords() {
+    return recordsByWorkflow.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the record of the same build as {@code build}, or else {@code build}. */
+  public BuildRecord getRecord(BuildRecord build) {
+    return recordsByWorkflow.getOrDefault(build.getWorkflow(), List.of()).stream()
+        .filter(other -> isSameBuild(other, build))
+        .findFirst()
+        .orElse(build);
+  }
+
+  public long getUnknownUntil() {
+    return unknownUntil;
+  }
+
+  public void markUnknownUntil(long logTime) {
+    unknownUntil = Math.max(unknownUntil, logTime);
+  }
+
+  /** Returns the number of calls of {@link #update} on this object. */
+  public long getUpdateCount() {
+    return updateCount;
+  }
+
+  /** Replaces the record of a build. Beyond the limit, the oldest loss becomes one of any build. */
+  public void update(BuildRecord record) {
+    updateCount++;
+    remove(record);
+    if (record.getActive() || record.getTaskLostAt() > unknownUntil) {
+      getRecords(record.getWorkflow()).add(record);
+    }
+    if (!record.getActive()) {
+      listRecords().stream()
+          .filter(other -> !other.getActive())
+          .sorted(Comparator.comparingLong(BuildRecord::getTaskLostAt).reversed())
+          .skip(MAX_INACTIVE_BUILDS)
+          .forEach(
+              oldest -> {
+                markUnknownUntil(oldest.getTaskLostAt());
+                remove(oldest);
+              });
+    }
+  }
+
+  /**
+   * Describes the builds other than {@code current} that may have lost a task of a run that has
+   * been runnable since {@code runnableSince}, or returns null if there is none.
+   */
+  public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, long runnableSince) {
+    if (runnableSince <= unknownUntil) {
+      return EarlierBuilds.newBuilder().setPositionKeys(true).build();
+    }
+    List<String> changeIds = null;
+    boolean positionKeys = false;
+    for (BuildRecord other : recordsByWorkflow.getOrDefault(current.getWorkflow(), List.of())) {
+      if (other.getTaskLostAt() >= runnableSince && !isSameBuild(other, current)) {
+        changeIds =
+            changeIds == null
+                ? other.getChangeIdsList()
+                : changeIds.stream().filter(other.getChangeIdsList()::contains).toList();
+        positionKeys |= other.getProtocolVersion() < 2;
+      }
+    }
+    return changeIds == null
+        ? null
+        : EarlierBuilds.newBuilder()
+            .addAllChangeIds(changeIds)
+            .setPositionKeys(positionKeys)
+            .build();
+  }
+
+  private List<BuildRecord> getRecords(String workflow) {
+    return recordsByWorkflow.computeIfAbsent(workflow, unused -> new ArrayList<>());
+  }
+
+  private void remove(BuildRecord build) {
+    List<BuildRecord> records = getRecords(build.getWorkflow());
+    records.removeIf(other -> isSameBuild(other, build));
+    if (records.isEmpty()) {
+      recordsByWorkflow.remove(build.getWorkflow());
+    }
+  }
+
+  private static boolean isSameBuild(BuildRecord first, BuildRecord second) {
+    return first.getBuildId().equals(second.getBuildId())
+        && first.getProtocolVersion() == second.getProtocolVersion();
+  }
+}
