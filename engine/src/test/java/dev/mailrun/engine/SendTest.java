@@ -151,4 +151,13 @@ class SendTest extends EngineTestBase {
     assertThat(run.send("a", "r3").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
     assertThat(run.send("a", "r4").getCode()).isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
   }
+
+  @Test
+  void quotaRefusesASendBehindOneThatDoesNotFit() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1_000));
+
+    assertThat(run.send(createSend("a", "r1").setPrecedingBytes(2_000)).getCode())
+        .isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
+    assertThat(run.send(createSend("a", "r1").setPrecedingBytes(200)).getSequence()).isEqualTo(1);
+  }
 }

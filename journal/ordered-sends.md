@@ -1,0 +1,57 @@
+# Order of pipelined sends
+
+## Problem
+
+A consumer that forwards a topic with `sendAsync` expects a run to get its events in the order of the
+calls. The client retried each send by itself, with a random backoff, so a leader change shuffled
+them. A healthy cluster never did, so users' tests passed.
+
+My first reproduction killed a node under 24 runs of 400 pipelined sends, and 7311692 reordered
+nothing: a lost connection fails its requests in order, and they wait for the next leader in order.
+A graceful stop reordered 7 of the 24 runs, because redirected sends overtake those that back off.
+The test therefore stops the node with SIGTERM.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| One send in flight per run | One send per round trip is 100 to 700 a second; a run must take 5,000 |
+| Each send names its predecessor's reference ID, and the engine checks it | Not transitive. If B is a duplicate of an old event, C passes its check while A is still refused |
+| Each send names all pending predecessors | About 60 lookups a send at 5,000/s, on the runs whose mailboxes have spilled |
+| A sequence number per client in the run's record, as Kafka's producers have | State for every client in every run, with no time at which it can be deleted |
+| The leader's session remembers refused requests | Misses refusals that are decided when the entry is applied: after a split, or while an expired run is deleted |
+| One request in flight per run, which carries all waiting sends | Chosen |
+
+A leader appends the sends of a request consecutively, so whatever it applies is a prefix. Nothing is
+stored, and a node of 7311692, which ignores the new field, simply gets the sends one at a time. The
+price is that a send behind another waits up to one more round trip.
+
+## Three holes in that design
+
+- **An attempt that the client gave up** can sit in a socket through a partition, and arrive after a
+  later send was accepted. Each frame from a node now has its monotonic clock, and a request has its
+  deadline in that clock. A send ends unknown only at its deadline, after which the node refuses it.
+  For that, a send in doubt that gets `RUN_NOT_FOUND` is now repeated until its deadline. The simulator
+  did not find this hole with the check removed (600 seeds), so a test against a real node covers it.
+- **The quota** can refuse a large A and accept a small B. If the reply is lost, the retry may accept A.
+  A following send therefore also reserves the size of the largest one before it. If only that refuses
+  it, the client repeats it as the first of a request.
+- **A send-with-start** behind a send that got `RUN_NOT_FOUND` has the same effect, so it always begins
+  a request.
+
+A caller cannot stop sending at the instant of a failure, since its future completes on another
+thread. So the run's sends are refused for 100 ms more, or until the failed one is repeated.
+
+## Results
+
+Three nodes on a shared machine, one run, 40,000 sends of 1 KB with 2,000 in flight, four times in a
+row from a cold start. These are short runs, not steady state.
+
+| | Sends/s | Runs reordered by a stop, of 24 |
+|---|---|---|
+| 7311692 | 15,200; 18,300; 21,000; 17,700 | 7 |
+| Ordered | 9,900; 11,300; 19,800; 16,100 | 0 |
+
+With ordering switched off, the `pipelining` scenario fails its first seed.
