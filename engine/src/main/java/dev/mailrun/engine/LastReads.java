@@ -43,7 +43,7 @@ final class LastReads {
     for (long sequence : sequences) {
       if (!awaitsChild || !Mailbox.isChildOutcomeName(run.mailbox.getEvent(sequence).getName())) {
         LastRead.Builder read = run.record.getLastReadBuilder();
-        read.addSequences(sequence).setDrainedCount(read.getDrainedCount() + 1);
+        read.addSequences(sequence).setEventCount(read.getEventCount() + 1);
       }
     }
   }
@@ -54,7 +54,7 @@ final class LastReads {
       endRead(run);
     }
     LastRead.Builder read = run.record.getLastReadBuilder().setDrainIncomplete(hasMore);
-    read.setDrainedCount(read.getDrainedCount() + sequences.size());
+    read.setEventCount(read.getEventCount() + sequences.size());
     if (read.getFirstDrainedSequence() == 0 && !sequences.isEmpty()) {
       read.setFirstDrainedSequence(sequences.getFirst());
     }
@@ -77,7 +77,7 @@ final class LastReads {
   static void recordUndecodable(Run run, long sequence, StoredEvent event) {
     if (containsEvent(getRead(run), sequence, event)) {
       LastRead.Builder read = run.record.getLastReadBuilder();
-      read.setDrainedCount(read.getDrainedCount() - 1);
+      read.setEventCount(read.getEventCount() - 1);
       if (read.getUndecodableSequencesCount() < Limits.MAX_OUTCOME_EVENTS) {
         read.addUndecodableSequences(sequence);
       }
@@ -95,10 +95,10 @@ final class LastReads {
   /** Makes dead letters of the events of the last read. The caller then closes the run. */
   static void abandonRead(Run run) {
     LastReadOrBuilder read = getRead(run);
-    if (read.getDrainedCount() > 0) {
+    if (read.getEventCount() > 0) {
       long firstSequence =
           read.getSequencesCount() > 0 ? read.getSequences(0) : read.getFirstDrainedSequence();
-      DeadLetters.addToCount(run, firstSequence, read.getDrainedCount());
+      DeadLetters.addToCount(run, firstSequence, read.getEventCount());
     }
   }
 

@@ -320,7 +320,7 @@ paths:
   /v1/dead-letters/{runId}/{sequence}/resend:
     post:
       operationId: resendDeadLetter
-      summary: Send a dead letter to another run, then acknowledge it
+      summary: Move a dead letter to a run
       x-right: admin
       parameters:
         - $ref: "#/components/parameters/runId"
@@ -337,13 +337,12 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Accepted"}
         "200":
-          description: The reference ID was seen before, and nothing was added.
+          description: The run has this dead letter from an earlier re-send.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Duplicate"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
-        "410": {$ref: "#/components/responses/Gone"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
@@ -741,8 +740,9 @@ components:
       properties:
         runId: {type: string}
         name: {type: string}
-        referenceId: {type: string}
+        referenceId: {type: string, description: The end of the new reference ID.}
         startWorkflow: {type: string}
+        force: {type: boolean, description: Required unless the cause is unread.}
     Init:
       type: object
       properties:
@@ -757,6 +757,7 @@ components:
           type: string
           enum: [started, already_exists, cancel_requested, terminated, resumed, acknowledged,
             closed, loaded]
+        conflict: {type: boolean, description: The workflow or input differs from the first start.}
     BackupSession:
       type: object
       required: [time, slotRanges]
@@ -861,6 +862,12 @@ components:
         referenceId: {type: string}
         acceptedAt: {type: integer}
         state: {type: string, enum: [unread, read, dead_letter, forwarded, discarded]}
+        cause: {type: string, enum: [unread, undecodable, unfinished]}
+        decodeError: {type: string}
+        completedStepCount: {type: integer}
+        completedSteps: {type: array, items: {type: string}}
+        resentToRunId: {type: string}
+        resentSequence: {type: integer}
         acknowledged: {type: boolean}
         payload: {}
         payloadBase64: {type: string}
@@ -882,6 +889,12 @@ components:
         referenceId: {type: string}
         acceptedAt: {type: integer}
         state: {type: string, enum: [unread, read, dead_letter, forwarded, discarded]}
+        cause: {type: string, enum: [unread, undecodable, unfinished]}
+        decodeError: {type: string}
+        completedStepCount: {type: integer}
+        completedSteps: {type: array, items: {type: string}}
+        resentToRunId: {type: string}
+        resentSequence: {type: integer}
     DeadLetterPage:
       type: object
       required: [deadLetters, nextPageToken]
