@@ -349,6 +349,12 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public long getLastTerm(int groupId) {
+    Group group = context.groups.get(groupId);
+    return group == null ? 0 : group.getTerm(group.getLastIndex());
+  }
+
+  @Override
   public void recreateGroup(int groupId, SlotRange slots, ByteString metadata, int recoveryEpoch) {
     if (!context.shuttingDown) {
       lifecycle.bootstrap(groupId, slots, List.of(context.nodeId), metadata, recoveryEpoch);

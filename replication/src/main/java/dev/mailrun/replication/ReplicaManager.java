@@ -87,6 +87,9 @@ public interface ReplicaManager {
    */
   int getRecoveryEpoch(int groupId);
 
+  /** Returns the term of the last entry that this node has of the group, or 0. */
+  long getLastTerm(int groupId);
+
   /**
    * Creates a group that has lost every replica anew, with this node as its only voter. The replica
    * appears after a flush of the store.

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -86,16 +87,27 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
     return inspectionsByNodeId.getOrDefault(nodeId, ReplicaInspection.getDefaultInstance());
   }
 
-  /** Returns 0 if no replica is usable. One that an earlier request has forced is chosen again. */
+  /** Returns 0 if no replica is usable. */
   final int chooseSurvivor() {
-    return inspectionsByNodeId.keySet().stream()
-        .filter(this::isUsable)
-        .max(
-            Comparator.comparing(
-                this::getInspection,
-                Comparator.comparingInt(ReplicaInspection::getRecoveryEpoch)
-                    .thenComparingLong(ReplicaInspection::getCommitIndex)
-                    .thenComparingLong(ReplicaInspection::getLastIndex)))
+    var usable = new TreeMap<>(inspectionsByNodeId);
+    usable.keySet().removeIf(nodeId -> !isUsable(nodeId));
+    return chooseMostCompleteLog(usable);
+  }
+
+  /**
+   * Compares logs as an election does. The order does not change when a replica restarts, and a
+   * forced replica is first in it, so overlapping requests choose the same one. Only if a replica
+   * does not report its last term does the commit index, which a restart can lower, replace it.
+   */
+  static int chooseMostCompleteLog(SortedMap<Integer, ReplicaInspection> inspections) {
+    boolean hasTerms = inspections.values().stream().allMatch(log -> log.getLastTerm() > 0);
+    Comparator<ReplicaInspection> order =
+        Comparator.<ReplicaInspection>comparingLong(
+                log -> hasTerms ? log.getLastTerm() : log.getCommitIndex())
+            .thenComparingLong(ReplicaInspection::getLastIndex);
+    return inspections.entrySet().stream()
+        .max(Map.Entry.comparingByValue(order))
+        .map(Map.Entry::getKey)
         .orElse(0);
   }
 

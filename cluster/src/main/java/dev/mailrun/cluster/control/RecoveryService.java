@@ -136,6 +136,7 @@ final class RecoveryService {
 
   private ReplicaInspection.Builder inspectGroup(int groupId) {
     return GroupRecovery.inspectReplica(context.replicas().getStatus(groupId)).toBuilder()
+        .setLastTerm(context.replicas().getLastTerm(groupId))
         .setRecoveryEpoch(context.replicas().getRecoveryEpoch(groupId));
   }
 

@@ -2,9 +2,11 @@ package dev.mailrun.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.cluster.wire.ReplicaInspection;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.ReplicaStatus;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class GroupRecoveryTest {
@@ -12,6 +14,25 @@ class GroupRecoveryTest {
   void aLearnerCountsAsAVoterWhileItsPromotionMayBeInTheLog() {
     assertThat(inspectVoterIds(false)).containsExactly(1, 2, 3);
     assertThat(inspectVoterIds(true)).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void theLongestLogOfTheLatestTermSurvivesWhateverItsCommitIndex() {
+    var inspections = new TreeMap<Integer, ReplicaInspection>();
+    inspections.put(1, createInspection(2, 30, 9));
+    inspections.put(2, createInspection(3, 20, 8));
+    inspections.put(3, createInspection(3, 15, 10));
+
+    assertThat(GroupRecovery.chooseMostCompleteLog(inspections)).isEqualTo(2);
+  }
+
+  private static ReplicaInspection createInspection(
+      long lastTerm, long lastIndex, long commitIndex) {
+    return ReplicaInspection.newBuilder()
+        .setLastTerm(lastTerm)
+        .setLastIndex(lastIndex)
+        .setCommitIndex(commitIndex)
+        .build();
   }
 
   private static List<Integer> inspectVoterIds(boolean changePending) {
