@@ -188,7 +188,11 @@ public final class MailrunClient implements AutoCloseable {
     return reader.getEvent(runId, sequence);
   }
 
-  /** Returns the recorded operations of a run in order, with their payloads. */
+  /**
+   * Returns the recorded operations of a run in order, with their payloads. The stream throws a
+   * retryable {@link RequestRefusedException} if the run continues as new or is purged between two
+   * pages.
+   */
   public Stream<HistoryItem> readHistory(String runId) {
     return reader.readHistory(runId);
   }

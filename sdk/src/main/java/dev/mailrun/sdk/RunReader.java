@@ -1,5 +1,6 @@
 package dev.mailrun.sdk;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,6 +12,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
 import java.util.Iterator;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -87,10 +90,13 @@ final class RunReader {
 
   Stream<HistoryItem> readHistory(String runId) {
     var firstPage = ReadHistory.newBuilder().setLimit(PAGE_SIZE).setIncludePayloads(true);
+    var firstRun = new AtomicReference<RunDescription>();
     return streamPages(
             createQuery(runId).setReadHistory(firstPage),
             QueryResult::getHistoryList,
             (query, page) -> {
+              firstRun.compareAndSet(null, page.getRun());
+              requireSameHistory(requireNonNull(firstRun.get()), page.getRun());
               ReadHistory.Builder read = query.getReadHistoryBuilder();
               read.setFromPosition(read.getFromPosition() + page.getHistoryCount());
               return page.getHasMore();
@@ -158,6 +164,16 @@ final class RunReader {
 
   private static Query.Builder createQuery(String runId) {
     return Query.newBuilder().setRunId(Names.requireValid("runId", runId));
+  }
+
+  private static void requireSameHistory(RunDescription first, RunDescription current) {
+    if (current.getInstanceId() != first.getInstanceId()
+        || current.getGeneration() != first.getGeneration()
+        || current.getHistoryPurged() != first.getHistoryPurged()) {
+      throw new RequestRefusedException(
+          ErrorCode.UNAVAILABLE,
+          "The history was replaced or purged between two pages; read it again");
+    }
   }
 
   private static QueryResult requireOk(QueryResult result) {

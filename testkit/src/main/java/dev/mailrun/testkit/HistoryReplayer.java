@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.RunDescription;
@@ -46,8 +47,8 @@ public final class HistoryReplayer {
   /**
    * Replays one exported history.
    *
-   * @throws AssertionError if the code departs from the history or crashes, either of which would
-   *     park the run
+   * @throws AssertionError if the code departs from the history, cannot decode a value in it or
+   *     crashes, each of which would park the run
    * @throws IllegalArgumentException if the export is incomplete or of another workflow
    */
   public void replayJson(String exportJson) {
@@ -89,6 +90,8 @@ public final class HistoryReplayer {
             .setStartedAt(run.getStartedAt())
             .setInput(run.getInput())
             .setHistoryLength(entries.size())
+            .setKeyScheme(run.getKeyScheme())
+            .setStateMachineVersion(PartitionEngine.DEFAULT_POLICY.getStateMachineVersion())
             .build();
     var environment = HandlerEnvironment.createInline(run::getStartedAt, new SplittableRandom(0));
     return InlineExecution.runHandler(

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Does a leader's work for a {@link LocalPartition} after each request: timeouts, tasks, deliveries
@@ -51,8 +52,8 @@ final class LocalNode implements RequestSession {
   }
 
   @Override
-  public synchronized void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
-    QueryResult result = partition.query(query);
+  public void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
+    QueryResult result = callLocked(() -> partition.query(query));
     RunDescription run = result.getRun();
     if (query.getDescribe().getWaitMs() > 0 && result.hasRun() && run.getClosedAt() == 0) {
       throw new IllegalStateException(
@@ -72,30 +73,56 @@ final class LocalNode implements RequestSession {
   @Override
   public void close() {}
 
-  synchronized RunHistory readHistory(String runId) {
-    return partition.readHistory(runId);
+  RunHistory readHistory(String runId) {
+    return callLocked(() -> partition.readHistory(runId));
   }
 
   /** Runs {@code action}, and then all work that is due. */
-  synchronized void execute(Runnable action) {
-    if (executing) {
-      action.run();
-    } else {
-      executeUntil(partition.getTime(), action);
-    }
+  void execute(Runnable action) {
+    runLocked(
+        () -> {
+          if (executing) {
+            action.run();
+          } else {
+            executeUntil(partition.getTime(), action);
+          }
+        });
   }
 
-  synchronized void advanceTime(long durationMillis) {
-    if (executing) {
-      throw new IllegalStateException("advanceTime cannot be called from a handler or a step");
-    }
-    executeUntil(Math.addExact(partition.getTime(), durationMillis), () -> {});
+  void advanceTime(long durationMillis) {
+    runLocked(
+        () -> {
+          if (executing) {
+            throw new IllegalStateException(
+                "advanceTime cannot be called from a handler or a step");
+          }
+          executeUntil(Math.addExact(partition.getTime(), durationMillis), () -> {});
+        });
   }
 
   /** Schedules the tasks that the worker could not take earlier. */
   void retryDeferredTasks() {
     deferredTasks.forEach(task -> partition.schedule(task.index(), task.runId(), task.dueTime()));
     deferredTasks.clear();
+  }
+
+  /** The thread that waits for an {@link AttemptThread} holds the lock on its behalf. */
+  private <T> T callLocked(Supplier<T> action) {
+    if (Thread.currentThread() instanceof AttemptThread) {
+      return action.get();
+    }
+    synchronized (this) {
+      return action.get();
+    }
+  }
+
+  private void runLocked(Runnable action) {
+    var unused =
+        callLocked(
+            () -> {
+              action.run();
+              return true;
+            });
   }
 
   private void executeUntil(long endTime, Runnable action) {
@@ -137,11 +164,12 @@ final class LocalNode implements RequestSession {
   private void deliverMessage(String senderId) {
     Delivery delivery = partition.getNextDelivery(senderId);
     Command.Builder message = delivery.command().toBuilder();
-    if (message.hasSend()) {
-      // With committed_at, "not found" waits for the clock to move. Here no other attempt exists.
-      message.getSendBuilder().clearCommittedAt();
-    }
     CommandResult answer = partition.apply(message.build());
+    if (answer.getCode() == RESULT_CODE_UNAVAILABLE && message.getSend().getCommittedAt() != 0) {
+      // "Not found" waits for the clock to pass committed_at. Here no other attempt exists.
+      message.getSendBuilder().setCommittedAt(partition.getTime() - 1);
+      answer = partition.apply(message.build());
+    }
     if (answer.getCode() == RESULT_CODE_UNAVAILABLE) {
       partition.schedule(Table.OUTBOX, senderId, partition.getTime());
       return;

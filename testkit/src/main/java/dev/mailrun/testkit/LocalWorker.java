@@ -31,7 +31,9 @@ final class LocalWorker {
 
   LocalWorker(LocalPartition partition) {
     this.partition = partition;
-    this.environment = HandlerEnvironment.createInline(partition::getTime, new SplittableRandom(0));
+    this.environment =
+        new HandlerEnvironment(
+            AttemptThread::runAndJoin, false, () -> 0, partition::getTime, new SplittableRandom(0));
   }
 
   void register(WorkflowDefinition<?> workflow) {
@@ -65,7 +67,10 @@ final class LocalWorker {
     do {
       countExecution(runId);
       var slice = new HistorySlice(history, history.size(), reachedStep);
-      Decision decision = InlineExecution.runHandler(workflow, environment, task, slice, true);
+      Decision decision =
+          allowsTaskFailures || history.size() > DeterminismCheck.MAX_HISTORY_ENTRIES
+              ? InlineExecution.runHandler(workflow, environment, task, slice, true)
+              : new DeterminismCheck(workflow, environment, task).runHandler(slice);
       result = applyCommands(decision.commands(), history);
       reachedStep = !result.hasResolvedEntry();
     } while (result.getTaskContinues());

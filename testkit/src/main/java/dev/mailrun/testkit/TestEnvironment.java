@@ -1,7 +1,9 @@
 package dev.mailrun.testkit;
 
 import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.RunFilter;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -21,10 +23,11 @@ import java.time.Instant;
  * }</pre>
  *
  * <p>Every call returns after all handlers and run-to-run messages that it caused have run. A
- * handler is replayed from the top after each commit, so nondeterministic code fails early. A
- * handler that crashes or departs from its history throws {@link AssertionError} from the call that
- * ran it, unless {@link #allowTaskFailures} was called. Parallel steps run in order, and step
- * timeouts have no effect. The environment holds no thread or file, and needs no closing.
+ * handler is replayed from the top after each commit, and must make the same calls with the same
+ * arguments and captured variables. A handler that differs, crashes or departs from its history
+ * throws {@link AssertionError} from the call that ran it, unless {@link #allowTaskFailures} was
+ * called. Parallel steps run in order, and step timeouts have no effect. The environment holds no
+ * thread or file, and needs no closing.
  */
 public final class TestEnvironment {
   public static final Instant DEFAULT_START_TIME = Instant.parse("2030-01-01T00:00:00Z");
@@ -46,10 +49,15 @@ public final class TestEnvironment {
     partition = new LocalPartition(startTime.toEpochMilli());
     worker = new LocalWorker(partition);
     node = new LocalNode(partition, worker);
-    client =
-        MailrunClient.builder(ConnectionOptions.of(ConnectionOptions.DEFAULT_ADDRESS))
-            .callbackExecutor(Runnable::run)
-            .buildWithSession(node);
+    client = createClient(JacksonCodec.DEFAULT);
+  }
+
+  /** Creates a client like that of {@link #getClient}, with another codec. */
+  public MailrunClient createClient(PayloadCodec codec) {
+    return MailrunClient.builder(ConnectionOptions.of(ConnectionOptions.DEFAULT_ADDRESS))
+        .callbackExecutor(Runnable::run)
+        .codec(codec)
+        .buildWithSession(node);
   }
 
   /**
@@ -78,7 +86,10 @@ public final class TestEnvironment {
     return this;
   }
 
-  /** Lets failed tasks be retried and parked as on a cluster, instead of failing the test. */
+  /**
+   * Lets failed tasks be retried and parked as on a cluster, instead of failing the test. Replays
+   * are then not compared with first executions either.
+   */
   public TestEnvironment allowTaskFailures() {
     node.execute(worker::allowTaskFailures);
     return this;

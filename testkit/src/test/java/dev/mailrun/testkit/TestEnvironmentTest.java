@@ -12,6 +12,7 @@ import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.SendRefusedException;
+import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.TimedOut;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -220,6 +221,19 @@ class TestEnvironmentTest {
     environment.advanceTime(Duration.ofSeconds(LocalWorker.MAX_EXECUTIONS_PER_INSTANT + 1));
 
     assertThat(pollTimes).hasSize(LocalWorker.MAX_EXECUTIONS_PER_INSTANT + 1);
+  }
+
+  @Test
+  void parallelStepsLackTheThreadLocalsOfTheHandlerAndCanUseTheClient() throws Exception {
+    var tenant = new ThreadLocal<String>();
+    Step<String> readTenant =
+        Step.of("read", String.class, step -> tenant.get() + " " + getState());
+    startRun(
+        (context, input) -> {
+          tenant.set("tenant-1");
+          return context.parallel(List.of(readTenant, readTenant)).toString();
+        });
+    assertThat(getResult("run")).isEqualTo("[null RUNNING, null RUNNING]");
   }
 
   static WorkflowDefinition<Void> defineWorkflow(String name, Workflow<Void, String> handler) {

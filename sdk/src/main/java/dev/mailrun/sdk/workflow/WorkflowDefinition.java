@@ -48,6 +48,12 @@ public record WorkflowDefinition<I>(
         name, inputType, handler, null, List.of(), JacksonCodec.DEFAULT);
   }
 
+  /** Replaces the handler, for example by one that wraps {@link #handler}. */
+  public WorkflowDefinition<I> withHandler(Workflow<I, ?> newHandler) {
+    return new WorkflowDefinition<>(
+        name, inputType, newHandler, followUpWorkflow, discardedEventNames, codec);
+  }
+
   /** Replaces the default codec. {@code newCodec} must read what live runs have recorded. */
   public WorkflowDefinition<I> withCodec(PayloadCodec newCodec) {
     return new WorkflowDefinition<>(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -13,10 +14,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a value with its decoded copy. Values that are not {@code equals} are compared by their
+ * Compares a value with a copy of it. Values that are not {@code equals} are compared by their
  * elements or fields, because arrays and many classes compare by identity.
  */
 public final class ValueComparison {
@@ -38,12 +41,28 @@ public final class ValueComparison {
   /** The objects whose comparison is in progress, so that a back reference ends the recursion. */
   private final List<IdentityPair> ancestors = new ArrayList<>();
 
-  private ValueComparison() {}
+  private final boolean skipsOpaqueObjects;
+
+  private ValueComparison(boolean skipsOpaqueObjects) {
+    this.skipsOpaqueObjects = skipsOpaqueObjects;
+  }
 
   /** Describes the first difference by its path and classes, or returns null if there is none. */
   public static @Nullable String findDifference(
       @Nullable Object expected, @Nullable Object actual) {
-    String difference = new ValueComparison().compare(expected, actual);
+    return new ValueComparison(false).describeDifference(expected, actual);
+  }
+
+  /**
+   * Does the same for the variables of two executions of a handler. It skips the SDK's own objects,
+   * and those of the JDK that are not values, such as locks and exceptions.
+   */
+  public static @Nullable String findStateDifference(Object expected, Object actual) {
+    return new ValueComparison(true).describeDifference(expected, actual);
+  }
+
+  private @Nullable String describeDifference(@Nullable Object expected, @Nullable Object actual) {
+    String difference = compare(expected, actual);
     return difference == null ? null : "value" + difference;
   }
 
@@ -53,6 +72,9 @@ public final class ValueComparison {
     }
     if (expected instanceof Optional<?> left && actual instanceof Optional<?> right) {
       return compare(left.orElse(null), right.orElse(null));
+    }
+    if (expected instanceof AtomicReference<?> left && actual instanceof AtomicReference<?> right) {
+      return compare(left.get(), right.get());
     }
     if (expected instanceof Map<?, ?> left && actual instanceof Map<?, ?> right) {
       return compareMaps(left, right);
@@ -75,6 +97,9 @@ public final class ValueComparison {
     }
     if (expected.getClass().isArray()) {
       return compareOrdered(listElements(expected), listElements(actual));
+    }
+    if (skipsOpaqueObjects && isOpaque(expected)) {
+      return null;
     }
     return InstanceFields.isAccessible(expected.getClass())
         ? compareFields(expected, actual)
@@ -158,6 +183,19 @@ public final class ValueComparison {
     return isComparableAsText && expected.toString().equals(actual.toString())
         ? null
         : " changes to another " + describeClass(actual);
+  }
+
+  private static boolean isOpaque(Object object) {
+    Class<?> type = object.getClass();
+    boolean isComparable =
+        InstanceFields.isAccessible(type)
+            || InstanceFields.hasValueEquality(type)
+            || object instanceof Number
+            || object instanceof CharSequence
+            || object instanceof AtomicBoolean;
+    return !isComparable
+        || Proxy.isProxyClass(type)
+        || type.getName().startsWith("dev.mailrun.sdk.internal.");
   }
 
   private static List<Object> listElements(Object array) {

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
@@ -43,7 +44,9 @@ public final class HandlerExecution implements Runnable {
     this.gate = new HandlerGate(owner, environment.canBlock(), this::reportEndlessUnwind);
     var buffer = new CommitBuffer(task, createPolicy(definition));
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
-    this.values = new ValueConverter(definition.codec(), cursor, true);
+    // Only workers that record decoding errors support the newer key scheme.
+    boolean mayHaveUnrecordedErrors = StepKeys.selectScheme(task) == KeyScheme.KEY_SCHEME_POSITION;
+    this.values = new ValueConverter(definition.codec(), cursor, mayHaveUnrecordedErrors);
     var decoder = new EventDecoder(values, gate, task.getStateMachineVersion() >= 2);
     this.context =
         new ReplayContext(

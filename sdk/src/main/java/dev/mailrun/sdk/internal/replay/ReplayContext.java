@@ -180,7 +180,7 @@ final class ReplayContext implements WorkflowContext {
   @Override
   @SuppressWarnings("TypeParameterUnusedInFormals")
   public <R> R continueAsNew(@Nullable Object input) {
-    Payload payload = values.encode("the continueAsNew input", input, inputType.getType());
+    Payload payload = values.encodeNextInput(input, inputType);
     waits.replayCancelledContinuation();
     throw cursor.finish("continueAsNew", commit -> commit.setContinueAsNew(payload));
   }
