@@ -9,9 +9,11 @@ import dev.mailrun.examples.ShipmentWorkflow;
 import dev.mailrun.examples.TrackingResult;
 import dev.mailrun.examples.TrackingWorkflow;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.SendResult;
@@ -20,6 +22,7 @@ import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testkit.HistoryReplayer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,6 +219,53 @@ final class WorkflowClusterTest {
     TrackingResult result = awaitResult("tracking", TrackingResult.class);
     assertThat(result.scanCount()).isEqualTo(200);
     assertThat(result.lastSequence()).isEqualTo(201);
+  }
+
+  @Test
+  void exportOfSeveralPagesHasTheInputAndTheResult() throws Exception {
+    var workflow =
+        define(
+            "paged",
+            (context, stepCount) -> {
+              for (int index = 0; index < stepCount; index++) {
+                context.step("scan", byte[].class, _ -> new byte[900_000]);
+              }
+              return stepCount;
+            });
+    try (var _ = startWorker("1", workflow)) {
+      client.start("paged", "paged", 4);
+      assertThat(awaitResult("paged", Integer.class)).isEqualTo(4);
+    }
+    TestInstallation.Result export = cluster.runCommand("history", "paged", "--export");
+    var run = RunDescription.parseFrom(export.json().path("encodedRun").binaryValue());
+    assertThat(run.getResult().getData().toStringUtf8()).isEqualTo("4");
+    new HistoryReplayer(workflow).replayJson(export.output());
+  }
+
+  @Test
+  void undecodableEventsAreSkippedAsDeadLetters() throws Exception {
+    var workflow =
+        define(
+            "strict",
+            (context, _) -> {
+              while (true) {
+                try {
+                  return context.waitFor(AMOUNT).payload();
+                } catch (PayloadDecodeException e) {
+                  context.setStatusValue(e.getMessage());
+                }
+              }
+            });
+    try (var _ = startWorker("1", workflow)) {
+      client.start("strict", "strict", null);
+      // The history becomes long enough for the worker to cache the handler.
+      for (int index = 0; index < 40; index++) {
+        cluster.getHttp(0).send("strict", "amount", "bad-" + index, index % 2 == 0 ? "9.99" : "");
+      }
+      client.send("strict", AMOUNT, 999);
+      assertThat(awaitResult("strict", Integer.class)).isEqualTo(999);
+      assertThat(client.describe("strict").orElseThrow().deadLetterCount()).isEqualTo(40);
+    }
   }
 
   private static int readTwoEvents(WorkflowContext context) {

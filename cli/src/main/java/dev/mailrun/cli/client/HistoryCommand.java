@@ -11,6 +11,9 @@ import picocli.CommandLine.Parameters;
 /** {@code mailrun history}. */
 @Command(description = "Show a run's waits and steps with their outcomes.")
 public final class HistoryCommand extends ClientCommand {
+  private static final String[] IDENTITY_FIELDS = {"startedAt", "generation", "historyPurged"};
+  private static final String PURGED_MESSAGE = "The history has passed its retention period";
+
   @Parameters(paramLabel = "RUN_ID")
   private String runId = "";
 
@@ -28,9 +31,16 @@ public final class HistoryCommand extends ClientCommand {
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     ApiRequest request =
         ApiRequest.of("GET", "v1", "runs", runId, "history").withParameter("payloads", payloads);
-    return export
-        ? PageReader.readAllPages(client, request.withParameter("export", true), "entries")
-        : pages.readPages(client, request, "entries");
+    if (!export) {
+      return pages.readPages(client, request, "entries", IDENTITY_FIELDS);
+    }
+    JsonNode history =
+        PageReader.readAllPages(
+            client, request.withParameter("export", true), "entries", IDENTITY_FIELDS);
+    if (history.path("historyPurged").asBoolean()) {
+      throw new ApiException("history_purged", PURGED_MESSAGE);
+    }
+    return history;
   }
 
   @Override
@@ -41,7 +51,7 @@ public final class HistoryCommand extends ClientCommand {
   @Override
   void printText(JsonNode answer, PrintWriter output) {
     if (answer.path("historyPurged").asBoolean()) {
-      output.println("The history has passed its retention period");
+      output.println(PURGED_MESSAGE);
       return;
     }
     new Columns()

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -51,6 +52,30 @@ class ApiClientTest {
     return Stream.of(runIds)
         .map("{\"runId\":\"%s\"}"::formatted)
         .collect(joining(",", "\"runs\":[", "]"));
+  }
+
+  @Test
+  void exportFailsForAPurgedHistory() {
+    server.createContext("/", exchange -> sendJson(exchange, 200, "{\"historyPurged\":true}"));
+    var result = TestCluster.runInProcess("history", "run", "--export", "--url=" + url);
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(result.error()).contains("retention");
+  }
+
+  @Test
+  void exportFailsIfTheRunContinuesAsNewBetweenPages() {
+    server.createContext(
+        "/",
+        exchange ->
+            sendJson(
+                exchange,
+                200,
+                exchange.getRequestURI().getQuery().contains("pageToken")
+                    ? "{\"generation\":1}"
+                    : "{\"generation\":0,\"nextPageToken\":\"1\"}"));
+    var result = TestCluster.runInProcess("history", "run", "--export", "--url=" + url);
+    assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(result.error()).contains("generation");
   }
 
   @Test
