@@ -167,7 +167,7 @@ public final class ClusterCommand {
       output.println(PrintableText.escape(report.path("warning").asText()));
       output.println(
           report.path("executed").asBoolean()
-              ? "Recovered partition " + partitionId + " from node " + report.path("survivorNodeId")
+              ? "Recovered partition " + partitionId
               : "Nothing was changed. To recover, repeat the command with --accept-data-loss.");
     }
   }
