@@ -20,7 +20,10 @@ final class PeerLinks {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /** How long a restarted node waits for peers that may know of a rollback. */
+  /**
+   * How long a restarted node waits for peers that may know of a rollback. It counts from the first
+   * answer, so that slow handshakes or a partition do not use it up.
+   */
   private static final int WITNESS_TIMEOUT_TICKS = 4;
 
   private static final int REPUBLISH_TICKS = 10;
@@ -48,6 +51,7 @@ final class PeerLinks {
   private final List<Integer> dueNodeIds = new ArrayList<>();
   private boolean lossUnsynced;
   private long tickCount;
+  private long witnessDeadlineTick = Long.MAX_VALUE;
   private int nearlyFullPeerCount;
 
   PeerLinks(PeerMessenger messenger, IncarnationLedger ledger) {
@@ -80,7 +84,7 @@ final class PeerLinks {
           if (tickCount % REPUBLISH_TICKS == 0) {
             link.sentPosition = -1;
           }
-          if (link.handshakePending || (!link.heardFrom && tickCount <= WITNESS_TIMEOUT_TICKS)) {
+          if (link.handshakePending || (!link.heardFrom && tickCount <= witnessDeadlineTick)) {
             link.handshakePending = false;
             markDue(nodeId);
           }
@@ -143,6 +147,7 @@ final class PeerLinks {
     }
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
     link.heardFrom = true;
+    witnessDeadlineTick = Math.min(witnessDeadlineTick, tickCount + WITNESS_TIMEOUT_TICKS);
     if (link.diskNearlyFull != batch.getDiskNearlyFull()) {
       link.diskNearlyFull = batch.getDiskNearlyFull();
       nearlyFullPeerCount += link.diskNearlyFull ? 1 : -1;
@@ -156,7 +161,7 @@ final class PeerLinks {
 
   /** Without the wait, the first peer to answer could complete an election with a stale disk. */
   private boolean isAwaitingWitness() {
-    return tickCount <= WITNESS_TIMEOUT_TICKS
+    return tickCount <= witnessDeadlineTick
         && links.entrySet().stream()
             .anyMatch(
                 link -> !link.getValue().heardFrom && ledger.getPeerMark(link.getKey()) != null);

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryRuleTest {
   private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
@@ -136,6 +137,23 @@ class RecoveryRuleTest {
     assertThat(wide.tryWrite(1, 250, () -> wide.propose(0))).isFalse();
     wide.heal();
     assertThat(wide.tryWrite(1, 5_000, () -> wide.propose(0))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 3_300, 3_600, 3_900})
+  void slowHandshakesDoNotUseUpTheWaitForAWitness(int handshakeMillis) {
+    cluster.isolate(lagging.id);
+    cluster.write(5);
+    cluster.runFor(300);
+    cluster.isolate(faultyNode.id);
+    faultyNode.kill();
+    restartDamaged(Damage.RESTORED_BLOCKS);
+    cluster.runFor(handshakeMillis);
+
+    cluster.heal();
+    cluster.isolate(leader.id);
+
+    assertThat(cluster.runUntil(380, () -> !cluster.listLeaders().isEmpty())).isFalse();
   }
 
   /** The undetectable combination of docs/replication.md, and its consequence. */
