@@ -107,7 +107,7 @@ public final class CommandValidator {
             "The restore step has an unknown action, item kind or record format");
       }
       case RESEND_DEAD_LETTER -> checkResend(command.getResendDeadLetter());
-      case RESUME, ACKNOWLEDGE_DEAD_LETTER, EXPIRE, PURGE -> {}
+      case RESUME, SET_TIMEOUT_HOLD, ACKNOWLEDGE_DEAD_LETTER, EXPIRE, PURGE -> {}
       case KIND_NOT_SET -> throw createInvalid("The command has no known kind");
     }
     checkSize(

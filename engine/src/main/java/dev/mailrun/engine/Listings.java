@@ -44,14 +44,19 @@ public final class Listings {
             : cursor.getAfterKey().toByteArray();
     QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
     byte[] nextKey;
-    Table index = query.hasListRuns() ? Table.LISTING : Table.DEAD_LETTERS;
+
     try (KeyValueReader.Cursor keys =
-        store.openCursor(index, Slots.encodeKeyPrefix(slots.endSlot()))) {
+        store.openCursor(selectIndex(query), Slots.encodeKeyPrefix(slots.endSlot()))) {
       nextKey =
-          query.hasListRuns()
-              ? new RunListing(store, query.getListRuns(), result).fillPage(keys, startKey)
-              : new DeadLetterListing(store, query.getListDeadLetters(), result)
-                  .fillPage(keys, startKey);
+          switch (selectIndex(query)) {
+            case TIMERS ->
+                new OverdueListing(store, query.getListRuns(), result).fillPage(keys, startKey);
+            case LISTING ->
+                new RunListing(store, query.getListRuns(), result).fillPage(keys, startKey);
+            default ->
+                new DeadLetterListing(store, query.getListDeadLetters(), result)
+                    .fillPage(keys, startKey);
+          };
     }
     if (nextKey != null) {
       result
@@ -62,6 +67,13 @@ public final class Listings {
       result.getNextCursorBuilder().setSlot(slots.endSlot());
     }
     return result.build();
+  }
+
+  private static Table selectIndex(Query query) {
+    if (!query.hasListRuns()) {
+      return Table.DEAD_LETTERS;
+    }
+    return query.getListRuns().getOverdue() ? Table.TIMERS : Table.LISTING;
   }
 
   /** Reads a run that an index entry refers to. */

@@ -109,11 +109,11 @@ public final class PartitionEngine {
   /** Advances log time and adopts the policy for the commands of {@code batch}. */
   public void beginBatch(CommandBatch batch) {
     long now = Math.max(context.now(), batch.getEarliest());
-    // An absent policy has version 0. A lower version is from a leader with an outdated map.
+    // An absent policy has version 0. Any other older one is from a leader with an outdated map.
     PartitionPolicy policy =
-        batch.getPolicy().getStateMachineVersion() >= context.policy().getStateMachineVersion()
-            ? checkVersion(batch.getPolicy())
-            : context.policy();
+        Policies.isOlder(batch.getPolicy(), context.policy())
+            ? context.policy()
+            : checkVersion(batch.getPolicy());
     long latest = Math.max(now, batch.getLatest());
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
@@ -136,6 +136,17 @@ public final class PartitionEngine {
   /** Returns whether runs may be incomplete, so that no query or due work may touch them. */
   public boolean isRestoring() {
     return restore.isInProgress();
+  }
+
+  /** Returns whether a restore can no longer be aborted, and needs a timeout hold to finish. */
+  public boolean isLoadingBackup() {
+    return restore.isLoading();
+  }
+
+  /** Returns whether the run has an open wait that stays open after its deadline. */
+  public boolean isTimeoutHeld(RunHandle handle) {
+    Run run = handle.getRun();
+    return run != null && TimeoutHolds.isOpenWaitHeld(run, context);
   }
 
   /** Applies a command of the current batch to the pinned handle of its run. */
@@ -170,7 +181,7 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     return run == null || !run.isVisible()
         ? Results.toQueryResult(RunResults.RUN_NOT_FOUND)
-        : RunQueries.answerQuery(run, query);
+        : TimeoutHolds.addHolds(RunQueries.answerQuery(run, query), run, context);
   }
 
   /**
@@ -294,14 +305,13 @@ public final class PartitionEngine {
 
   private CommandResult applyToRun(RunHandle handle, Run run, Command command) {
     boolean deadlineMoved = Deadlines.applyCatchUp(run, context.totalCatchUpMillis());
-    long latenessMillis = context.now() - Waits.getDeadline(run);
-    if (latenessMillis >= 0) {
-      Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
-      listener.onTimeout(latenessMillis);
-    }
+    boolean timedOut = expireOpenWait(run);
     CommandResult result = executeCommand(run, command);
+    if (command.hasSetTimeoutHold()) {
+      expireOpenWait(run);
+    }
     boolean entryExpired = command.hasExpire() && TimerEntry.isEarly(run);
-    if (modifiesRun(command, result) || deadlineMoved || entryExpired || latenessMillis >= 0) {
+    if (modifiesRun(command, result) || deadlineMoved || entryExpired || timedOut) {
       commitChange(handle, run);
     }
     return result;
@@ -331,9 +341,21 @@ public final class PartitionEngine {
       case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
       case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), now);
       case COMPLETE_DELIVERY -> Outbox.completeDelivery(run, command.getCompleteDelivery(), now);
+      case SET_TIMEOUT_HOLD -> TimeoutHolds.setHold(run, command.getSetTimeoutHold());
       case EXPIRE -> RunResults.OK;
       default -> Results.create(RESULT_CODE_INVALID_ARGUMENT, "The command has no known kind");
     };
+  }
+
+  /** Records the timeout of the open wait if it is due and not held. Returns whether it did. */
+  private boolean expireOpenWait(Run run) {
+    long latenessMillis = context.now() - Waits.getDeadline(run);
+    if (latenessMillis < 0 || TimeoutHolds.isOpenWaitHeld(run, context)) {
+      return false;
+    }
+    Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
+    listener.onTimeout(latenessMillis);
+    return true;
   }
 
   private void commitChange(RunHandle handle, @Nullable Run run) {

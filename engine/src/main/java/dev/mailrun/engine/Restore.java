@@ -23,10 +23,19 @@ import org.jspecify.annotations.Nullable;
  * Loads a backup into a partition that has never had a run. From BEGIN to FINISH the partition
  * refuses every other command as unavailable, so rows may arrive in any order and any number of
  * times, and no sender is told that a run which is still to be loaded does not exist.
+ *
+ * <p>Events that were accepted after the backup are missing, so no timeout may fire before their
+ * senders have repeated them. The controller holds the cluster's timeouts when a leader reports
+ * that it is loading, and FINISH is refused until that hold is in the partition's log.
  */
 final class Restore {
   static final CommandResult IN_PROGRESS =
       Results.create(RESULT_CODE_UNAVAILABLE, "A backup is being restored");
+
+  private static final CommandResult HOLD_PENDING =
+      Results.create(
+          RESULT_CODE_UNAVAILABLE,
+          "The controller has not yet held the timeouts of the restored runs");
 
   private final RunCache cache;
   private final CommandResult success;
@@ -66,6 +75,10 @@ final class Restore {
     return phase == RESTORE_PHASE_BEGUN || phase == RESTORE_PHASE_LOADING;
   }
 
+  boolean isLoading() {
+    return phase == RESTORE_PHASE_LOADING;
+  }
+
   RestoreProgress getProgress() {
     return RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId).build();
   }
@@ -78,6 +91,10 @@ final class Restore {
       phase = RESTORE_PHASE_LOADING;
       loadRow(handle, step.getRow());
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
+      if (isInProgress() && context.isVersionAtLeast(2) && !context.policy().getTimeoutsHeld()) {
+        phase = RESTORE_PHASE_LOADING;
+        return HOLD_PENDING;
+      }
       phase = RESTORE_PHASE_FINISHED;
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_ABORT
         && phase == RESTORE_PHASE_BEGUN) {

@@ -24,7 +24,8 @@ import java.util.TreeMap;
 
 /**
  * Decides the one outcome of each wait. The decision depends only on log order and log time: an
- * event wins if it is unread when the wait opens or arrives while log time is below the deadline.
+ * event wins if it is unread when the wait opens or arrives while log time is below the deadline,
+ * or during a {@linkplain TimeoutHolds hold}.
  */
 final class Waits {
   private Waits() {}
@@ -42,7 +43,11 @@ final class Waits {
             ? resolveWithoutEvents(run, wait, context.now())
             : WAIT_RESOLUTION_EVENTS;
     Cancellations.countRepetition(run, resolution, context);
-    if (resolution == WAIT_RESOLUTION_OPEN) {
+    boolean isHeld =
+        resolution == WAIT_RESOLUTION_TIMEOUT
+            && wait.hasDeadline()
+            && TimeoutHolds.isHeld(run, wait, context);
+    if (resolution == WAIT_RESOLUTION_OPEN || isHeld) {
       run.record.setOpenWait(wait);
       return false;
     }

@@ -36,6 +36,7 @@ final class RestoreTest {
   @BeforeEach
   void createRuns() {
     target.restartsBeforeCommands = true;
+    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true));
     TestRun waiting = source.startRun("waiting/ü");
     waiting.openWait(createWait("payment").setDeadline(source.now + 1000));
     for (int index = 0; index < RunRowReader.MAX_CHUNK_ROWS; index++) {
@@ -70,6 +71,21 @@ final class RestoreTest {
     assertThat(sendPayment()).isEqualTo(RESULT_CODE_UNAVAILABLE);
     applyAction(RESTORE_ACTION_FINISH);
     assertThat(sendPayment()).isEqualTo(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void finishWaitsForTheHoldSoThatARepeatedPaymentWins() {
+    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+    target.now += 60_000;
+    applyAction(RESTORE_ACTION_BEGIN);
+    readRows().forEach(this::loadRow);
+
+    assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true));
+    assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(sendPayment()).isEqualTo(RESULT_CODE_ACCEPTED);
+    assertThat(target.getRun("waiting/ü").getLastWait().getEventsCount()).isOne();
   }
 
   @Test

@@ -6,8 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.wire.SettingsReport;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.Policies;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostExecutors;
@@ -35,6 +38,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node of a cluster, without HTTP. It is constructed and used on its loop, and is deterministic
@@ -68,6 +72,12 @@ public final class Node {
     PartitionContext context = createPartitionContext();
     partitions = new Partitions(context, config.resources().runCacheBytes());
     context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.timeouts.held",
+            "1 while the cluster's timeouts are held",
+            () -> policy.getTimeoutsHeld() ? 1 : 0);
     member = createMember(partitions);
     member.setLoadSource(new PartitionLoads(partitions, context.metrics()));
     var dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
@@ -173,6 +183,7 @@ public final class Node {
         memberEnvironment,
         this::openReplicas,
         PartitionEngine.STATE_MACHINE_VERSION,
+        Policies.toInitialSettings(config.policy()),
         stateMachines);
   }
 
@@ -219,9 +230,21 @@ public final class Node {
             MAX_FORWARDED_BYTES));
   }
 
+  private void adoptPolicy(PartitionPolicy next) {
+    ClusterSettings configured = Policies.toInitialSettings(config.policy());
+    if (next.getSettingsRevision() != policy.getSettingsRevision()
+        && !configured.equals(Policies.toInitialSettings(next))
+        && !configured.equals(Policies.toInitialSettings(PartitionEngine.DEFAULT_POLICY))) {
+      LoggerFactory.getLogger(Node.class)
+          .warn(
+              "The cluster's settings override this node's run-retention, history-retention and run-quota; see 'mailrun cluster settings'");
+    }
+    policy = next;
+  }
+
   private void adoptMap(ClusterMap map) {
     mapVersion = map.getVersion();
-    policy = policy.toBuilder().setStateMachineVersion(map.getStateMachineVersion()).build();
+    adoptPolicy(Policies.derivePolicy(map, config.policy()));
     turns.requestTurn();
     client.updateMap(map);
     workerDiscovery.updateMap(map, member.getNodeId());
@@ -250,6 +273,11 @@ public final class Node {
     @Override
     public long getCommandCount(int partitionId) {
       return partitions.getCommandCount(partitionId);
+    }
+
+    @Override
+    public SettingsReport getSettingsReport(int partitionId) {
+      return partitions.getSettingsReport(partitionId);
     }
 
     @Override

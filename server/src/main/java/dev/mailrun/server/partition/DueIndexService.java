@@ -39,6 +39,16 @@ abstract class DueIndexService implements Leadership.Service {
    */
   abstract void handle(RunHandle run, Completion onDone);
 
+  /** Returns when {@code run} is to be handled, or {@link Long#MAX_VALUE} to drop it. */
+  long getDueTime(RunHandle run) {
+    return run.getDueTime(table);
+  }
+
+  /** Yields the runs again that {@link #getDueTime} has dropped. */
+  final void rescanIndex() {
+    mainSource.queue.rescan();
+  }
+
   /** Ends the handling of a run. */
   interface Completion {
     void complete(boolean succeeded);
@@ -100,7 +110,7 @@ abstract class DueIndexService implements Leadership.Service {
     }
 
     private void handleIfDue(RunHandle run) {
-      if (leadership.isActive() && run.getDueTime(table) <= leadership.getTime()) {
+      if (leadership.isActive() && getDueTime(run) <= leadership.getTime()) {
         handle(run, succeeded -> finish(run, succeeded));
       } else {
         finish(run, true);
@@ -111,7 +121,7 @@ abstract class DueIndexService implements Leadership.Service {
       runIdsInFlight.remove(run.getRunId());
       inFlightCount--;
       if (leadership.isActive()) {
-        long dueTime = run.getDueTime(table);
+        long dueTime = getDueTime(run);
         if (!succeeded) {
           queue.retry(run.getRunId(), leadership.getTime() + RETRY_DELAY_MILLIS);
         } else if (dueTime != Long.MAX_VALUE) {

@@ -2,6 +2,8 @@ package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.cluster.wire.SettingsReport;
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.Replica;
@@ -94,6 +96,21 @@ public final class Partitions implements StateMachine.Factory {
         .filter(partition -> partition.getReplica().getGroupId() == partitionId)
         .mapToLong(Partition::getCommandCount)
         .sum();
+  }
+
+  /** Returns the settings that a partition has applied, or none unless this node leads it. */
+  public SettingsReport getSettingsReport(int partitionId) {
+    SettingsReport.Builder report = SettingsReport.newBuilder();
+    for (Leadership leadership : leaderships) {
+      if (leadership.getReplica().getGroupId() == partitionId) {
+        PartitionEngine engine = leadership.getEngine();
+        report
+            .setRevision(engine.getPolicy().getSettingsRevision())
+            .setTimeoutsHeld(engine.getPolicy().getTimeoutsHeld())
+            .setLoadingBackup(engine.isLoadingBackup());
+      }
+    }
+    return report.build();
   }
 
   List<Leadership> getLeaderships() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.CommandVersions;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.Policies;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
@@ -72,7 +73,7 @@ final class Proposer {
       queuedSinceNanos = context.loop().getNanoTime();
     }
     if (queue.isEmpty()) {
-      proposeNewerVersion();
+      proposeNewerPolicy();
       proposeTimeIfLagPossible();
       return;
     }
@@ -98,10 +99,9 @@ final class Proposer {
     time.requestTurnAfter(LAG_ENTRY_INTERVAL_MILLIS);
   }
 
-  /** Switches the state machine version of a partition that has no commands. */
-  private void proposeNewerVersion() {
-    if (context.policy().get().getStateMachineVersion()
-            > engine.getPolicy().getStateMachineVersion()
+  /** Switches the state machine version or the settings of a partition that has no commands. */
+  private void proposeNewerPolicy() {
+    if (Policies.isOlder(engine.getPolicy(), context.policy().get())
         && proposalsByIndex.isEmpty()
         && !(context.time().isConfirmed() && proposeBatch())) {
       context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
@@ -111,9 +111,7 @@ final class Proposer {
   /** Returns the policy of the next entry. The log can be ahead of this node's cluster map. */
   private PartitionPolicy getNextPolicy() {
     PartitionPolicy policy = context.policy().get();
-    return policy.getStateMachineVersion() < engine.getPolicy().getStateMachineVersion()
-        ? engine.getPolicy()
-        : policy;
+    return Policies.isOlder(policy, engine.getPolicy()) ? engine.getPolicy() : policy;
   }
 
   private boolean proposeBatch() {

@@ -95,12 +95,18 @@ public final class QueryExecution {
 
   private void readListing() {
     SlotRange slots = leadership.getReplica().getSlots();
+    Query listing =
+        query.hasListRuns()
+            ? query.toBuilder()
+                .setListRuns(query.getListRuns().toBuilder().setOverdueAt(leadership.getTime()))
+                .build()
+            : query;
     leadership
         .getContext()
         .scanStore(
             ReadBudget.Purpose.QUERY,
             MAX_LISTING_BYTES,
-            store -> Listings.list(store, slots, query),
+            store -> Listings.list(store, slots, listing),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));
   }
@@ -145,7 +151,8 @@ public final class QueryExecution {
   }
 
   private void answerQuery(RunHandle run) {
-    if (run.getDeadline() > leadership.getEngine().getLogTime()) {
+    if (run.getDeadline() > leadership.getEngine().getLogTime()
+        || leadership.getEngine().isTimeoutHeld(run)) {
       callback.accept(leadership.getEngine().query(run, query));
       return;
     }

@@ -16,6 +16,9 @@ import java.util.TreeMap;
  * deadline; the commands proposed here only write the outcomes, and so can be paced.
  *
  * <p>A storm gets only spare capacity. Other timeouts overtake it, and have a guaranteed share.
+ *
+ * <p>A held timeout is dropped from memory. The release of a run records its timeout itself, and
+ * the release of the cluster starts a new scan of the index.
  */
 final class TimerService extends DueIndexService {
   /** Decision times are kept for the lateness metric at this resolution. */
@@ -23,6 +26,7 @@ final class TimerService extends DueIndexService {
 
   private static final int MAX_DECISION_TIMES = 4_096;
   private static final long TYPICAL_TURN_NANOS = MILLISECONDS.toNanos(4);
+  private static final int MAX_DROPPED_RUNS_PER_TURN = 256;
   private static final int MAX_IN_FLIGHT = 2_048;
 
   /** From log time to the latest bound of true time when this leader first applied it. */
@@ -33,6 +37,14 @@ final class TimerService extends DueIndexService {
 
   /** The workflow of the last timeout, which during a storm is nearly always the storm's. */
   private String lastWorkflow = "";
+
+  /** Whether a run was dropped during the cluster's current or last hold, and awaits a scan. */
+  private boolean hasDroppedRuns;
+
+  /** The held runs that were dropped since the last turn. */
+  private int droppedRunCount;
+
+  private long releaseTime;
 
   TimerService(Leadership leadership) {
     super(leadership, Table.TIMERS);
@@ -45,7 +57,16 @@ final class TimerService extends DueIndexService {
   /** A timeout that is recorded long before its task is sent costs another read and write. */
   @Override
   public void poll() {
-    int runCount = leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota();
+    if (hasDroppedRuns && !leadership.getEngine().getPolicy().getTimeoutsHeld()) {
+      hasDroppedRuns = false;
+      releaseTime = leadership.getTime();
+      rescanIndex();
+    }
+    // A held run costs only a read, and sleeps may be queued behind many of them.
+    int extraRunCount = Math.min(droppedRunCount, MAX_DROPPED_RUNS_PER_TURN);
+    droppedRunCount = 0;
+    int runCount =
+        extraRunCount + (leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota());
     if (mainSource.startRuns(runCount, computeMaxInFlight(runCount))) {
       leadership.getPacer().markQuotaExhausted();
     }
@@ -67,9 +88,20 @@ final class TimerService extends DueIndexService {
   }
 
   @Override
+  long getDueTime(RunHandle run) {
+    long dueTime = super.getDueTime(run);
+    if (dueTime > leadership.getTime() || !leadership.getEngine().isTimeoutHeld(run)) {
+      return dueTime;
+    }
+    hasDroppedRuns |= leadership.getEngine().getPolicy().getTimeoutsHeld();
+    droppedRunCount++;
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   void handle(RunHandle run, Completion onDone) {
     lastWorkflow = run.getWorkflow();
-    long deadline = run.getDeadline();
+    long deadline = Math.max(run.getDeadline(), releaseTime);
     boolean overdue = deadline <= leadership.getTime();
     leadership.submit(
         createExpiry(run.getRunId()),

@@ -65,6 +65,7 @@ public final class RequestHandler {
               CANCEL,
               TERMINATE,
               RESUME,
+              SET_TIMEOUT_HOLD,
               ACKNOWLEDGE_DEAD_LETTER,
               RESEND_DEAD_LETTER,
               RESTORE ->

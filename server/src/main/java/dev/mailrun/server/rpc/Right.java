@@ -20,7 +20,13 @@ public enum Right {
   public static Right forCommand(Command command) {
     return switch (command.getKindCase()) {
       case START, SEND -> CommandValidator.isOutboxCommand(command) ? NODE : SEND;
-      case CANCEL, TERMINATE, RESUME, ACKNOWLEDGE_DEAD_LETTER, RESEND_DEAD_LETTER -> ADMIN;
+      case CANCEL,
+          TERMINATE,
+          RESUME,
+          SET_TIMEOUT_HOLD,
+          ACKNOWLEDGE_DEAD_LETTER,
+          RESEND_DEAD_LETTER ->
+          ADMIN;
       case COMMIT, FAIL_TASK -> WORKER;
       case EXPIRE, PURGE, COMPLETE_DELIVERY, RESTORE, KIND_NOT_SET -> NODE;
     };

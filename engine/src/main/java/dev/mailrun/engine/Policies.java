@@ -1,0 +1,40 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.PartitionPolicy;
+
+/** Derives the policy of partitions from the cluster map, and orders policies by age. */
+public final class Policies {
+  private Policies() {}
+
+  /** Returns the settings that a node with {@code configured} suggests for a new cluster. */
+  public static ClusterSettings toInitialSettings(PartitionPolicy configured) {
+    return ClusterSettings.newBuilder()
+        .setRunRetentionMs(configured.getRunRetentionMs())
+        .setHistoryRetentionMs(configured.getHistoryRetentionMs())
+        .setRunQuotaBytes(configured.getRunQuotaBytes())
+        .build();
+  }
+
+  /** Uses the values of {@code configured} only while an upgraded cluster has none of its own. */
+  public static PartitionPolicy derivePolicy(ClusterMap map, PartitionPolicy configured) {
+    ClusterSettings settings =
+        toInitialSettings(configured).toBuilder().mergeFrom(map.getSettings()).build();
+    return configured.toBuilder()
+        .setStateMachineVersion(map.getStateMachineVersion())
+        .setRunRetentionMs(settings.getRunRetentionMs())
+        .setHistoryRetentionMs(settings.getHistoryRetentionMs())
+        .setRunQuotaBytes(settings.getRunQuotaBytes())
+        .setSettingsRevision(settings.getRevision())
+        .setTimeoutsHeld(settings.getTimeoutsHeld())
+        .build();
+  }
+
+  /** Returns whether {@code policy} is from an earlier cluster map than {@code other}. */
+  public static boolean isOlder(PartitionPolicy policy, PartitionPolicy other) {
+    return policy.getStateMachineVersion() == other.getStateMachineVersion()
+        ? policy.getSettingsRevision() < other.getSettingsRevision()
+        : policy.getStateMachineVersion() < other.getStateMachineVersion();
+  }
+}
