@@ -46,7 +46,7 @@ class EnginePropertyTest {
       model.expire(partition.now);
       applyToBoth(run, model, random);
 
-      assertThat(run.describe().getStatus()).isEqualTo(model.status);
+      assertThat(run.describe().getStatus()).isEqualTo(model.getVisibleStatus());
       assertThat(run.buildTask(0, 0) != null).isEqualTo(model.isRunnable());
       assertThat(run.getEventStates()).isEqualTo(model.states);
       assertThat(readOutcomes(run, model)).isEqualTo(model.outcomes);

@@ -38,9 +38,15 @@ final class RunModel {
   private List<Long> lastReadSequences = List.of();
   private WaitEntry openWait;
   private boolean cancellationDelivered;
+  private int repeatedCancellationCount;
+  private boolean parked;
 
   boolean isClosed() {
     return status == RUN_STATUS_COMPLETED || status == RUN_STATUS_CANCELLED;
+  }
+
+  RunStatus getVisibleStatus() {
+    return parked && !isClosed() ? RunStatus.RUN_STATUS_PARKED : status;
   }
 
   boolean isRunnable() {
@@ -80,11 +86,14 @@ final class RunModel {
       lastReadSequences = List.of();
     }
     openWait = wait;
+    parked = false;
     if (readEvents()) {
+      repeatedCancellationCount = 0;
       return;
     }
     boolean isSleep = wait.getNamesCount() == 0;
     if (status == RUN_STATUS_CANCELLING && !(isSleep && cancellationDelivered)) {
+      parked = cancellationDelivered && ++repeatedCancellationCount >= 8;
       resolve(WAIT_RESOLUTION_CANCELLED, List.of());
     } else if (!wait.hasDeadline() && closedNames.containsAll(wait.getNamesList())) {
       resolve(WAIT_RESOLUTION_TIMEOUT, List.of());

@@ -17,13 +17,17 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   /** What the handler did. */
   public sealed interface Operation {}
 
-  /** A wait for events, or a sleep if it has no names. {@code events} holds what it read. */
+  /**
+   * A wait for events, or a sleep if it has no names. {@code events} holds what it read, and {@code
+   * retriedStep} names the step whose backoff it is.
+   */
   public record Wait(
       List<String> names,
       Instant openedAt,
       Optional<Instant> deadline,
       WaitState state,
-      List<EventInfo> events)
+      List<EventInfo> events,
+      Optional<String> retriedStep)
       implements Operation {
     static Wait fromProto(WaitEntry wait) {
       WaitState state =
@@ -40,7 +44,8 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
               ? Optional.of(Instant.ofEpochMilli(wait.getDeadline()))
               : Optional.empty(),
           state,
-          EventInfo.fromProtos(wait.getEventsList()));
+          EventInfo.fromProtos(wait.getEventsList()),
+          Optional.of(wait.getRetriedStep()).filter(name -> !name.isEmpty()));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
  * The state of a run at one instant. In listings, the encoded values are empty.
  *
  * @param failure why the run failed, was cancelled or is parked
+ * @param cancelRequested also true while the run is parked, and after it has closed
  * @param statusValue the value that the handler last published
  * @param eventCount the number of accepted events, which is also the highest sequence
  */
@@ -15,6 +16,7 @@ public record RunInfo(
     String runId,
     String workflow,
     RunState state,
+    boolean cancelRequested,
     Instant startedAt,
     Optional<Instant> closedAt,
     Optional<EncodedValue> input,
@@ -32,6 +34,7 @@ public record RunInfo(
         run.getRunId(),
         run.getWorkflow(),
         RunState.fromProto(run.getStatus()),
+        run.getCancelRequested(),
         Instant.ofEpochMilli(run.getStartedAt()),
         toOptionalInstant(run.getClosedAt()),
         EncodedValue.fromProto(run.hasInput(), run.getInput()),

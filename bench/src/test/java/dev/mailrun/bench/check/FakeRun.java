@@ -34,7 +34,8 @@ final class FakeRun implements RunSource {
             Instant.EPOCH,
             Optional.of(Instant.ofEpochMilli(deadlineMillis)),
             HistoryItem.WaitState.TIMED_OUT,
-            List.of());
+            List.of(),
+            Optional.empty());
     history.add(new HistoryItem(Optional.of(Instant.ofEpochMilli(recordedAtMillis)), wait));
   }
 
@@ -49,12 +50,14 @@ final class FakeRun implements RunSource {
                         Instant.EPOCH,
                         Optional.empty(),
                         HistoryItem.WaitState.OPEN,
-                        List.of()));
+                        List.of(),
+                        Optional.empty()));
     var run =
         new RunInfo(
             runId,
             "workflow",
             state,
+            false,
             Instant.EPOCH,
             Optional.empty(),
             Optional.empty(),

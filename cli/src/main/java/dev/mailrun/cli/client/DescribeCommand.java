@@ -45,7 +45,9 @@ public final class DescribeCommand extends ClientCommand {
   }
 
   static String formatWait(JsonNode wait) {
-    String names = wait.path("names").isEmpty() ? "sleep" : Columns.formatValue(wait.path("names"));
+    String sleep =
+        wait.has("retriedStep") ? "backoff of step " + wait.get("retriedStep").asText() : "sleep";
+    String names = wait.path("names").isEmpty() ? sleep : Columns.formatValue(wait.path("names"));
     String deadline = Columns.formatTime(wait.path("deadline"));
     return deadline.isEmpty() ? names : names + " until " + deadline;
   }
@@ -58,7 +60,10 @@ public final class DescribeCommand extends ClientCommand {
   }
 
   private static String formatStatus(JsonNode run) {
-    return run.path("status").asText()
+    String status = run.path("status").asText();
+    boolean hidesCancellation = run.path("cancelRequested").asBoolean() && status.equals("parked");
+    return status
+        + (hidesCancellation ? " (cancellation requested)" : "")
         + (run.path("terminated").asBoolean() ? " (terminated)" : "");
   }
 

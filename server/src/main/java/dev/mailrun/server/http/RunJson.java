@@ -39,6 +39,7 @@ final class RunJson {
     } else {
       json.writeNullField("openWait");
     }
+    json.writeBooleanField("cancelRequested", run.getCancelRequested());
     json.writeBooleanField("terminated", run.getTerminated());
     json.writeNumberField("generation", run.getGeneration());
     json.writeNumberField("historyLength", run.getHistoryLength());
@@ -63,6 +64,9 @@ final class RunJson {
     writeTime(json, "deadline", wait.hasDeadline(), wait.getDeadline());
     json.writeNumberField("openedAt", wait.getOpenedAt());
     json.writeBooleanField("closeOnTimeout", wait.getCloseOnTimeout());
+    if (!wait.getRetriedStep().isEmpty()) {
+      json.writeStringField("retriedStep", wait.getRetriedStep());
+    }
   }
 
   static void writeEvent(JsonGenerator json, MailboxEvent event) throws IOException {

@@ -807,6 +807,7 @@ components:
         deadline: {type: [integer, "null"]}
         openedAt: {type: integer}
         closeOnTimeout: {type: boolean}
+        retriedStep: {type: string, description: The step whose backoff this sleep is}
     RunSummary:
       type: object
       required: [runId, workflow, status, startedAt, closedAt]
@@ -838,6 +839,7 @@ components:
         statusValueContentType: {type: string}
         failure: {$ref: "#/components/schemas/Failure"}
         openWait: {oneOf: [{$ref: "#/components/schemas/OpenWait"}, {type: "null"}]}
+        cancelRequested: {type: boolean}
         terminated: {type: boolean}
         generation: {type: integer}
         historyLength: {type: integer}
@@ -921,7 +923,10 @@ components:
         resultContentType: {type: string}
         failure: {$ref: "#/components/schemas/Failure"}
         willRetry: {type: boolean}
-        kind: {type: string, enum: [time, random, version]}
+        retriedStep: {type: string}
+        kind:
+          type: string
+          enum: [time, random, version, decode_failure, cancellation_check, step_start]
         value: {type: integer}
         runId: {type: string}
         workflow: {type: string}

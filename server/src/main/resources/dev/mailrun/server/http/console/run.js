@@ -49,6 +49,8 @@ function createDetails(run) {
     ['Started', formatTime(run.startedAt)],
     ['Closed', formatTime(run.closedAt)],
     ['Waiting', run.openWait && describeWait(run.openWait)],
+    ['Retrying step', run.openWait?.retriedStep && createName(run.openWait.retriedStep)],
+    ['Cancellation', run.cancelRequested && 'Requested'],
     ['Events', formatNumber(run.eventCount)],
     ['Unread', formatNumber(run.unreadCount)],
     ['Dead letters', formatNumber(run.deadLetterCount)],
