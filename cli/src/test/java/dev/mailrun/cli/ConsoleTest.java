@@ -157,6 +157,24 @@ final class ConsoleTest {
   }
 
   @Test
+  void resendsAnEventOfAFailedRunAfterAConfirmation() throws Exception {
+    http.startWaits("order-18", "{'name': 'payment'}", "{'name': ''}");
+    http.send("order-18", "payment", "r1", "{}");
+    http.waitForClose("order-18");
+    signIn("#/dead-letters");
+    browser.waitForText("tbody", "failed or was terminated after reading it");
+    browser.clickLabel("tbody", "order-18");
+
+    browser.clickLabel(".timeline", "Re-send");
+    browser.waitForText("dialog", "No step has completed since");
+    browser.typeText("dialog [name=runId]", "refund-18");
+    browser.typeText("dialog [name=workflow]", "refund", Keys.TAB, Keys.SPACE);
+    browser.clickLabel("dialog", "Re-send event");
+
+    browser.waitForText(".timeline", "Re-sent as event #1 of refund-18");
+  }
+
+  @Test
   void sendsAndCancels() throws Exception {
     http.startWaits("manual", "{'name': 'approval'}", "{'name': 'never'}");
     http.waitForOpenWait("manual");

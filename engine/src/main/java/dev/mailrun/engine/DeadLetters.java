@@ -98,11 +98,11 @@ final class DeadLetters {
     if (letter.hasDecodeFailure()) {
       return DEAD_LETTER_CAUSE_UNDECODABLE;
     }
-    // Of a run that forwards nothing, only a termination stores DEAD_LETTER: for a version 1 read.
+    // A termination stores DEAD_LETTER for an event that was read under state machine version 1.
     boolean received =
         letter.getState() == EVENT_STATE_READ
             ? !LastReads.getRead(run).getDrainIncomplete()
-            : letter.getState() == EVENT_STATE_DEAD_LETTER && !run.record.hasForwarding();
+            : letter.getState() == EVENT_STATE_DEAD_LETTER && run.record.getTerminated();
     return received ? DEAD_LETTER_CAUSE_UNFINISHED : DEAD_LETTER_CAUSE_UNREAD;
   }
 

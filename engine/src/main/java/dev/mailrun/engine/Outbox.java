@@ -72,7 +72,7 @@ final class Outbox {
     return new Delivery(run.record.getInstanceId(), getDeliveryId(run), command.build());
   }
 
-  static CommandResult completeDelivery(Run run, CompleteDelivery completion, long now) {
+  static CommandResult completeDelivery(Run run, CompleteDelivery completion, LogContext context) {
     RunRecord.Builder record = run.record;
     long deliveryId = completion.getDeliveryId();
     boolean isResend =
@@ -83,15 +83,15 @@ final class Outbox {
     }
     CommandResult answer = completion.getResult();
     if (isResend) {
-      Resends.completeResend(run, answer, now);
+      Resends.completeResend(run, answer, context.now());
       return RunResults.OK;
     }
     if (record.hasOpenDelivery()) {
-      resolveOpenEntry(run, answer, now);
+      resolveOpenEntry(run, answer, context.now());
     } else if (record.getParentNotificationPending()) {
       record.clearParentNotificationPending();
     } else {
-      UnreadEvents.completeForward(run, isStored(answer));
+      UnreadEvents.completeForward(run, isStored(answer), context);
     }
     record.setCompletedDeliveryCount(deliveryId);
     return RunResults.OK;

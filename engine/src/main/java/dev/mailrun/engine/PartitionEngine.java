@@ -340,7 +340,8 @@ public final class PartitionEngine {
       case RESEND_DEAD_LETTER -> Resends.applyResend(run, command.getResendDeadLetter(), context);
       case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
       case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), now);
-      case COMPLETE_DELIVERY -> Outbox.completeDelivery(run, command.getCompleteDelivery(), now);
+      case COMPLETE_DELIVERY ->
+          Outbox.completeDelivery(run, command.getCompleteDelivery(), context);
       case SET_TIMEOUT_HOLD -> TimeoutHolds.setHold(run, command.getSetTimeoutHold());
       case EXPIRE -> RunResults.OK;
       default -> Results.create(RESULT_CODE_INVALID_ARGUMENT, "The command has no known kind");

@@ -33,7 +33,9 @@ final class UnreadEvents {
         || run.record.getUnreadEventPolicy().getDiscardedNamesList().contains(event.getName())) {
       return EVENT_STATE_DISCARDED;
     }
-    return run.record.hasForwarding() ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
+    boolean awaitsForward =
+        run.record.hasForwarding() && sequence >= run.record.getForwarding().getNextSequence();
+    return awaitsForward ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
   }
 
   /**
@@ -93,13 +95,15 @@ final class UnreadEvents {
     }
   }
 
-  static void completeForward(Run run, boolean accepted) {
+  static void completeForward(Run run, boolean accepted, LogContext context) {
     Forwarding.Builder forwarding = run.record.getForwardingBuilder();
     long sequence = forwarding.getNextSequence();
     StoredEvent event = run.mailbox.getEvent(sequence);
     if (accepted) {
       run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_FORWARDED));
       forwarding.setFollowUpStarted(true);
+    } else if (context.isVersionAtLeast(2)) {
+      DeadLetters.addToCount(run, sequence, 1);
     } else {
       addDeadLetter(run, sequence, event);
     }
