@@ -1,5 +1,7 @@
 package dev.mailrun.cli.dev;
 
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ public record ClusterLayout(
   public static final int PORTS_PER_NODE = 10;
 
   private static final String HOST = "127.0.0.1";
+  private static final String NODE_NAME_PREFIX = "node";
   private static final int MAX_PORT = 65_535;
   private static final int MAX_FOUNDING_SEEDS = 5;
 
@@ -62,12 +65,22 @@ public record ClusterLayout(
         .toList();
   }
 
+  /** Returns the addresses that this layout gives a member, by its name. */
+  NodeAddresses getAddresses(NodeInfo node) {
+    if (!node.getName().matches(NODE_NAME_PREFIX + "[0-9]{1,4}")) {
+      return NodeAddresses.of(node);
+    }
+    int port =
+        getHttpPort(Integer.parseInt(node.getName().substring(NODE_NAME_PREFIX.length())) - 1);
+    return new NodeAddresses(HOST + ":" + (port + 2), HOST + ":" + (port + 1), HOST + ":" + port);
+  }
+
   public Path getDataDirectory(int index) {
     return directory.resolve(getNodeName(index));
   }
 
   static String getNodeName(int index) {
-    return "node" + (index + 1);
+    return NODE_NAME_PREFIX + (index + 1);
   }
 
   /** Returns the command of a node. An index beyond the node count gives a node that joins. */

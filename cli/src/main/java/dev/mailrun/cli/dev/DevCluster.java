@@ -46,6 +46,7 @@ public final class DevCluster implements AutoCloseable {
   /** Forms or resumes the cluster, waits until it is ready and writes {@code cluster.json}. */
   public void start() throws IOException, InterruptedException {
     directory.checkLayout();
+    directory.moveNodes();
     startChildren();
     for (int index = 0; index < nodes.size(); index++) {
       waitForNode(index, ApiRequest.of("GET", "health", "live"));

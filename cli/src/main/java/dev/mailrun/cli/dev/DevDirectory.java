@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.CommandException;
 import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.cluster.formation.Fork;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.FileSystemDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -66,6 +69,20 @@ final class DevDirectory implements Closeable {
     if (layout.nodes().count() < nodeCount) {
       throw new IllegalArgumentException(
           "The cluster in %s needs at least --nodes %d".formatted(layout.directory(), nodeCount));
+    }
+  }
+
+  /** Moves an existing cluster to the layout's ports, since no node starts at another address. */
+  void moveNodes() {
+    for (int index = 0; index < layout.nodes().count(); index++) {
+      var disk = new FileSystemDisk(layout.getDataDirectory(index));
+      if (DataDirectory.hasData(disk)) {
+        try (DataDirectory directory = DataDirectory.open(disk)) {
+          Fork.moveNode(directory, "dev-" + layout.basePort(), layout::getAddresses);
+        } catch (IllegalStateException e) {
+          throw new CommandException(String.valueOf(e.getMessage()));
+        }
+      }
     }
   }
 

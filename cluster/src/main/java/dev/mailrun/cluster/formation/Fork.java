@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -27,6 +28,9 @@ import java.util.stream.Collectors;
  * @param addressesByNode the new addresses of every node, by its name or ID
  */
 public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
+  /** No cluster that init has formed has such an ID. */
+  private static final String CLUSTER_ID_PREFIX = "fork-";
+
   public Fork {
     if (!name.matches("[A-Za-z0-9_.-]{1,64}")) {
       throw new IllegalArgumentException(
@@ -38,9 +42,27 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
     }
   }
 
-  /** The prefix keeps it from being the ID of a cluster that was formed by init. */
   public String getClusterId() {
-    return "fork-" + name;
+    return CLUSTER_ID_PREFIX + name;
+  }
+
+  /**
+   * Forks {@code directory} if {@code getAddresses} moves its node, and holds no timeouts. It is
+   * for a caller that owns all directories of a stopped cluster, and restarts them on other ports.
+   */
+  public static void moveNode(
+      DataDirectory directory, String name, Function<NodeInfo, NodeAddresses> getAddresses) {
+    MembershipRecord membership = new MembershipFiles(directory).getMembership();
+    ClusterMap map = membership.getMap();
+    NodeInfo self = new Topology(map).findNode(membership.getNodeId());
+    if (self != null && !getAddresses.apply(self).equals(NodeAddresses.of(self))) {
+      Map<Integer, NodeAddresses> addressesByNodeId =
+          map.getNodesList().stream().collect(Collectors.toMap(NodeInfo::getId, getAddresses));
+      writeMap(
+          directory,
+          membership,
+          MapForks.replaceIdentity(map, CLUSTER_ID_PREFIX + name, addressesByNodeId));
+    }
   }
 
   /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
