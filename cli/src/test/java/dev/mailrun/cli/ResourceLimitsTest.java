@@ -103,6 +103,8 @@ class ResourceLimitsTest {
 
     assertThat(http.request("POST", "/v1/runs/polled/events/a", new byte[0]).status())
         .isEqualTo(202);
+    closeSockets();
+    waitForLongPollCount(0);
   }
 
   @Test

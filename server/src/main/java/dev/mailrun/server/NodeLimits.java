@@ -20,12 +20,9 @@ public record NodeLimits(
     int maxQueryCount,
     int maxLongPollCount,
     long readBudgetBytes) {
-  public static final NodeLimits DEFAULT =
-      new NodeLimits(
-          InlineLimits.DEFAULT,
-          4_096,
-          4_096,
-          4_096,
-          65_536,
-          Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 10));
+  public static final NodeLimits DEFAULT = createForHeap(Runtime.getRuntime().maxMemory());
+
+  public static NodeLimits createForHeap(long heapBytes) {
+    return new NodeLimits(InlineLimits.DEFAULT, 4_096, 4_096, 4_096, 65_536, Math.min(128 << 20, heapBytes / 10));
+  }
 }

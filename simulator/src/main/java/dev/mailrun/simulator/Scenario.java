@@ -11,16 +11,16 @@ import java.util.stream.Stream;
 
 /** What a simulation does between forming its cluster and checking its history. */
 enum Scenario {
-  RACE(RandomScenarios::runRace),
-  DUPLICATES(RandomScenarios::runDuplicates),
+  RACE(RandomScenarios::runRace, ClusterShape::drawWithQuota),
+  DUPLICATES(RandomScenarios::runDuplicates, ClusterShape::drawWithQuota),
   STORM(RandomScenarios::runStorm),
-  MIXED(RandomScenarios::runMixed),
+  MIXED(RandomScenarios::runMixed, ClusterShape::drawWithQuota),
   RECONFIGURATION(RandomScenarios::runReconfiguration),
   LARGE_CLUSTER(RandomScenarios::runLargeCluster, ClusterShape::drawLarge),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
-  SUSTAINED_RACE(RandomScenarios::runSustainedRace),
+  SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
   THREE_TIMEOUTS(ReportedFaults::sendAfterThreeTimeouts),
@@ -30,13 +30,13 @@ enum Scenario {
   BUSY_COMPLETION(ReportedFaults::floodCompletingRun),
   EXTREME_TIMEOUTS(ReportedFaults::waitWithExtremeTimeouts);
 
-  /** The scenarios that cost several times as much occur once in a rotation. */
+  /** Every scenario but one that takes seconds, and the cheap random ones six times as often. */
   private static final List<Scenario> DEFAULT_ROTATION =
       Stream.concat(
-              Collections.nCopies(6, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
+              Collections.nCopies(5, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
                   .stream()
                   .flatMap(List::stream),
-              Stream.of(LARGE_CLUSTER, RETENTION, LOST_MAJORITY, PIPELINING))
+              Stream.of(values()).filter(scenario -> scenario != SUSTAINED_RACE))
           .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.

@@ -18,7 +18,7 @@ import java.util.function.LongFunction;
  */
 final class SeedRunner {
   /** A prime, so that every scenario of the default rotation is repeated. */
-  private static final int REPEATED_SEED_INTERVAL = 47;
+  private static final int REPEATED_SEED_INTERVAL = 37;
 
   record Failure(Scenario scenario, long seed, Throwable cause) {
     String describe() {

@@ -1,5 +1,7 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.cluster.IdleCheck;
 import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.ReplicaComparison;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Simulation {
   private static final Duration WARM_UP = Duration.ofMillis(400);
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(250);
   static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   /** The trace hash identifies the execution, and the counters say what it exercised. */
@@ -71,6 +74,7 @@ final class Simulation {
     if (!simulation.audited) {
       simulation.auditRuns();
     }
+    simulation.waitUntilIdle();
     return new Result(simulation.scheduler.getTraceHash(), simulation.collectCounters());
   }
 
@@ -102,6 +106,8 @@ final class Simulation {
     finalChecks.forEach(Runnable::run);
     waitUntilReplicasConverge();
     if (random.nextInt(4) == 0) {
+      // The restart would hide a leak, or work that a leader has forgotten.
+      waitUntilIdle();
       cluster.getNodes().forEach(SimulatedNode::losePower);
       faults.restartNodes();
       faults.correctClocksIfTimeCannotResume();
@@ -121,6 +127,19 @@ final class Simulation {
         PROGRESS_TIMEOUT);
   }
 
+  /** Fails unless all due work gets done, and memory and disk return to their idle level. */
+  private void waitUntilIdle() {
+    long endNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
+    List<String> findings;
+    while (!(findings = IdleCheck.listFindings(faults.listMembers(), scheduler.getNowMillis())).isEmpty()) {
+      if (scheduler.getNowNanos() >= endNanos) {
+        cluster.traceReplicas();
+        throw new Violation("liveness", String.join("; ", findings));
+      }
+      scheduler.runFor(IDLE_POLL_INTERVAL);
+    }
+  }
+
   private Map<String, Long> collectCounters() {
     Map<String, Long> counters = new TreeMap<>();
     counters.put("runs", (long) history.getRuns().size());
@@ -132,6 +151,7 @@ final class Simulation {
     counters.put("scheduler.events", scheduler.getEventCount());
     counters.put("scheduler.millis", scheduler.getElapsedMillis());
     counters.putAll(faults.collectCounters());
+    counters.putAll(clients.getRefusalCounts());
     return counters;
   }
 }

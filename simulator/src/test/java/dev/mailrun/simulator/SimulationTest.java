@@ -24,6 +24,7 @@ class SimulationTest {
     for (ReconfigurationStage stage : ReconfigurationStage.values()) {
       assertThat(counters).containsKey("crashes." + stage);
     }
+    assertThat(counters).containsKeys("refusals.overloaded", "refusals.quota");
     assertThat(counters.get("faults.beyond_minority")).isPositive();
   }
 

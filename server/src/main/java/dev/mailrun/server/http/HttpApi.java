@@ -37,8 +37,8 @@ public final class HttpApi {
     }
 
     @Override
-    public void query(Query query, Consumer<QueryResult> callback) {
-      client.query(query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);
+    public Runnable query(Query query, Consumer<QueryResult> callback) {
+      return client.query(query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);
     }
   }
 

@@ -13,5 +13,6 @@ import java.util.function.Consumer;
 public interface RunService {
   void submit(Command command, Consumer<CommandResult> callback);
 
-  void query(Query query, Consumer<QueryResult> callback);
+  /** Returns an action that ends the query early, with a retryable result. */
+  Runnable query(Query query, Consumer<QueryResult> callback);
 }

@@ -184,10 +184,7 @@ public final class Leadership {
    * pinned until then, and the leadership may have ended.
    */
   public void loadItems(@Nullable ItemPrefetch prefetch, Runnable action) {
-    if (prefetch == null) {
-      action.run();
-      return;
-    }
+    
     loadItems(
         ReadBudget.Purpose.TASK,
         prefetch,
@@ -199,10 +196,13 @@ public final class Leadership {
 
   /** Runs {@code action} with the items in memory. It must release the reservation. */
   void loadItems(
-      ReadBudget.Purpose purpose, ItemPrefetch prefetch, Consumer<ReadBudget.Reservation> action) {
-    new ItemRead.Loader(
-            getContext().readBudget().getShare(purpose), this::startRead, this::isActive)
-        .loadItems(prefetch, action);
+      ReadBudget.Purpose purpose, @Nullable ItemPrefetch prefetch, Consumer<ReadBudget.Reservation> action) {
+    ReadBudget.Share share = getContext().readBudget().getShare(purpose);
+    if (prefetch == null) {
+      action.accept(share.createEmptyReservation());
+    } else {
+      new ItemRead.Loader(share, this::startRead, this::isActive).loadItems(prefetch, action);
+    }
   }
 
   private void startRead(ItemRead read, Runnable callback) {

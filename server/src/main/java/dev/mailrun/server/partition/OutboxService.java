@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Delivery;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
@@ -33,13 +34,23 @@ final class OutboxService extends DueIndexService {
 
   @Override
   void handle(RunHandle run, Completion onDone) {
-    Delivery delivery = leadership.getEngine().getNextDelivery(run);
+    ItemPrefetch prefetch = leadership.getEngine().createDeliveryPrefetch(run);
+    leadership.loadItems(ReadBudget.Purpose.DELIVERY, prefetch, reservation -> sendDelivery(run, reservation, onDone));
+  }
+
+  private void sendDelivery(RunHandle run, ReadBudget.Reservation reservation, Completion onDone) {
+    Delivery delivery = leadership.isActive() ? leadership.getEngine().getNextDelivery(run) : null;
     if (delivery == null) {
-      throw new IllegalStateException("A run has an OUTBOX entry but no delivery");
+      // The run or the leadership ended while the items were loaded.
+      reservation.releaseBytes();
+      onDone.complete(true);
+      return;
     }
+    reservation.shrinkTo(delivery.command().getSerializedSize());
     router.submit(
         delivery.command(),
         answer -> {
+          reservation.releaseBytes();
           if (!isFinal(answer)) {
             onDone.complete(false);
           } else {

@@ -106,8 +106,9 @@ final class HttpHarness implements RunService, AutoCloseable {
   }
 
   @Override
-  public void query(Query query, Consumer<QueryResult> callback) {
+  public Runnable query(Query query, Consumer<QueryResult> callback) {
     loop.execute(() -> callback.accept(queryResults.apply(query)));
+    return () -> {};
   }
 
   /** Also checks that the test leaked no buffer space and no connection. */

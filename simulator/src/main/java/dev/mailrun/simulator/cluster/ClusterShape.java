@@ -11,8 +11,7 @@ import java.util.random.RandomGenerator;
  * @param spareCount the machines that may join later
  * @param zoneCount 0 or 3
  * @param specializedWorkers whether each worker hosts only one of the workflows
- * @param smallBuffers whether caches, log segments and retained logs are so small that evictions,
- *     checkpoints and snapshots happen within seconds
+ * @param smallBuffers whether log segments and retained logs are so small that checkpoints and snapshots happen within seconds
  */
 public record ClusterShape(
     int nodeCount,
@@ -25,7 +24,8 @@ public record ClusterShape(
     Latency networkLatency,
     Latency diskLatency,
     boolean smallBuffers,
-    PartitionPolicy policy) {
+    PartitionPolicy policy,
+    DrawnLimits limits) {
   private static final int MAX_SMALL_NODE_COUNT = 7;
 
   /** Draws 3 to 5 nodes. */
@@ -36,6 +36,24 @@ public record ClusterShape(
   public static ClusterShape draw(RandomGenerator random, PartitionPolicy policy) {
     int nodeCount = random.nextInt(5) == 0 ? 4 + random.nextInt(2) : 3;
     return draw(random, nodeCount, nodeCount == 5 && random.nextBoolean() ? 5 : 3, policy);
+  }
+
+  /** In half of the seeds, a run's quota holds its history and one large event, but not two. */
+  public static ClusterShape drawWithQuota(RandomGenerator random) {
+    PartitionPolicy.Builder policy = PartitionEngine.DEFAULT_POLICY.toBuilder();
+    if (random.nextBoolean()) {
+      policy.setRunQuotaBytes(random.nextInt(4_200, 5_000));
+    }
+    return draw(random, policy.build());
+  }
+
+  /** Draws a cluster for thousands of commands a second, which small limits would refuse. */
+  public static ClusterShape drawForHighLoad(RandomGenerator random) {
+    return draw(random).withLimits(DrawnLimits.PRODUCTION);
+  }
+
+  public ClusterShape withLimits(DrawnLimits newLimits) {
+    return new ClusterShape(nodeCount, spareCount, zoneCount, replicationFactor, partitionCount, workerCount, specializedWorkers, networkLatency, diskLatency, smallBuffers, policy, newLimits);
   }
 
   /** Draws a cluster that has room for three replicas after two nodes are lost. */
@@ -65,6 +83,6 @@ public record ClusterShape(
         random.nextBoolean() ? Latency.ofMicros(50, 200) : Latency.ofMicros(300, 1_500),
         random.nextBoolean() ? Latency.ofMicros(200, 500) : Latency.ofMicros(500, 5_000),
         random.nextInt(4) != 0,
-        policy);
+ policy, DrawnLimits.draw(random));
   }
 }

@@ -52,15 +52,24 @@ final class NodeConfigs {
             TIMEOUTS);
     var resources =
         new NodeConfig.Resources(
-            shape.smallBuffers() ? 8 << 10 : 64 << 20,
+            shape.limits().runCacheBytes(),
             MIN_FREE_DISK_BYTES,
             NodeConfig.Resources.DEFAULT.maxLinger());
     return new NodeConfig(
         member,
         clientAddress,
         shape.policy(),
-        createReplicationSettings(shape.smallBuffers()),
-        resources);
+        limitBacklog(createReplicationSettings(shape.smallBuffers()), shape.limits().maxBacklogBytes()),
+        resources,
+        shape.limits().node());
+  }
+
+  private static ReplicationSettings limitBacklog(ReplicationSettings settings, long maxBytes) {
+    ReplicationSettings.Apply apply = settings.apply();
+    return new ReplicationSettings(
+        settings.tickInterval(), settings.raft(), settings.log(),
+        new ReplicationSettings.Apply(Math.min(maxBytes, apply.maxBacklogBytes()), apply.announceBytes(), apply.checkpointInterval(), apply.checkpointBytes(), apply.historyBytes()),
+        settings.snapshots());
   }
 
   private static ReplicationSettings createReplicationSettings(boolean smallBuffers) {

@@ -1,5 +1,8 @@
 package dev.mailrun.simulator.cluster;
 
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
@@ -40,6 +43,7 @@ public final class SimulatedNode {
   private @Nullable Latency slowDiskLatency;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
+  private SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private boolean ioErrorsExpected;
   private boolean powerLossPending;
   private boolean shuttingDown;
@@ -118,6 +122,16 @@ public final class SimulatedNode {
     return earlierCommandCount + (node == null ? 0 : node.getProposedCommandCount());
   }
 
+  /** Returns a gauge of the running process.  */
+  long readGauge(String name) {
+    
+    return (long) meters.get(name).gauge().value();
+  }
+
+  NodeConfig getConfig() {
+    return config;
+  }
+
   public int getStartCount() {
     return startCount;
   }
@@ -183,6 +197,8 @@ public final class SimulatedNode {
   }
 
   private void startNode(SimulatedProcess loop) {
+    meters = new SimpleMeterRegistry();
+    meters.config().meterFilter(MeterFilter.denyUnless(id -> id.getType() == Meter.Type.GAUGE));
     var environment =
         new NodeEnvironment(
             loop,
@@ -198,8 +214,7 @@ public final class SimulatedNode {
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> READ_LATENCY),
                 loop.createThread(() -> READ_LATENCY)),
-            new CompositeMeterRegistry(),
-            failure -> {
+            meters, failure -> {
               // Production halts here, so the rest of the current task must not run.
               throw new IllegalStateException("fatal error", failure);
             });

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.workload;
 
+import dev.mailrun.server.NodeLimits;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ClusterStatus;
@@ -37,19 +38,24 @@ public final class Auditor {
   private static final int CLOSE_WAIT_MILLIS = 20_000;
   private static final int PAGE_SIZE = 100;
 
-  /** A node rightly refuses thousands of reads at once, and here a refusal is a violation. */
+  
   private static final int MAX_QUERIES_IN_FLIGHT = 128;
 
   private final SimulatedCluster cluster;
   private final History history;
   private final Map<String, FinalState> finalStates = new TreeMap<>();
   private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
+  /** A node rightly refuses reads beyond its limits, and here a refusal is a violation. */
+  private final int maxPendingCount;
+
   private int pendingCount;
   private boolean settled;
 
   public Auditor(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
+    NodeLimits limits = cluster.getShape().limits().node();
+    maxPendingCount = Math.min(MAX_QUERIES_IN_FLIGHT, Math.min(limits.maxQueryCount(), limits.maxLongPollCount()));
   }
 
   /** Fails unless every run closes, and forwards its unread events, within the timeout. */
@@ -170,7 +176,7 @@ public final class Auditor {
   }
 
   private void query(Query.Builder query, Consumer<QueryResult> onResult) {
-    if (pendingCount == MAX_QUERIES_IN_FLIGHT) {
+    if (pendingCount == maxPendingCount) {
       deferredQueries.add(() -> query(query, onResult));
       return;
     }

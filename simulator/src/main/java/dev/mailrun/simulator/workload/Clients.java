@@ -1,5 +1,8 @@
 package dev.mailrun.simulator.workload;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+import java.util.TreeMap;
+import java.util.Map;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
@@ -55,12 +58,14 @@ public final class Clients {
           RESULT_CODE_ACCEPTED,
           RESULT_CODE_DUPLICATE,
           RESULT_CODE_RUN_CLOSED,
-          RESULT_CODE_EVENT_CLOSED);
+          RESULT_CODE_EVENT_CLOSED,
+ RESULT_CODE_QUOTA_EXCEEDED);
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final List<Consumer<RunHistory>> acceptanceTriggers = new ArrayList<>();
+  private final Map<String, Long> refusalCounts = new TreeMap<>();
   private int pendingCount;
 
   public Clients(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
@@ -72,6 +77,11 @@ public final class Clients {
   /** Returns whether every planned call was made, and every command has a definite answer. */
   public boolean isIdle() {
     return pendingCount == 0;
+  }
+
+  /** Returns how often a limit refused a command, by counter name. */
+  public Map<String, Long> getRefusalCounts() {
+    return refusalCounts;
   }
 
   public void planAt(long epochNanos, Runnable call) {
@@ -163,13 +173,16 @@ public final class Clients {
     submit(drawGateway(), command, () -> _ -> {});
   }
 
-  /** Reads the run once, and checks that the answer is not stale. */
+  /** Reads the run once, sometimes with a long poll, and checks that the answer is not stale. */
   public void describe(RunHistory run, Gateway gateway) {
     RunProgress expected = run.getKnownProgress();
+    int waitMillis = random.nextInt(4) == 0 ? random.nextInt(2_000) : 0;
+    // The clients are not idle while a node may hold the poll.
+    planAt(scheduler.getNowNanos() + Duration.ofMillis(2L * waitMillis).toNanos(), () -> {});
     Query query =
         Query.newBuilder()
             .setRunId(run.getRunId())
-            .setDescribe(DescribeRun.getDefaultInstance())
+            .setDescribe(DescribeRun.newBuilder().setWaitMs(waitMillis))
             .build();
     gateway.execute(
         client ->
@@ -219,6 +232,11 @@ public final class Clients {
     }
 
     private void onResult(CommandResult result) {
+      switch (result.getCode()) {
+        case RESULT_CODE_OVERLOADED -> refusalCounts.merge("refusals.overloaded", 1L, Long::sum);
+        case RESULT_CODE_QUOTA_EXCEEDED -> refusalCounts.merge("refusals.quota", 1L, Long::sum);
+        default -> {}
+      }
       if (answered) {
         return;
       }
