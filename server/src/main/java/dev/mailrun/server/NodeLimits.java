@@ -23,6 +23,7 @@ public record NodeLimits(
   public static final NodeLimits DEFAULT = createForHeap(Runtime.getRuntime().maxMemory());
 
   public static NodeLimits createForHeap(long heapBytes) {
-    return new NodeLimits(InlineLimits.DEFAULT, 4_096, 4_096, 4_096, 65_536, Math.min(128 << 20, heapBytes / 10));
+    return new NodeLimits(
+        InlineLimits.DEFAULT, 4_096, 4_096, 4_096, 65_536, Math.min(128 << 20, heapBytes / 10));
   }
 }

@@ -32,7 +32,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--scenario",
-      description = "One of ${COMPLETION-CANDIDATES} (default: all but sustained-race in rotation).")
+      description =
+          "One of ${COMPLETION-CANDIDATES} (default: all but sustained-race in rotation).")
   private @Nullable Scenario scenario;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one per core).")

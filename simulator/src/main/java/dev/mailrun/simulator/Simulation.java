@@ -1,8 +1,7 @@
 package dev.mailrun.simulator;
 
-import dev.mailrun.simulator.history.Violation;
-import dev.mailrun.simulator.cluster.IdleCheck;
 import dev.mailrun.simulator.cluster.ClusterShape;
+import dev.mailrun.simulator.cluster.IdleCheck;
 import dev.mailrun.simulator.cluster.ReplicaComparison;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
@@ -12,6 +11,7 @@ import dev.mailrun.simulator.history.History;
 import dev.mailrun.simulator.history.HistoryChecker;
 import dev.mailrun.simulator.history.Outcome;
 import dev.mailrun.simulator.history.Timeliness;
+import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Auditor;
 import dev.mailrun.simulator.workload.Clients;
@@ -131,7 +131,8 @@ final class Simulation {
   private void waitUntilIdle() {
     long endNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
     List<String> findings;
-    while (!(findings = IdleCheck.listFindings(faults.listMembers(), scheduler.getNowMillis())).isEmpty()) {
+    while (!(findings = IdleCheck.listFindings(faults.listMembers(), scheduler.getNowMillis()))
+        .isEmpty()) {
       if (scheduler.getNowNanos() >= endNanos) {
         cluster.traceReplicas();
         throw new Violation("liveness", String.join("; ", findings));

@@ -38,7 +38,8 @@ public final class HttpApi {
 
     @Override
     public Runnable query(Query query, Consumer<QueryResult> callback) {
-      return client.query(query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);
+      return client.query(
+          query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);
     }
   }
 

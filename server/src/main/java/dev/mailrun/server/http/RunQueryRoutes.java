@@ -124,11 +124,12 @@ final class RunQueryRoutes {
 
   private void answerQuery(
       Exchange exchange, Query.Builder query, Json.ElementWriter<QueryResult> writer) {
-    Runnable cancellation = runs.query(
-        query.build(),
-        ResultCallbacks.onQuerySuccess(
-            exchange,
-            result -> exchange.respond(Response.json(OK, json -> writer.write(json, result)))));
+    Runnable cancellation =
+        runs.query(
+            query.build(),
+            ResultCallbacks.onQuerySuccess(
+                exchange,
+                result -> exchange.respond(Response.json(OK, json -> writer.write(json, result)))));
     exchange.setCancellation(cancellation);
   }
 

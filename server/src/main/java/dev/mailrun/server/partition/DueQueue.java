@@ -147,7 +147,7 @@ public final class DueQueue {
   /** Starts a scan if one is needed, and sets the alarm. It is called once per turn. */
   public void refill(long now) {
     NodeTime time = leadership.getContext().time();
-    requestCheckpointIfIdle();
+    requestCheckpointIfNeeded(now);
     long earliestStoredDueTime = needsFullScan ? 0 : stored.getEarliestDueTime();
     if (!scanInFlight && earliestStoredDueTime != NEVER) {
       if (earliestStoredDueTime - LOOKAHEAD_MILLIS > now) {
@@ -168,9 +168,18 @@ public final class DueQueue {
     }
   }
 
-  /** An entry can be added while the partition has no dirty state to cause a checkpoint. */
-  private void requestCheckpointIfIdle() {
-    if (!dirty.isEmpty() && leadership.getEngine().getDirtyBytes() == 0) {
+  /**
+   * An entry can be added while the partition has no dirty state to cause a checkpoint. And one
+   * that did not fit into the heap must not wait for the periodic checkpoint once the heap has
+   * drained.
+   */
+  private void requestCheckpointIfNeeded(long now) {
+    if (!dirty.isEmpty()
+        && (leadership.getEngine().getDirtyBytes() == 0
+            || (dirty.getEarliestDueTime() <= now
+                && !hasDueRun(now)
+                && !scanInFlight
+                && stored.getEarliestDueTime() > now))) {
       leadership.getReplica().requestCheckpoint();
     }
   }

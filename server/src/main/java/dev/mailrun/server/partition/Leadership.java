@@ -184,7 +184,7 @@ public final class Leadership {
    * pinned until then, and the leadership may have ended.
    */
   public void loadItems(@Nullable ItemPrefetch prefetch, Runnable action) {
-    
+
     loadItems(
         ReadBudget.Purpose.TASK,
         prefetch,
@@ -196,7 +196,9 @@ public final class Leadership {
 
   /** Runs {@code action} with the items in memory. It must release the reservation. */
   void loadItems(
-      ReadBudget.Purpose purpose, @Nullable ItemPrefetch prefetch, Consumer<ReadBudget.Reservation> action) {
+      ReadBudget.Purpose purpose,
+      @Nullable ItemPrefetch prefetch,
+      Consumer<ReadBudget.Reservation> action) {
     ReadBudget.Share share = getContext().readBudget().getShare(purpose);
     if (prefetch == null) {
       action.accept(share.createEmptyReservation());

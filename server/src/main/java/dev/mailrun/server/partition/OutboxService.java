@@ -1,7 +1,7 @@
 package dev.mailrun.server.partition;
 
-import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Delivery;
+import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -35,7 +35,10 @@ final class OutboxService extends DueIndexService {
   @Override
   void handle(RunHandle run, Completion onDone) {
     ItemPrefetch prefetch = leadership.getEngine().createDeliveryPrefetch(run);
-    leadership.loadItems(ReadBudget.Purpose.DELIVERY, prefetch, reservation -> sendDelivery(run, reservation, onDone));
+    leadership.loadItems(
+        ReadBudget.Purpose.DELIVERY,
+        prefetch,
+        reservation -> sendDelivery(run, reservation, onDone));
   }
 
   private void sendDelivery(RunHandle run, ReadBudget.Reservation reservation, Completion onDone) {

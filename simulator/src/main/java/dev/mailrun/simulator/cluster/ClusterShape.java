@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
  * @param spareCount the machines that may join later
  * @param zoneCount 0 or 3
  * @param specializedWorkers whether each worker hosts only one of the workflows
- * @param smallBuffers whether log segments and retained logs are so small that checkpoints and snapshots happen within seconds
+ * @param smallBuffers whether log segments and retained logs are so small that checkpoints and
+ *     snapshots happen within seconds
  */
 public record ClusterShape(
     int nodeCount,
@@ -53,7 +54,19 @@ public record ClusterShape(
   }
 
   public ClusterShape withLimits(DrawnLimits newLimits) {
-    return new ClusterShape(nodeCount, spareCount, zoneCount, replicationFactor, partitionCount, workerCount, specializedWorkers, networkLatency, diskLatency, smallBuffers, policy, newLimits);
+    return new ClusterShape(
+        nodeCount,
+        spareCount,
+        zoneCount,
+        replicationFactor,
+        partitionCount,
+        workerCount,
+        specializedWorkers,
+        networkLatency,
+        diskLatency,
+        smallBuffers,
+        policy,
+        newLimits);
   }
 
   /** Draws a cluster that has room for three replicas after two nodes are lost. */
@@ -83,6 +96,7 @@ public record ClusterShape(
         random.nextBoolean() ? Latency.ofMicros(50, 200) : Latency.ofMicros(300, 1_500),
         random.nextBoolean() ? Latency.ofMicros(200, 500) : Latency.ofMicros(500, 5_000),
         random.nextInt(4) != 0,
- policy, DrawnLimits.draw(random));
+        policy,
+        DrawnLimits.draw(random));
   }
 }

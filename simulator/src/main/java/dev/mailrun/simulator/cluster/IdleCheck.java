@@ -57,7 +57,8 @@ public final class IdleCheck {
     long segmentCount = log.files().maxSpareSegments() + EXTRA_SEGMENT_COUNT;
     // A leader keeps more for a voter that may return.
     long retainedBytes = isNodeDown ? log.maxRetainedBytes() : log.retainedBytes();
-    long maxBytes = retainedBytes + log.flushIntervalBytes() + segmentCount * log.files().segmentBytes();
+    long maxBytes =
+        retainedBytes + log.flushIntervalBytes() + segmentCount * log.files().segmentBytes();
     long usedBytes = node.getStorage().getUsedBytes();
     if (usedBytes > maxBytes) {
       findings.add(node + " has " + usedBytes + " bytes of files; expected at most " + maxBytes);
@@ -73,8 +74,10 @@ public final class IdleCheck {
           int slot = ByteBuffer.wrap(cursor.getKey()).getShort();
           if (ownSlots.stream().noneMatch(slots -> slots.contains(slot))) {
             findings.add(node + " has a key of slot " + slot + " in " + table + " but no replica");
-          } else if (DUE_INDEXES.contains(table) && DueIndex.decodeKey(cursor.getKey()).dueTime() <= nowMillis) {
-            findings.add(node + " has the due " + DueIndex.decodeKey(cursor.getKey()) + " in " + table);
+          } else if (DUE_INDEXES.contains(table)
+              && DueIndex.decodeKey(cursor.getKey()).dueTime() <= nowMillis) {
+            findings.add(
+                node + " has the due " + DueIndex.decodeKey(cursor.getKey()) + " in " + table);
           }
         }
       }

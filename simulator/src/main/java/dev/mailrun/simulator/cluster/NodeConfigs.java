@@ -59,7 +59,8 @@ final class NodeConfigs {
         member,
         clientAddress,
         shape.policy(),
-        limitBacklog(createReplicationSettings(shape.smallBuffers()), shape.limits().maxBacklogBytes()),
+        limitBacklog(
+            createReplicationSettings(shape.smallBuffers()), shape.limits().maxBacklogBytes()),
         resources,
         shape.limits().node());
   }
@@ -67,8 +68,15 @@ final class NodeConfigs {
   private static ReplicationSettings limitBacklog(ReplicationSettings settings, long maxBytes) {
     ReplicationSettings.Apply apply = settings.apply();
     return new ReplicationSettings(
-        settings.tickInterval(), settings.raft(), settings.log(),
-        new ReplicationSettings.Apply(Math.min(maxBytes, apply.maxBacklogBytes()), apply.announceBytes(), apply.checkpointInterval(), apply.checkpointBytes(), apply.historyBytes()),
+        settings.tickInterval(),
+        settings.raft(),
+        settings.log(),
+        new ReplicationSettings.Apply(
+            Math.min(maxBytes, apply.maxBacklogBytes()),
+            apply.announceBytes(),
+            apply.checkpointInterval(),
+            apply.checkpointBytes(),
+            apply.historyBytes()),
         settings.snapshots());
   }
 

@@ -1,8 +1,5 @@
 package dev.mailrun.simulator.cluster;
 
-import io.micrometer.core.instrument.config.MeterFilter;
-import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
@@ -16,7 +13,9 @@ import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.storage.DataDirectory;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -122,9 +121,9 @@ public final class SimulatedNode {
     return earlierCommandCount + (node == null ? 0 : node.getProposedCommandCount());
   }
 
-  /** Returns a gauge of the running process.  */
+  /** Returns a gauge of the running process. */
   long readGauge(String name) {
-    
+
     return (long) meters.get(name).gauge().value();
   }
 
@@ -214,7 +213,8 @@ public final class SimulatedNode {
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> READ_LATENCY),
                 loop.createThread(() -> READ_LATENCY)),
-            meters, failure -> {
+            meters,
+            failure -> {
               // Production halts here, so the rest of the current task must not run.
               throw new IllegalStateException("fatal error", failure);
             });

@@ -138,7 +138,7 @@ final class MailboxChecker {
           run.check(!attempt.knownProgress.started(), "P8", "the run existed at the %s", attempt);
       // Continue-as-new frees quota, so another attempt of a refused send may be stored.
       case RESULT_CODE_QUOTA_EXCEEDED,
- RESULT_CODE_UNKNOWN,
+          RESULT_CODE_UNKNOWN,
           RESULT_CODE_UNAVAILABLE,
           RESULT_CODE_OVERLOADED,
           RESULT_CODE_DISK_FULL -> {}

@@ -1,6 +1,5 @@
 package dev.mailrun.simulator.workload;
 
-import dev.mailrun.server.NodeLimits;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ClusterStatus;
@@ -16,6 +15,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.server.NodeLimits;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.FinalState;
@@ -38,13 +38,13 @@ public final class Auditor {
   private static final int CLOSE_WAIT_MILLIS = 20_000;
   private static final int PAGE_SIZE = 100;
 
-  
   private static final int MAX_QUERIES_IN_FLIGHT = 128;
 
   private final SimulatedCluster cluster;
   private final History history;
   private final Map<String, FinalState> finalStates = new TreeMap<>();
   private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
+
   /** A node rightly refuses reads beyond its limits, and here a refusal is a violation. */
   private final int maxPendingCount;
 
@@ -55,7 +55,9 @@ public final class Auditor {
     this.cluster = cluster;
     this.history = history;
     NodeLimits limits = cluster.getShape().limits().node();
-    maxPendingCount = Math.min(MAX_QUERIES_IN_FLIGHT, Math.min(limits.maxQueryCount(), limits.maxLongPollCount()));
+    maxPendingCount =
+        Math.min(
+            MAX_QUERIES_IN_FLIGHT, Math.min(limits.maxQueryCount(), limits.maxLongPollCount()));
   }
 
   /** Fails unless every run closes, and forwards its unread events, within the timeout. */

@@ -1,13 +1,11 @@
 package dev.mailrun.simulator.workload;
 
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
-import java.util.TreeMap;
-import java.util.Map;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 
@@ -37,8 +35,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -59,7 +59,7 @@ public final class Clients {
           RESULT_CODE_DUPLICATE,
           RESULT_CODE_RUN_CLOSED,
           RESULT_CODE_EVENT_CLOSED,
- RESULT_CODE_QUOTA_EXCEEDED);
+          RESULT_CODE_QUOTA_EXCEEDED);
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
