@@ -84,7 +84,7 @@ final class Tasks {
 
   static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
     if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
-      return TASK_LOST;
+      return RepeatedCommits.answerOutdatedCommit(run, commit);
     }
     boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
     // A commit without progress neither proves the handler healthy nor acts on the last outcome.
@@ -109,7 +109,8 @@ final class Tasks {
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
             .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !parked);
-    if (resolved != null) {
+    RepeatedCommits.recordCommit(run, commit, result.getTaskContinues(), context);
+if (resolved != null) {
       result.setResolvedEntry(resolved);
     }
     return result.build();

@@ -1,64 +1,88 @@
 package dev.mailrun.server.dispatch;
 
+import java.util.OptionalLong;
 import dev.mailrun.engine.RunHandle;
-import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.FailTask;
-import dev.mailrun.protocol.Failure;
-import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.server.dispatch.WorkerSession;
 
-/** A task that a worker holds. It pins the run, and exists only in the leader's memory. */
+/**
+ * A task that a worker holds, and its state machine. It pins the run, and exists only in the
+ * leader's memory. {@link AssignmentTable} makes every transition.
+ *
+ * <pre>
+ * EXECUTING  -> COMMITTING  the worker submits a command
+ * EXECUTING  -> REVOKED     the leader proposes a failure in place of the worker
+ * EXECUTING  -> ENDED       release, loss of the worker, termination, or end of the leadership
+ * COMMITTING -> EXECUTING   the task continues, or the worker may repeat the command
+ * COMMITTING -> REVOKED     release, loss of the worker, termination, or end of the leadership
+ * COMMITTING -> ENDED       any other result
+ * REVOKED    -> ENDED       the command in flight has a result
+ * </pre>
+ */
 final class Assignment {
-  final PartitionDispatcher dispatcher;
-  final WorkerPool pool;
-  final WorkerSession worker;
-  final RunHandle run;
-  final TaskToken token;
-  final boolean isolated;
-  private final long instanceId;
-  private final int generation;
-
-  /** The history length after the last applied commit. */
-  int position;
-
-  int commandsInFlight;
-  boolean executingAlone;
-
-  /** The worker has submitted a command for the task. */
-  boolean answered;
-
-  /** The worker can no longer commit. The run is free once no command is in flight. */
-  boolean revoked;
-
-  Assignment(
-      PartitionDispatcher dispatcher,
-      WorkerPool pool,
-      WorkerSession worker,
-      RunHandle run,
-      Task task) {
-    this.dispatcher = dispatcher;
-    this.pool = pool;
-    this.worker = worker;
-    this.run = run;
-    this.token = task.getToken();
-    this.isolated = task.getIsolated();
-    this.instanceId = task.getInstanceId();
-    this.generation = task.getGeneration();
-    this.position = task.getHistoryLength();
+  enum State {
+    EXECUTING,
+    COMMITTING,
+    /** The worker can no longer commit, and the run is not free while a command is in flight. */
+    REVOKED,
+    ENDED
   }
 
-  Command createCrashReport() {
-    return Command.newBuilder()
-        .setRunId(run.getRunId())
-        .setFailTask(
-            FailTask.newBuilder()
-                .setInstanceId(instanceId)
-                .setGeneration(generation)
-                .setPosition(position)
-                .setCause(
-                    Failure.newBuilder()
-                        .setType("WorkerCrash")
-                        .setMessage("The worker died while it executed only this run")))
-        .build();
+  final WorkerSession worker;
+  final RunHandle run;
+  final String workflow;
+  final TaskToken token;
+  private final int sizeBytes;
+  private State state = State.EXECUTING;
+  private boolean hasSubmittedCommand;
+
+  /** When the worker began to execute the task, or empty while it has yet to report that. */
+  private OptionalLong startNanos = OptionalLong.empty();
+
+  private boolean executingAlone;
+
+  Assignment(WorkerSession worker, RunHandle run, TaskToken token, int sizeBytes) {
+    this.worker = worker;
+    this.run = run;
+    this.workflow = run.getWorkflow();
+    this.token = token;
+    this.sizeBytes = sizeBytes;
+    worker.addUsage(workflow, 1, sizeBytes);
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void transitionTo(State next) {
+    if (next == state || state == State.ENDED || (state == State.REVOKED && next != State.ENDED)) {
+      throw new IllegalStateException("An assignment cannot go from " + state + " to " + next);
+    }
+    int executingDelta = (next == State.EXECUTING ? 1 : 0) - (state == State.EXECUTING ? 1 : 0);
+    worker.addUsage(workflow, executingDelta, next == State.ENDED ? -sizeBytes : 0);
+    hasSubmittedCommand |= next == State.COMMITTING;
+    state = next;
+  }
+
+  boolean isHeld() {
+    return state == State.EXECUTING || state == State.COMMITTING;
+  }
+
+  boolean hasSubmittedCommand() {
+    return hasSubmittedCommand;
+  }
+
+  /** Notes that the handler is executing. {@code alone} makes the loss of its worker a failure. */
+  void markStarted(long nowNanos, boolean alone) {
+    startNanos = OptionalLong.of(startNanos.orElse(nowNanos));
+    executingAlone = alone;
+  }
+
+  OptionalLong getStartNanos() {
+    return startNanos;
+  }
+
+  boolean isExecutingAlone() {
+    return executingAlone && state == State.EXECUTING;
   }
 }

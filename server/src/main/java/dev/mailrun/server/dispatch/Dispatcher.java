@@ -1,67 +1,95 @@
 package dev.mailrun.server.dispatch;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.protobuf.TextFormat;
-import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Request;
-import dev.mailrun.protocol.TaskToken;
-import dev.mailrun.protocol.WorkerHello;
-import dev.mailrun.server.NodeMetrics;
-import dev.mailrun.server.partition.Leadership;
-import dev.mailrun.server.partition.NodeResults;
+import java.util.function.Consumer;
 import dev.mailrun.transport.EventLoop;
-import dev.mailrun.transport.TurnScheduler;
-import java.util.ArrayList;
-import java.util.Collection;
+import dev.mailrun.server.partition.Leadership;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.Map;
+import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.partition.NodeResults;
+import org.jspecify.annotations.Nullable;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import java.util.Set;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SuspectReport;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.protocol.TaskTokens;
+import com.google.protobuf.TextFormat;
+import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.dispatch.WorkerSession;
+import static java.util.Objects.requireNonNull;
 
-/**
- * Connects the workers of a node to the partitions that it leads. A task token is checked here,
- * before a commit is proposed; the state machine checks the history position when it is applied.
- */
+/** Connects the workers of a node to the assignments of the partitions that it leads. */
 public final class Dispatcher {
-  public static final int MAX_WORKFLOWS = 1_024;
+  public static final int MAX_WORKFLOWS_PER_WORKER = 4_096;
+
+  /** Bounds the workflows of all attached or recently located workers together. */
+  public static final int MAX_WORKFLOWS_PER_NODE = 16_384;
+
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final int MAX_COMMANDS_PER_TASK = 64;
 
   private final TurnScheduler turns;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
-  private final List<PartitionDispatcher> partitions = new ArrayList<>();
-  private long taskCounter;
-  private int workerCount;
-  private int delayedRunCount;
+
+  /** The pools that have had assignments lately. Only they take part in turns. */
+  private final Set<WorkerPool> activePools = new LinkedHashSet<>();
+
+  private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
+  private final Set<WorkerSession> sessions = new LinkedHashSet<>();
+  private long turnStartNanos;
+private int delayedRunCount;
+  private boolean hasNewPools;
+  private boolean hasChangedPoolSizes;
 
   public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
     this.turns = turns;
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
-    metrics.addGauge("mailrun.workers", "Attached workers", () -> workerCount);
+    metrics.addGauge("mailrun.workers", "Attached workers", sessions::size);
     metrics.addGauge(
         "mailrun.tasks.assigned",
         "Tasks that workers hold",
-        () -> partitions.stream().mapToInt(PartitionDispatcher::getAssignmentCount).sum());
+        () -> partitionsById.values().stream().mapToInt(p -> p.getAssignments().getSize()).sum());
   }
 
   private void startTurn(long nowNanos) {
-    for (WorkerPool pool : poolsByWorkflow.values()) {
+ turnStartNanos = nowNanos;
+    if (hasNewPools) {
+      hasNewPools = false;
+      partitionsById.values().forEach(p -> p.getLeadership().getEngine().announceUnstoredRuns());
+    }
+    if (hasChangedPoolSizes) {
+      hasChangedPoolSizes = false;
+      sessions.forEach(this::updateSmallestPoolSize);
+    }
+    for (WorkerPool pool : activePools) {
       pool.startTurn(nowNanos);
     }
   }
 
+  private void updateSmallestPoolSize(WorkerSession session) {
+    int size = Integer.MAX_VALUE;
+    for (String workflow : session.getWorkflows()) {
+      size = Math.min(size, getPool(workflow).getSessions().size());
+    }
+    session.setSmallestPoolSize(size);
+  }
+
   private void endTurn() {
-    poolsByWorkflow.values().forEach(WorkerPool::endTurn);
+    activePools.forEach(WorkerPool::endTurn);
+    activePools.removeIf(WorkerPool::isIdle);
     delayedRunCount = 0;
-    for (PartitionDispatcher partition : partitions) {
+    for (PartitionDispatcher partition : partitionsById.values()) {
       delayedRunCount += partition.countDelayedRuns();
     }
   }
@@ -75,7 +103,10 @@ public final class Dispatcher {
   }
 
   public void onLeadershipStart(Leadership leadership) {
-    var partition = new PartitionDispatcher(this, leadership);
+    int partitionId = leadership.getReplica().getGroupId();
+    var partition =
+        new PartitionDispatcher(
+            leadership, this::activatePool, () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
       // The previous leader may not have finished its pass over the parked runs.
@@ -83,110 +114,157 @@ public final class Dispatcher {
         partition.retryParkedRuns(pool.workflow, pool.getSessions().getLast().hello.getBuildId());
       }
     }
-    partitions.add(partition);
+    partitionsById.put(partitionId, partition);
     leadership.addService(partition);
   }
 
-  /** Attaches a worker, or returns null if the node would exceed {@link #MAX_WORKFLOWS}. */
+  /** Attaches a worker, or returns null if its workflows exceed one of the two limits. */
   public @Nullable WorkerSession attach(WorkerSession.Link link, WorkerHello hello) {
-    Set<String> workflows = new LinkedHashSet<>(hello.getWorkflowsList());
-    // Pools are never removed, so a refused worker must not create any.
-    long newPoolCount =
-        workflows.stream().filter(name -> !poolsByWorkflow.containsKey(name)).count();
-    if (poolsByWorkflow.size() + newPoolCount > MAX_WORKFLOWS) {
+    if (hello.getWorkflowsCount() > MAX_WORKFLOWS_PER_WORKER) {
       return null;
     }
     var session = new WorkerSession(link, hello);
-    workflows.forEach(workflow -> session.pools.add(requireNonNull(getOrCreatePool(workflow))));
-    for (WorkerPool pool : session.pools) {
-      if (!pool.hasBuild(hello.getBuildId())) {
-        partitions.forEach(
-            partition -> partition.retryParkedRuns(pool.workflow, hello.getBuildId()));
+    long newPoolCount =
+        session.getWorkflows().stream().filter(name -> !poolsByWorkflow.containsKey(name)).count();
+    if (poolsByWorkflow.size() + newPoolCount > MAX_WORKFLOWS_PER_NODE) {
+      return null;
+    }
+    for (String workflow : session.getWorkflows()) {
+      WorkerPool pool = requireNonNull(getOrCreatePool(workflow));
+      if (!pool.hasWorker(other -> other.hello.getBuildId().equals(hello.getBuildId()))) {
+        partitionsById.values().forEach(p -> p.retryParkedRuns(workflow, hello.getBuildId()));
       }
       pool.add(session);
     }
-    workerCount++;
+    sessions.add(session);
+    hasChangedPoolSizes = true;
     return session;
   }
 
   /** Reassigns the tasks of a worker whose connection has closed. */
   public void detach(WorkerSession session) {
-    if (!session.assignmentsByCounter.isEmpty()) {
+    session.markDetached();
+    session.getWorkflows().forEach(workflow -> getPool(workflow).remove(session));
+    sessions.remove(session);
+    hasChangedPoolSizes = true;
+    int lostTaskCount = 0;
+    for (PartitionDispatcher partition : partitionsById.values()) {
+      lostTaskCount += partition.getAssignments().onWorkerLost(session);
+    }
+    if (lostTaskCount > 0) {
       LOG.info(
           "Reassigning {} tasks of worker \"{}\", which has disconnected or timed out",
-          session.assignmentsByCounter.size(),
+          lostTaskCount,
           TextFormat.escapeBytes(session.hello.getWorkerIdBytes()));
     }
-    session.attached = false;
-    session.pools.forEach(pool -> pool.remove(session));
-    workerCount--;
-    for (Assignment assignment : List.copyOf(session.assignmentsByCounter.values())) {
-      assignment.dispatcher.onWorkerLost(assignment);
+  }
+
+  /** Handles the reports, releases and credits of {@code frame}, after its requests. */
+  public void handleWorkerFrame(WorkerSession session, ClientFrame frame) {
+    for (TaskToken token : frame.getStartedIsolatedTasksList()) {
+      withAssignments(token, table -> table.markStarted(session, token, true));
+    }
+    for (SuspectReport report : frame.getSuspectReportsList()) {
+      TaskToken token = report.getToken();
+      withAssignments(token, table -> table.markStarted(session, token, report.getAlone()));
+    }
+    for (TaskToken token : frame.getReleasedTasksList()) {
+      withAssignments(token, table -> table.release(session, token));
+    }
+    if (frame.getCredits() != 0 || frame.getCreditBytes() != 0) {
+      session.addCredits(frame.getCredits(), frame.getCreditBytes());
+      turns.requestTurn();
     }
   }
 
-  public void addCredits(WorkerSession session, int credits) {
-    session.addCredits(credits);
-    turns.requestTurn();
-  }
-
-  /** Proposes the CommitTask or FailTask of {@code request}, if the worker holds that task. */
+  /** Validates and proposes the CommitTask or FailTask of {@code request}. */
   public void submit(WorkerSession session, Request request, Consumer<CommandResult> callback) {
-    Command command = request.getCommand();
-    Assignment assignment = findAssignment(session, request.getTaskToken());
-    if (assignment == null) {
-      callback.accept(NodeResults.TASK_LOST);
-    } else if (!assignment.run.getRunId().equals(command.getRunId())
-        || assignment.commandsInFlight == MAX_COMMANDS_PER_TASK) {
-      assignment.dispatcher.revoke(assignment);
-      callback.accept(NodeResults.TASK_LOST);
+    AssignmentTable table = findAssignments(request.getTaskToken());
+    if (table == null) {
+      callback.accept(NodeResults.NOT_LEADER);
     } else {
-      assignment.dispatcher.submit(assignment, command, request.getHandlerCached(), callback);
+      table.submit(session, request, callback);
     }
   }
 
-  public void release(WorkerSession session, TaskToken token) {
-    Assignment assignment = findAssignment(session, token);
-    if (assignment != null) {
-      assignment.dispatcher.revoke(assignment);
+  /** Answers the ReclaimTask of {@code request} with a response that lacks only its ID. */
+  public void reclaim(WorkerSession session, Request request, Consumer<Response.Builder> callback) {
+    ReclaimTask reclaim = request.getReclaimTask();
+    int slot = Slots.computeSlot(reclaim.getRunId());
+    for (PartitionDispatcher partition : partitionsById.values()) {
+      Leadership leadership = partition.getLeadership();
+      Replica replica = leadership.getReplica();
+      // A deposed leader that has not noticed yet would refuse a task that it does not know.
+      if (replica.getSlots().contains(slot)
+          && !TaskTokens.isAfter(request.getTaskToken(), replica.getGroupId(), leadership.getTerm())) {
+        leadership.loadRun(
+            reclaim.getRunId(),
+            run -> callback.accept(partition.getAssignments().reclaim(run, session, reclaim)));
+        return;
+      }
+    }
+    callback.accept(Response.newBuilder().setResult(NodeResults.NOT_LEADER));
+  }
+
+  /** Tells the worker of a run that {@code leadership} has cancelled or terminated it. */
+  public void onStopRequested(Leadership leadership, String runId) {
+    PartitionDispatcher partition = partitionsById.get(leadership.getReplica().getGroupId());
+    if (partition != null) {
+      partition.getAssignments().onStopRequested(runId);
     }
   }
 
-  public void markExecutingAlone(WorkerSession session, TaskToken token) {
-    Assignment assignment = findAssignment(session, token);
-    if (assignment != null && assignment.isolated) {
-      assignment.executingAlone = true;
+  private void withAssignments(TaskToken token, Consumer<AssignmentTable> action) {
+    AssignmentTable table = findAssignments(token);
+    if (table != null) {
+      action.accept(table);
     }
   }
 
-  private static @Nullable Assignment findAssignment(WorkerSession session, TaskToken token) {
-    Assignment assignment = session.assignmentsByCounter.get(token.getCounter());
-    return assignment != null && assignment.token.equals(token) ? assignment : null;
+  private @Nullable AssignmentTable findAssignments(TaskToken token) {
+    PartitionDispatcher partition = partitionsById.get(token.getPartitionId());
+    return partition != null && partition.getLeadership().getTerm() == token.getTerm()
+        ? partition.getAssignments()
+        : null;
+  }
+
+  @Nullable WorkerPool findPool(String workflow) {
+    return poolsByWorkflow.get(workflow);
   }
 
   @Nullable WorkerPool getOrCreatePool(String workflow) {
     WorkerPool pool = poolsByWorkflow.get(workflow);
-    if (pool == null && poolsByWorkflow.size() < MAX_WORKFLOWS) {
+    if (pool == null && poolsByWorkflow.size() < MAX_WORKFLOWS_PER_NODE) {
       pool = new WorkerPool(workflow);
       poolsByWorkflow.put(workflow, pool);
-      for (PartitionDispatcher partition : partitions) {
+      for (PartitionDispatcher partition : partitionsById.values()) {
         partition.addWorkflow(pool);
-        partition.announceUnstoredRuns();
       }
+      hasNewPools = true;
       turns.requestTurn();
     }
     return pool;
   }
 
-  Collection<WorkerPool> getPools() {
-    return poolsByWorkflow.values();
+  /** Removes a pool without workers and assignments. Its runs stay in the due indexes. */
+  void removePool(WorkerPool pool) {
+    poolsByWorkflow.remove(pool.workflow);
+    partitionsById.values().forEach(partition -> partition.removeWorkflow(pool.workflow));
   }
 
-  long allocateTaskCounter() {
-    return ++taskCounter;
+  List<WorkerPool> listPools() {
+    return List.copyOf(poolsByWorkflow.values());
   }
 
-  void removePartition(PartitionDispatcher partition) {
-    partitions.remove(partition);
+  private WorkerPool getPool(String workflow) {
+    return requireNonNull(poolsByWorkflow.get(workflow));
+  }
+
+  private WorkerPool activatePool(String workflow) {
+    WorkerPool pool = getPool(workflow);
+    if (activePools.add(pool)) {
+ pool.startTurn(turnStartNanos);
+ }
+    return pool;
   }
 }

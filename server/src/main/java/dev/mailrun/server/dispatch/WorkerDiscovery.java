@@ -1,5 +1,7 @@
 package dev.mailrun.server.dispatch;
 
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.dispatch.WorkerSession;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -73,7 +75,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private void runRound() {
     loop.schedule(ROUND_NANOS, this::runRound);
     var message = DiscoveryMessage.newBuilder();
-    for (WorkerPool pool : dispatcher.getPools()) {
+    for (WorkerPool pool : dispatcher.listPools()) {
       List<WorkerSighting> sightings = getSightings(pool.workflow);
       sightings.replaceAll(old -> old.toBuilder().setAgeRounds(old.getAgeRounds() + 1).build());
       sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
@@ -87,6 +89,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       }
       if (pool.pollStarved()) {
         requestWorker(pool, sightings);
+      } else if (sightings.isEmpty() && pool.getSessions().isEmpty() && !pool.hasAssignments()) {
+        sightingsByWorkflow.remove(pool.workflow);
+        dispatcher.removePool(pool);
       }
     }
     if (message.getSightingsCount() > 0) {
@@ -155,7 +160,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   }
 
   private void referWorker(String workflow, int starvedNodeId) {
-    WorkerPool pool = dispatcher.getOrCreatePool(workflow);
+    WorkerPool pool = dispatcher.findPool(workflow);
     if (pool == null || pool.getSessions().isEmpty()) {
       return;
     }

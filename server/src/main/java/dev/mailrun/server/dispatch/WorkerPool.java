@@ -1,7 +1,10 @@
 package dev.mailrun.server.dispatch;
 
+import java.util.function.Predicate;
+import dev.mailrun.server.dispatch.WorkerSession;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.server.dispatch.Assignment.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +38,7 @@ final class WorkerPool {
   private boolean starved;
   private int assignedCount;
   private int committingCount;
+  private int recentTaskBytes;
   private double committingShare;
 
   private record SentTask(Assignment assignment, long sentNanos) {}
@@ -59,12 +63,11 @@ final class WorkerPool {
     return sessions;
   }
 
-  /** Returns a worker that can take a task, of build {@code buildId} if that is not null. */
-  @Nullable WorkerSession findWorker(boolean mustLeaveReserve, @Nullable String buildId) {
+  /** Returns a worker that passes {@code filter} and can take a task. */
+  @Nullable WorkerSession findWorker(boolean mustLeaveReserve, Predicate<WorkerSession> filter) {
     for (int attempt = 0; attempt < sessions.size(); attempt++) {
       WorkerSession session = getCurrentWorker();
-      if (session.canTakeTask(mustLeaveReserve)
-          && (buildId == null || buildId.equals(session.hello.getBuildId()))) {
+      if (session.canTakeTask(workflow, mustLeaveReserve) && filter.test(session)) {
         return session;
       }
       advance();
@@ -72,14 +75,15 @@ final class WorkerPool {
     return null;
   }
 
-  boolean hasBuild(String buildId) {
-    return sessions.stream().anyMatch(session -> session.hello.getBuildId().equals(buildId));
+  boolean hasWorker(Predicate<WorkerSession> filter) {
+    return sessions.stream().anyMatch(filter);
   }
 
-  /** Counts a task that was sent to the result of {@link #findWorker}, or to its cached handler. */
-  void addAssignment(Assignment assignment) {
+  /** Counts a task of {@code sizeBytes} that one of the pool's workers now holds. */
+  void addAssignment(Assignment assignment, int sizeBytes) {
     starved = false;
     assignedCount++;
+    recentTaskBytes = Math.max(sizeBytes, recentTaskBytes - Math.ceilDiv(recentTaskBytes, 8));
     if (assignment.worker == getCurrentWorker()) {
       sentTasks.add(new SentTask(assignment, turnStartNanos));
       if (sentTasks.size() == MAX_UNANSWERED_TASKS) {
@@ -88,14 +92,29 @@ final class WorkerPool {
     }
   }
 
-  void removeAssignment() {
-    assignedCount--;
+  void countTransition(State previous, State next) {
+    committingCount += (next == State.COMMITTING ? 1 : 0) - (previous == State.COMMITTING ? 1 : 0);
+    assignedCount -= next == State.ENDED ? 1 : 0;
+  }
+
+  /** Returns a decaying maximum of the sizes of tasks. */
+  int getRecentTaskBytes() {
+    return recentTaskBytes;
+  }
+
+  boolean hasAssignments() {
+    return assignedCount > 0;
+  }
+
+  /** Returns whether turns change nothing until the next assignment. */
+  boolean isIdle() {
+    return assignedCount == 0 && sentTasks.isEmpty() && committingShare < SMOOTHING_FACTOR;
   }
 
   /** Moves to the next worker if the slice of the current one has ended. */
   void startTurn(long nowNanos) {
     turnStartNanos = nowNanos;
-    while (!sentTasks.isEmpty() && sentTasks.getFirst().assignment().answered) {
+    while (!sentTasks.isEmpty() && sentTasks.getFirst().assignment().hasSubmittedCommand()) {
       sentTasks.removeFirst();
     }
     boolean isBehind =
@@ -111,9 +130,7 @@ final class WorkerPool {
     committingShare += SMOOTHING_FACTOR * (share - committingShare);
   }
 
-  void addCommittingTasks(int change) {
-    committingCount += change;
-  }
+  
 
   /**
    * Returns whether credits are held by tasks that wait for this node's log. If so, less other work

@@ -1,15 +1,28 @@
 package dev.mailrun.server.dispatch;
 
-import dev.mailrun.protocol.Task;
-import dev.mailrun.protocol.WorkerHello;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
+import dev.mailrun.protocol.WorkerHello;
+import static java.util.Objects.requireNonNull;
 
-/** One attached worker: its credits and the tasks that it holds. */
+/**
+ * One attached worker and its credits, in tasks and in bytes.
+ *
+ * <p>A class of tasks (one workflow's, or those without priority) gets a credit only while it uses
+ * less than three times what is left. Alone it thus takes three quarters, and however many classes
+ * are stuck in long steps, the next one finds credits.
+ */
 public final class WorkerSession {
   private static final int MAX_CREDITS = 1 << 16;
+  private static final long MAX_CREDIT_BYTES = 1L << 40;
+  private static final int MAX_USED_PER_UNUSED_CREDIT = 3;
+
+  /** The size of all tasks of a worker of protocol 1, which grants no credits in bytes. */
+  private static final long PROTOCOL_1_MAX_BYTES = 16 << 20;
 
   /** The worker's connection. */
   public interface Link {
@@ -18,43 +31,102 @@ public final class WorkerSession {
 
     void sendTask(Task task);
 
+    void sendTaskNotice(TaskNotice notice);
+
     /** Asks the worker to attach to the node at {@code clientAddress} as well. */
     void sendAttachAddress(String clientAddress);
   }
 
+  private static final class Usage {
+    int executingCount;
+    long heldBytes;
+  }
+
   final Link link;
   final WorkerHello hello;
-  final List<WorkerPool> pools = new ArrayList<>();
-  final Map<Long, Assignment> assignmentsByCounter = new LinkedHashMap<>();
-  boolean attached = true;
+  private final Map<String, Usage> usageByWorkflow = new LinkedHashMap<>();
+  private final Usage totalUsage = new Usage();
+  private boolean attached = true;
   private int credits;
-  private int peakCredits;
+  private long creditBytes;
+  private int smallestPoolSize;
 
   WorkerSession(Link link, WorkerHello hello) {
     this.link = link;
     this.hello = hello;
+    hello.getWorkflowsList().forEach(workflow -> usageByWorkflow.put(workflow, new Usage()));
   }
 
   /** Returns the fewest workers that this node has for any workflow of this worker. */
   public int getSmallestPoolSize() {
-    int size = Integer.MAX_VALUE;
-    for (WorkerPool pool : pools) {
-      size = Math.min(size, pool.getSessions().size());
-    }
-    return size;
+    return smallestPoolSize;
+  }
+
+  void setSmallestPoolSize(int smallestPoolSize) {
+    this.smallestPoolSize = smallestPoolSize;
+  }
+
+  Set<String> getWorkflows() {
+    return usageByWorkflow.keySet();
+  }
+
+  /** Returns whether the worker predates reclaiming, notices and credits in bytes. */
+  boolean usesProtocol1() {
+    return hello.getProtocolVersion() < 2;
+  }
+
+  
+
+  void markDetached() {
+    attached = false;
   }
 
   /** A revocation that crossed tasks leaves a negative count, as it does on the worker. */
-  void addCredits(int count) {
+  void addCredits(int count, long bytes) {
     credits = Math.clamp((long) credits + count, -MAX_CREDITS, MAX_CREDITS);
-    peakCredits = Math.max(peakCredits, credits);
+    creditBytes = Math.clamp(creditBytes + bytes, -MAX_CREDIT_BYTES, MAX_CREDIT_BYTES);
   }
 
-  /** A task that {@code mustLeaveReserve} cannot use the last quarter of the credits. */
-  boolean canTakeTask(boolean mustLeaveReserve) {
+  void addUsage(String workflow, int executingDelta, long bytesDelta) {
+    Usage usage = requireNonNull(usageByWorkflow.get(workflow));
+    usage.executingCount += executingDelta;
+    usage.heldBytes += bytesDelta;
+    totalUsage.executingCount += executingDelta;
+    totalUsage.heldBytes += bytesDelta;
+  }
+
+  /** A task that {@code mustLeaveReserve} leaves credits for runs that a live event wakes. */
+  boolean canTakeTask(String workflow, boolean mustLeaveReserve) {
     return attached
-        && credits > (mustLeaveReserve ? peakCredits / 4 : 0)
-        && assignmentsByCounter.size() < MAX_CREDITS
+        && credits > 0
+        && getCreditBytes() > 0
+        && totalUsage.executingCount
+            < (mustLeaveReserve ? MAX_USED_PER_UNUSED_CREDIT * credits : MAX_CREDITS)
+        && isWithinShare(usageByWorkflow.get(workflow))
         && link.canSendTask();
+  }
+
+  boolean canReclaimTask(String workflow) {
+    return attached
+        && usageByWorkflow.containsKey(workflow)
+        && totalUsage.executingCount < MAX_CREDITS;
+  }
+
+  /** Returns how many tasks of {@code taskBytes} each the credits cover. */
+  long countAffordableTasks(int taskBytes) {
+    return Math.min(credits, Math.ceilDiv(getCreditBytes(), Math.max(1, taskBytes)));
+  }
+
+  private boolean isWithinShare(@Nullable Usage usage) {
+    return usage != null
+        && (usageByWorkflow.size() == 1
+            || usage.executingCount == 0
+            || (credits > 1
+                && usage.executingCount < MAX_USED_PER_UNUSED_CREDIT * credits
+                && usage.heldBytes < MAX_USED_PER_UNUSED_CREDIT * getCreditBytes()));
+  }
+
+  private long getCreditBytes() {
+    return usesProtocol1() ? PROTOCOL_1_MAX_BYTES - totalUsage.heldBytes : creditBytes;
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.server.rpc;
 
+import dev.mailrun.protocol.TaskNotice;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ClientFrame;
@@ -106,10 +107,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (frame.getPing()) {
       getOutput();
     }
-    WorkerSession attached = worker;
-    if (attached != null) {
-      frame.getStartedIsolatedTasksList().forEach(t -> dispatcher.markExecutingAlone(attached, t));
-    }
+    
     for (Request request : frame.getRequestsList()) {
       service.getRequestHandler().handle(this, request);
     }
@@ -120,12 +118,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       }
     }
 
-    if (attached != null) {
-      frame.getReleasedTasksList().forEach(token -> dispatcher.release(attached, token));
-      if (frame.getCredits() != 0) {
-        dispatcher.addCredits(attached, frame.getCredits());
-      }
-    }
+    if (worker != null) {
+dispatcher.handleWorkerFrame(worker, frame);
+}
   }
 
   private void authenticate(ClientHello hello) {
@@ -152,7 +147,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(RequestHandler.createDenial(Right.WORKER));
       return;
     }
-    if (isWithinNameLimit(hello.getWorkerIdBytes())
+    if (isWithinNameLimit(hello.getWorkerIdBytes()) && isWithinNameLimit(hello.getBuildIdBytes())
         && hello.getWorkflowsList().asByteStringList().stream()
             .allMatch(ClientSession::isWithinNameLimit)) {
       worker = dispatcher.attach(this, hello);
@@ -161,8 +156,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(
               ResultCode.RESULT_CODE_INVALID_ARGUMENT,
-              "A node accepts a workerId and %d workflow names of at most %d bytes each"
-                  .formatted(Dispatcher.MAX_WORKFLOWS, Limits.MAX_NAME_BYTES)));
+              "Names have at most %d bytes, a worker at most %d workflows, and all workers together %d".formatted(Limits.MAX_NAME_BYTES, Dispatcher.MAX_WORKFLOWS_PER_WORKER, Dispatcher.MAX_WORKFLOWS_PER_NODE)));
     }
   }
 
@@ -241,6 +235,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   @Override
+public void sendTaskNotice(TaskNotice notice) {
+getOutput().addTaskNotices(notice);
+countOutput(notice.getSerializedSize());
+}
+
+@Override
   public void sendAttachAddress(String clientAddress) {
     getOutput().addAttachAddresses(clientAddress);
   }

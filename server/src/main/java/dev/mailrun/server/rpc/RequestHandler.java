@@ -1,5 +1,6 @@
 package dev.mailrun.server.rpc;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -57,7 +58,7 @@ public final class RequestHandler {
   void handle(ClientSession session, Request request) {
     CommandResult refusal =
         switch (request.getCommand().getKindCase()) {
-          case KIND_NOT_SET -> request.hasQuery() ? handleQuery(session, request) : MALFORMED;
+          case KIND_NOT_SET -> request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
           case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
           case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
           case START,
@@ -135,7 +136,10 @@ public final class RequestHandler {
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }
-          recordSend(command, result, latencyNanos);
+          if ((command.hasCancel() || command.hasTerminate()) && result.getCode() == ResultCode.RESULT_CODE_OK) {
+dispatcher.onStopRequested(leadership, command.getRunId());
+}
+recordSend(command, result, latencyNanos);
           callback.accept(result);
         });
     return null;
@@ -152,11 +156,7 @@ public final class RequestHandler {
     if (worker == null) {
       return NodeResults.TASK_LOST;
     }
-    CommandResult refusal = checkCommand(session, request.getCommand());
-    if (refusal != null) {
-      dispatcher.release(worker, request.getTaskToken());
-      return refusal;
-    }
+    
     outcomeLimiter.admitCommand(
         session,
         request.getCommand(),
@@ -168,6 +168,18 @@ public final class RequestHandler {
                   respond(session, request, result);
                   onAnswered.run();
                 }));
+    return null;
+  }
+
+  private @Nullable CommandResult handleReclaim(ClientSession session, Request request) {
+    WorkerSession worker = session.getWorker();
+    if (worker == null || !request.hasReclaimTask()) {
+      return MALFORMED;
+    }
+    if (request.getReclaimTask().getRunIdBytes().size() > Limits.MAX_NAME_BYTES) {
+      return NodeResults.TASK_LOST;
+    }
+    dispatcher.reclaim(worker, request, response -> session.respond(response.setId(request.getId()).build()));
     return null;
   }
 

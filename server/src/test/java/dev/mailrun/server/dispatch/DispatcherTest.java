@@ -1,5 +1,19 @@
 package dev.mailrun.server.dispatch;
 
+import java.util.concurrent.atomic.AtomicReference;
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SuspectReport;
+import dev.mailrun.protocol.TaskNotice;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.server.dispatch.Dispatcher;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.server.partition.TestCommands.createCompletion;
@@ -35,7 +49,7 @@ class DispatcherTest {
       assertThat(tasks).hasSizeLessThanOrEqualTo(1_000);
       tasks.forEach(task -> runIds.add(task.getRunId()));
       tasks.forEach(task -> worker.commit(createCompletion(task)));
-      harness.dispatcher.addCredits(worker.session, tasks.size());
+      worker.addCredits(tasks.size());
     }
 
     assertThat(runIds).hasSize(runCount).doesNotHaveDuplicates();
@@ -48,11 +62,11 @@ class DispatcherTest {
     assertThat(worker.takeTasksAfter(50)).hasSize(1);
     harness.submit(createStart("second"));
 
-    harness.dispatcher.addCredits(worker.session, -1);
-    harness.dispatcher.addCredits(worker.session, 1);
+    worker.addCredits(-1);
+    worker.addCredits(1);
     assertThat(worker.takeTasksAfter(50)).isEmpty();
 
-    harness.dispatcher.addCredits(worker.session, 1);
+    worker.addCredits(1);
     assertThat(worker.takeTasksAfter(50)).hasSize(1);
   }
 
@@ -63,12 +77,12 @@ class DispatcherTest {
     Task stale = worker.takeTasksAfter(50).getFirst();
 
     harness.reelect();
-    Task current = worker.takeTasksAfter(50).getFirst();
+Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirst();
     var staleResult = worker.commit(createCompletion(stale));
     var currentResult = worker.commit(createCompletion(current));
     harness.advanceMillis(50);
 
-    assertThat(staleResult.get().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
+    assertThat(staleResult.get().getCode()).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
     assertThat(currentResult.get().getCode()).isEqualTo(RESULT_CODE_OK);
   }
 
@@ -77,7 +91,7 @@ class DispatcherTest {
     harness.submit(createStart("run"));
     var former = new TestWorker(harness, "build", 1);
     Task stale = former.takeTasksAfter(50).getFirst();
-    harness.dispatcher.release(former.session, stale.getToken());
+    former.sendFrame(ClientFrame.newBuilder().addReleasedTasks(stale.getToken()));
     assertThat(new TestWorker(harness, "build", 1).takeTasksAfter(50)).hasSize(1);
 
     var staleResult = former.commit(createCompletion(stale));
@@ -91,13 +105,91 @@ class DispatcherTest {
   void workerWithTooManyWorkflowsUsesUpNoneOfTheLimit() {
     var link = new TestWorker(harness, "build", 0);
     var oversized = WorkerHello.newBuilder();
-    for (int index = 0; index < Dispatcher.MAX_WORKFLOWS; index++) {
+    for (int index = 0; index <= Dispatcher.MAX_WORKFLOWS_PER_WORKER; index++) {
       oversized.addWorkflows("workflow-" + index);
     }
     var valid = WorkerHello.newBuilder().addWorkflows("other");
 
     assertThat(harness.dispatcher.attach(link, oversized.build())).isNull();
     assertThat(harness.dispatcher.attach(link, valid.build())).isNotNull();
+  }
+
+  @Test
+  void workerWith600WorkflowsCanFollowOneWith600Others() {
+    for (String prefix : List.of("first-", "second-")) {
+      var hello = TestWorker.createHello(prefix);
+      IntStream.range(0, 600).forEach(index -> hello.addWorkflows(prefix + index));
+      var worker = new TestWorker(harness, hello, 0);
+
+      assertThat(worker.session).isNotNull();
+      harness.dispatcher.detach(worker.session);
+    }
+  }
+
+  @Test
+  void newLeaderHoldsEarlierTasksForReclaimingButNotNewRuns() {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    Task task = holder.takeTasksAfter(50).getFirst();
+    var other = new TestWorker(harness, "build", 10);
+
+    harness.reelect();
+    harness.submit(createStart("new"));
+
+    assertThat(holder.notices).map(TaskNotice::getKind).containsExactly(TaskNotice.Kind.KIND_LEADER_CHANGED);
+    assertThat(other.takeTasksAfter(1_000)).map(Task::getRunId).containsExactly("new");
+    assertThat(reclaim(holder, task.toBuilder().setHistoryLength(1).build()).hasTaskToken()).isFalse();
+    TaskToken token = reclaim(holder, task).getTaskToken();
+    assertThat(reclaim(other, task).getResult().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
+    assertThat(other.takeTasksAfter(5_000)).isEmpty();
+    holder.commit(createCompletion(task.toBuilder().setToken(token).build()));
+    harness.advanceMillis(50);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  void parkedRunIsRetriedAfterMostCreditsWereRevoked() {
+    harness.submit(createStart("run"));
+    var worker = new TestWorker(harness, "build", 1_000);
+    worker.commit(createParking(worker.takeTasksAfter(50).getFirst(), false));
+
+    worker.addCredits(-900);
+
+    assertThat(worker.takeTasksAfter(16_000)).hasSize(1);
+  }
+
+  @Test
+  void tasksAreBoundedInBytesForWorkersOfBothProtocols() {
+    var input = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+    for (int index = 0; index < 30; index++) {
+      Command.Builder start = createStart("run-" + index).toBuilder();
+      start.getStartBuilder().setInput(input);
+      harness.submit(start.build());
+    }
+    var current = new TestWorker(harness, TestWorker.createHello("current"), 1_000);
+    current.sendFrame(ClientFrame.newBuilder().setCreditBytes(3 << 20));
+    var previous = new TestWorker(harness, TestWorker.createHello("previous").clearProtocolVersion(), 1_000);
+
+    assertThat(current.takeTasksAfter(1_000)).hasSize(3);
+    assertThat(previous.takeTasksAfter(0)).hasSize(16);
+  }
+
+  @Test
+  void runWithAnUnknownVersionParksOnlyAfterEveryBuildHasDeclinedIt() {
+    harness.submit(createStart("run"));
+    var first = new TestWorker(harness, "first", 10);
+    Task task = first.takeTasksAfter(50).getFirst();
+    var second = new TestWorker(harness, "second", 0);
+
+    first.commit(createParking(task, true));
+    harness.submit(createStart("unrelated"));
+
+    assertThat(first.takeTasksAfter(1_000)).map(Task::getRunId).containsExactly("unrelated");
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+    second.addCredits(1);
+    second.commit(createParking(second.takeTasksAfter(200).getFirst(), true));
+    harness.advanceMillis(50);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
   }
 
   @Test
@@ -166,7 +258,7 @@ class DispatcherTest {
     harness.advanceMillis(1_000);
 
     harness.setCommitDelayMillis(500);
-    harness.dispatcher.addCredits(worker.session, 10);
+    worker.addCredits(10);
     worker.takeTasksAfter(50).forEach(task -> worker.commit(createCompletion(task)));
     runTurns(50);
 
@@ -210,6 +302,19 @@ class DispatcherTest {
     return workerIndexes;
   }
 
+  private Response reclaim(TestWorker worker, Task task) {
+    var reclaim = ReclaimTask.newBuilder().setRunId(task.getRunId()).setInstanceId(task.getInstanceId()).setPosition(task.getHistoryLength());
+    var response = new AtomicReference<Response.Builder>();
+    harness.dispatcher.reclaim(worker.session, Request.newBuilder().setTaskToken(task.getToken()).setReclaimTask(reclaim).build(), response::set);
+    harness.advanceMillis(10);
+    return response.get().build();
+  }
+
+  private static Request createParking(Task task, boolean unknownVersion) {
+    var failure = FailTask.newBuilder().setInstanceId(task.getInstanceId()).setPark(true).setUnknownVersion(unknownVersion);
+    return Request.newBuilder().setTaskToken(task.getToken()).setCommand(Command.newBuilder().setRunId(task.getRunId()).setFailTask(failure)).build();
+  }
+
   private void runTurns(int turnCount) {
     for (int turn = 0; turn < turnCount; turn++) {
       harness.turns.requestTurn();
@@ -217,13 +322,12 @@ class DispatcherTest {
     }
   }
 
-  private void crashWorkers(int crashCount, boolean announceIsolatedTasks) {
+  private void crashWorkers(int crashCount, boolean alone) {
     for (int crash = 0; crash < crashCount; crash++) {
       var worker = new TestWorker(harness, "build", 10);
       for (Task task : worker.takeTasksAfter(5_000)) {
-        if (announceIsolatedTasks) {
-          harness.dispatcher.markExecutingAlone(worker.session, task.getToken());
-        }
+        var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(alone);
+worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
       }
       harness.dispatcher.detach(worker.session);
     }

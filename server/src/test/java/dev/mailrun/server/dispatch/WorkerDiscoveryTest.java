@@ -1,5 +1,6 @@
 package dev.mailrun.server.dispatch;
 
+import dev.mailrun.protocol.TaskNotice;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -119,6 +120,8 @@ class WorkerDiscoveryTest {
     @Override
     public void sendTask(Task task) {}
 
+@Override public void sendTaskNotice(TaskNotice notice) {}
+
     @Override
     public void sendAttachAddress(String clientAddress) {
       loop.schedule(LATENCY_NANOS, () -> attachTo(nodes.get(Integer.parseInt(clientAddress) - 1)));
@@ -169,6 +172,20 @@ class WorkerDiscoveryTest {
       assertThat(measureAttachmentMillis()).isBetween(1L, 1_000L);
       workers.add(new FakeWorker("replacement-" + killCount));
     }
+  }
+
+  @Test
+  void nodesForgetAWorkflowAfterItsLastWorkerHasLeft() {
+    startNodes(5);
+    Dispatcher dispatcher = nodes.getFirst().dispatcher;
+    WorkerSession session = dispatcher.attach(new FakeWorker("link"), WorkerHello.newBuilder().addWorkflows("retired").build());
+    loop.advance(SECONDS.toNanos(5));
+    assertThat(nodes).allMatch(node -> node.dispatcher.findPool("retired") != null);
+
+    dispatcher.detach(session);
+    loop.advance(SECONDS.toNanos(40));
+
+    assertThat(nodes).allMatch(node -> node.dispatcher.findPool("retired") == null);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Task;
@@ -15,11 +18,39 @@ public final class TestWorker implements WorkerSession.Link {
   private final LeaderHarness harness;
   private final List<Task> tasks = new ArrayList<>();
 
+  public final List<TaskNotice> notices = new ArrayList<>();
+
   public TestWorker(LeaderHarness harness, String buildId, int credits) {
+    this(harness, createHello(buildId), credits);
+    sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+  }
+
+  /** Attaches a worker that has granted no credits in bytes. */
+  public TestWorker(LeaderHarness harness, WorkerHello.Builder hello, int credits) {
     this.harness = harness;
-    var hello = WorkerHello.newBuilder().addWorkflows(TestCommands.WORKFLOW).setBuildId(buildId);
     session = harness.dispatcher.attach(this, hello.build());
-    harness.dispatcher.addCredits(session, credits);
+    addCredits(credits);
+  }
+
+  public static WorkerHello.Builder createHello(String buildId) {
+    return WorkerHello.newBuilder()
+        .addWorkflows(TestCommands.WORKFLOW)
+        .setWorkerId(buildId)
+        .setBuildId(buildId)
+        .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION);
+  }
+
+  public void addCredits(int credits) {
+    sendFrame(ClientFrame.newBuilder().setCredits(credits));
+  }
+
+  public void sendFrame(ClientFrame.Builder frame) {
+    harness.dispatcher.handleWorkerFrame(session, frame.build());
+  }
+
+  @Override
+  public void sendTaskNotice(TaskNotice notice) {
+    notices.add(notice);
   }
 
   /** Lets {@code millis} pass, and returns the tasks that arrived since the previous call. */

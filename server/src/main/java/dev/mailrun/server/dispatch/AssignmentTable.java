@@ -1,0 +1,301 @@
+package dev.mailrun.server.dispatch;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.protocol.CommitTask;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.HashMap;
+import dev.mailrun.server.partition.Leadership;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.mailrun.server.partition.NodeResults;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.server.dispatch.WorkerSession;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import dev.mailrun.server.dispatch.Assignment.State;
+
+/**
+ * The assignments of one leadership, and every transition of their state machine.
+ *
+ * <p>A run has at most one assignment, and an assignment at most one command of its worker in
+ * flight. A token is checked here before a command is proposed, and the engine checks the history
+ * position when it is applied, so a worker that lost its task records nothing. A reclaim is as safe
+ * as a new assignment: it succeeds only if the run is unassigned and its history is the one that the
+ * worker has. Whenever an assignment ends, the run's own state decides whether it is queued again,
+ * so no wake-up is lost.
+ */
+final class AssignmentTable {
+  private static final CommandResult OK = Results.create(ResultCode.RESULT_CODE_OK, "");
+
+  private final Leadership leadership;
+  private final TaskRouter router;
+  private final RunHints hints;
+  private final ReclaimWindow reclaimWindow;
+  private final Function<String, WorkerPool> poolsByWorkflow;
+  private final Consumer<RunHandle> onRunUnassigned;
+  private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
+  private final Map<Long, Assignment> assignmentsByCounter = new HashMap<>();
+  private long lastCounter;
+
+  AssignmentTable(
+      TaskRouter router,
+      ReclaimWindow reclaimWindow,
+      Function<String, WorkerPool> poolsByWorkflow,
+      Consumer<RunHandle> onRunUnassigned) {
+    this.leadership = router.leadership();
+    this.router = router;
+    this.hints = router.hints();
+    this.reclaimWindow = reclaimWindow;
+    this.poolsByWorkflow = poolsByWorkflow;
+    this.onRunUnassigned = onRunUnassigned;
+  }
+
+  int getSize() {
+    return assignmentsByRunId.size();
+  }
+
+  boolean isAssigned(String runId) {
+    return assignmentsByRunId.containsKey(runId);
+  }
+
+  /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
+  void assign(RunHandle run, WorkerSession worker) {
+    Task task = router.buildTask(run, worker, createToken());
+    Assignment assignment = addAssignment(run, worker, task.getToken(), task.getSerializedSize());
+    if (task.getWorkerLossCount() == 0) {
+      assignment.markStarted(getNanoTime(), false);
+    }
+    worker.addCredits(-1, -task.getSerializedSize());
+    worker.link.sendTask(task);
+    leadership.getContext().metrics().countDispatchedTask();
+  }
+
+  /** Answers {@code request} for the pinned {@code run}, and takes over the pin. */
+  Response.Builder reclaim(RunHandle run, WorkerSession worker, ReclaimTask request) {
+    CommandResult refusal = checkReclaim(run, worker, request);
+    if (refusal != null) {
+      run.unpin();
+      return Response.newBuilder().setResult(refusal);
+    }
+    Assignment assignment = addAssignment(run, worker, createToken(), 0);
+    assignment.markStarted(getNanoTime(), false);
+    return Response.newBuilder()
+        .setResult(OK.toBuilder().setRunStatus(run.getStatus()))
+        .setTaskToken(assignment.token);
+  }
+
+  private @Nullable CommandResult checkReclaim(
+      RunHandle run, WorkerSession worker, ReclaimTask request) {
+    if (!leadership.isActive()) {
+      return NodeResults.NOT_LEADER;
+    }
+    boolean canReclaim =
+        !isAssigned(run.getRunId())
+            && !leadership.getEngine().isRestoring()
+            && run.matchesTask(request)
+            && (reclaimWindow.isInherited(run) || hints.getWorkerLosses(run.getRunId()).count() > 0)
+            && worker.canReclaimTask(run.getWorkflow());
+    return canReclaim ? null : NodeResults.TASK_LOST;
+  }
+
+  /** Proposes the CommitTask or FailTask of {@code request}, if the worker holds that task. */
+  void submit(WorkerSession worker, Request request, Consumer<CommandResult> callback) {
+    Command command = request.getCommand();
+    Assignment assignment = findHeld(worker, request.getTaskToken());
+    if (assignment == null) {
+      callback.accept(NodeResults.TASK_LOST);
+      return;
+    }
+    CommandResult refusal = CommandValidator.validate(command);
+    if (assignment.getState() != State.EXECUTING
+        || !assignment.run.getRunId().equals(command.getRunId())) {
+      revoke(assignment);
+      callback.accept(NodeResults.TASK_LOST);
+    } else if (refusal != null) {
+      fail(
+          assignment,
+          FailureCommands.createRefusalReport(assignment.run, command, refusal.getMessage()));
+      callback.accept(refusal);
+    } else if (command.getFailTask().getUnknownVersion() && recordDecline(assignment)) {
+      transition(assignment, State.ENDED);
+      callback.accept(OK);
+    } else {
+      transition(assignment, State.COMMITTING);
+      leadership.submit(
+          command,
+          result -> {
+            onCommandResult(assignment, request, result);
+            callback.accept(result);
+          });
+    }
+  }
+
+  /** Notes that the worker lacks a version marker, and returns whether another may have it. */
+  private boolean recordDecline(Assignment assignment) {
+    hints.addDecline(assignment.run.getRunId(), assignment.worker.hello);
+    return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
+  }
+
+  private void onCommandResult(Assignment assignment, Request request, CommandResult result) {
+    String runId = assignment.run.getRunId();
+    CommitTask commit = request.getCommand().getCommit();
+    boolean hasProgress =
+        commit.getEntriesCount() > 0 || commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
+    if (result.getCode() == ResultCode.RESULT_CODE_OK && hasProgress) {
+      hints.clearWorkerLosses(runId);
+      assignment.markStarted(getNanoTime(), false);
+      if (request.getHandlerCached() && !result.getTaskContinues()) {
+        int waitPosition = Math.max(0, commit.getPosition() + commit.getEntriesCount() - 1);
+        hints.putCachedHandler(
+            runId,
+            new RunHints.CachedHandler(assignment.worker, commit.getGeneration(), waitPosition));
+      }
+    }
+    boolean mayRepeat =
+        result.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE
+            && !assignment.worker.usesProtocol1();
+    boolean continues = assignment.isHeld() && (result.getTaskContinues() || mayRepeat);
+    transition(assignment, continues ? State.EXECUTING : State.ENDED);
+  }
+
+  void release(WorkerSession worker, TaskToken token) {
+    Assignment assignment = findHeld(worker, token);
+    if (assignment != null) {
+      revoke(assignment);
+    }
+  }
+
+  void markStarted(WorkerSession worker, TaskToken token, boolean alone) {
+    Assignment assignment = findHeld(worker, token);
+    if (assignment != null) {
+      boolean isSuspect = hints.getWorkerLosses(assignment.run.getRunId()).count() > 0;
+      assignment.markStarted(getNanoTime(), alone && isSuspect);
+    }
+  }
+
+  /** Revokes the tasks of a worker that disconnected or timed out, and returns their number. */
+  int onWorkerLost(WorkerSession worker) {
+    List<Assignment> lost =
+        assignmentsByRunId.values().stream()
+            .filter(assignment -> assignment.worker == worker && assignment.isHeld())
+            .toList();
+    for (Assignment assignment : lost) {
+      leadership.getContext().metrics().countLostTask();
+      OptionalLong startNanos = assignment.getStartNanos();
+      if (startNanos.isPresent()) {
+        long survivalMicros = NANOSECONDS.toMicros(getNanoTime() - startNanos.getAsLong());
+        hints.addWorkerLoss(assignment.run.getRunId(), survivalMicros);
+      }
+      if (assignment.isExecutingAlone()) {
+        fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run)));
+      } else {
+        revoke(assignment);
+      }
+    }
+    return lost.size();
+  }
+
+  /** Tells the worker of a run that a cancellation or a termination has been applied. */
+  void onStopRequested(String runId) {
+Assignment assignment = assignmentsByRunId.get(runId);
+    if (assignment == null) {
+      return;
+    }
+    if (assignment.run.isClosed()) {
+      sendNotice(assignment, TaskNotice.Kind.KIND_RUN_CLOSED);
+      revoke(assignment);
+    } else {
+      sendNotice(assignment, TaskNotice.Kind.KIND_CANCELLATION_REQUESTED);
+    }
+  }
+
+  void onLeadershipEnd() {
+    for (Assignment assignment : List.copyOf(assignmentsByRunId.values())) {
+      sendNotice(assignment, TaskNotice.Kind.KIND_LEADER_CHANGED);
+      revoke(assignment);
+    }
+  }
+
+  private static void sendNotice(Assignment assignment, TaskNotice.Kind kind) {
+    if (assignment.isHeld() && !assignment.worker.usesProtocol1()) {
+      assignment.worker.link.sendTaskNotice(
+          TaskNotice.newBuilder().setToken(assignment.token).setKind(kind).build());
+    }
+  }
+
+  /** Takes the task from its worker without a final command. */
+  private void revoke(Assignment assignment) {
+    if (assignment.isHeld()) {
+      transition(
+          assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
+    }
+  }
+
+  /** Takes the task from its worker, and frees the run once {@code commands} have results. */
+  private void fail(Assignment assignment, List<Command> commands) {
+    transition(assignment, State.REVOKED);
+    for (Command command : commands.subList(0, commands.size() - 1)) {
+      leadership.submit(command, _ -> {});
+    }
+    leadership.submit(commands.getLast(), _ -> transition(assignment, State.ENDED));
+  }
+
+  private Assignment addAssignment(
+      RunHandle run, WorkerSession worker, TaskToken token, int sizeBytes) {
+    var assignment = new Assignment(worker, run, token, sizeBytes);
+    assignmentsByRunId.put(run.getRunId(), assignment);
+    assignmentsByCounter.put(token.getCounter(), assignment);
+    getPool(assignment).addAssignment(assignment, sizeBytes);
+    return assignment;
+  }
+
+  private void transition(Assignment assignment, State next) {
+    getPool(assignment).countTransition(assignment.getState(), next);
+    assignment.transitionTo(next);
+    if (next == State.ENDED) {
+      assignmentsByRunId.remove(assignment.run.getRunId());
+      assignmentsByCounter.remove(assignment.token.getCounter());
+      if (leadership.isActive()) {
+        onRunUnassigned.accept(assignment.run);
+        leadership.getContext().turns().requestTurn();
+      }
+      assignment.run.unpin();
+    }
+  }
+
+  private @Nullable Assignment findHeld(WorkerSession worker, TaskToken token) {
+    Assignment assignment = assignmentsByCounter.get(token.getCounter());
+    return assignment != null && assignment.worker == worker && assignment.isHeld()
+        ? assignment
+        : null;
+  }
+
+  private WorkerPool getPool(Assignment assignment) {
+    return poolsByWorkflow.apply(assignment.workflow);
+  }
+
+  private TaskToken createToken() {
+    return TaskToken.newBuilder()
+        .setPartitionId(leadership.getReplica().getGroupId())
+        .setTerm(leadership.getTerm())
+        .setCounter(++lastCounter)
+        .build();
+  }
+
+  private long getNanoTime() {
+    return leadership.getContext().loop().getNanoTime();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.mailrun.server.dispatch;
+
+import java.util.ArrayList;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
+import java.util.List;
+import dev.mailrun.engine.RunHandle;
+
+/** The commands with which a leader fails a task in place of its worker. */
+final class FailureCommands {
+  private FailureCommands() {}
+
+  static Command createCrashReport(RunHandle run) {
+    return createFailure(
+        run,
+        run.createTaskFailure().setStepStarted(true),
+        "WorkerCrash",
+        "Several workers in a row were lost while they executed this run");
+  }
+
+  /**
+   * Returns the commands that park a run whose worker submitted an invalid command. They first
+   * record its step results if those are valid, so that a retry does not repeat the steps.
+   */
+  static List<Command> createRefusalReport(RunHandle run, Command refused, String message) {
+    FailTask.Builder failure = run.createTaskFailure().setPark(true);
+    List<HistoryEntry> entries = refused.getCommit().getEntriesList();
+    int keptCount = entries.size();
+    while (keptCount > 0 && !entries.get(keptCount - 1).hasStep()) {
+      keptCount--;
+    }
+    var steps =
+        CommitTask.newBuilder()
+            .setInstanceId(failure.getInstanceId())
+            .setGeneration(failure.getGeneration())
+            .setPosition(failure.getPosition())
+            .setKeySchemeValue(refused.getCommit().getKeySchemeValue())
+            .addAllEntries(entries.subList(0, keptCount));
+    Command commit = Command.newBuilder().setRunId(run.getRunId()).setCommit(steps).build();
+    List<Command> commands = new ArrayList<>(2);
+    if (keptCount > 0 && CommandValidator.validate(commit) == null) {
+      commands.add(commit);
+      failure.setPosition(failure.getPosition() + keptCount);
+    } else {
+      failure.setStepStarted(keptCount > 0);
+    }
+    commands.add(createFailure(run, failure, "CommitRefused", message));
+    return commands;
+  }
+
+  private static Command createFailure(
+      RunHandle run, FailTask.Builder failure, String type, String message) {
+    failure.setCause(Failure.newBuilder().setType(type).setMessage(message));
+    return Command.newBuilder().setRunId(run.getRunId()).setFailTask(failure).build();
+  }
+}

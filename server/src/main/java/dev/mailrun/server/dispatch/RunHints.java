@@ -1,0 +1,91 @@
+package dev.mailrun.server.dispatch;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedMap;
+import java.util.Set;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.dispatch.WorkerSession;
+
+/**
+ * What a leader remembers about runs between their tasks. Each kind of hint is kept for a bounded
+ * number of runs, and a missing one only costs time.
+ */
+final class RunHints {
+  private static final int MAX_RUNS_PER_KIND = 8_192;
+  private static final int MAX_DECLINING_WORKERS = 16;
+
+  /** A worker that keeps a run's suspended handler, which has replayed up to position. */
+  record CachedHandler(WorkerSession worker, int generation, int position) {}
+
+  /** See {@code Task.worker_loss_count} and {@code Task.worker_survival_micros}. */
+  record WorkerLosses(int count, long survivalMicros) {
+    static final WorkerLosses NONE = new WorkerLosses(0, 0);
+  }
+
+  /** The workers, and their builds, that lack a version marker of the run. */
+  record Declines(Set<String> buildIds, Set<String> workerIds) {
+    boolean isOtherBuild(WorkerSession worker) {
+      return !buildIds.contains(worker.hello.getBuildId());
+    }
+
+    /** Different code may share one build ID, so a few workers of a declining build are tried. */
+    boolean isUntriedWorker(WorkerSession worker) {
+      return workerIds.size() < MAX_DECLINING_WORKERS
+          && !workerIds.contains(worker.hello.getWorkerId());
+    }
+  }
+
+  private final SequencedMap<String, CachedHandler> cachedHandlers = new LinkedHashMap<>();
+  private final SequencedMap<String, WorkerLosses> workerLosses = new LinkedHashMap<>();
+  private final SequencedMap<String, Declines> declines = new LinkedHashMap<>();
+
+  @Nullable CachedHandler getCachedHandler(String runId) {
+    return cachedHandlers.get(runId);
+  }
+
+  @Nullable CachedHandler removeCachedHandler(String runId) {
+    return cachedHandlers.remove(runId);
+  }
+
+  void putCachedHandler(String runId, CachedHandler handler) {
+    putBounded(cachedHandlers, runId, handler);
+  }
+
+  WorkerLosses getWorkerLosses(String runId) {
+    return workerLosses.getOrDefault(runId, WorkerLosses.NONE);
+  }
+
+  void addWorkerLoss(String runId, long survivalMicros) {
+    putBounded(
+        workerLosses, runId, new WorkerLosses(getWorkerLosses(runId).count() + 1, survivalMicros));
+  }
+
+  void clearWorkerLosses(String runId) {
+    workerLosses.remove(runId);
+  }
+
+  @Nullable Declines getDeclines(String runId) {
+    return declines.get(runId);
+  }
+
+  void addDecline(String runId, WorkerHello worker) {
+    Declines known = declines.get(runId);
+    if (known == null) {
+      known = new Declines(new HashSet<>(), new HashSet<>());
+    }
+    known.buildIds().add(worker.getBuildId());
+    if (known.workerIds().size() < MAX_DECLINING_WORKERS) {
+      known.workerIds().add(worker.getWorkerId());
+    }
+    putBounded(declines, runId, known);
+  }
+
+  private static <V> void putBounded(SequencedMap<String, V> map, String runId, V value) {
+    map.putLast(runId, value);
+    if (map.size() > MAX_RUNS_PER_KIND) {
+      map.pollFirstEntry();
+    }
+  }
+}
