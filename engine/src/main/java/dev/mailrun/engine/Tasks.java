@@ -110,7 +110,7 @@ final class Tasks {
         RunResults.createBuilder(RESULT_CODE_OK, run)
             .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !parked);
     RepeatedCommits.recordCommit(run, commit, result.getTaskContinues(), context);
-if (resolved != null) {
+    if (resolved != null) {
       result.setResolvedEntry(resolved);
     }
     return result.build();

@@ -4,11 +4,13 @@ import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.internal.worker.HandlerThreadPool;
 import dev.mailrun.sdk.internal.worker.WorkerCore;
 import dev.mailrun.sdk.internal.worker.WorkerSettings;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import dev.mailrun.transport.netty.NettyNetwork;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Executes the handlers of registered workflows, on virtual threads, for the nodes of a cluster. It
+ * Executes the handlers of registered workflows, on pooled threads, for the nodes of a cluster. It
  * keeps no durable state and reconnects by itself, so the process may be killed at any time. Its
  * threads are daemon threads; a dedicated worker process calls {@link #awaitTermination}.
  */
@@ -40,7 +42,9 @@ public final class Worker implements AutoCloseable {
         new WorkerCore(
             loop,
             new NettyNetwork(loop, builder.connection.createSslContext(), null),
-            HandlerEnvironment.createThreaded(),
+            // Separate pools, so that a parallel step never sees the ThreadLocal of a handler.
+            HandlerEnvironment.createThreaded(new HandlerThreadPool("mailrun-step").createQueue()),
+            new HandlerThreadPool("mailrun-handler")::createQueue,
             settings,
             builder.workflows);
     loop.execute(() -> core.start(() -> attached.complete(null)));
@@ -75,8 +79,8 @@ public final class Worker implements AutoCloseable {
   }
 
   /**
-   * Takes no further tasks, waits up to the shutdown timeout for current ones, and returns the rest
-   * to their nodes.
+   * Starts no further step, and records the running ones as they end. Those that outlast the
+   * shutdown timeout are interrupted, and repeated by another worker.
    */
   @Override
   public void close() {
@@ -97,7 +101,8 @@ public final class Worker implements AutoCloseable {
   public static final class Builder {
     private final ConnectionOptions connection;
     private final List<WorkflowDefinition<?>> workflows = new ArrayList<>();
-    private String workerId = "pid-" + ProcessHandle.current().pid();
+    private String workerId =
+        "pid-%d-%08x".formatted(ProcessHandle.current().pid(), new SecureRandom().nextInt());
     private @Nullable String buildId;
     private int maxConcurrentTasks = WorkerSettings.DEFAULT_MAX_CONCURRENT_TASKS;
     private int maxCachedHandlers = WorkerSettings.DEFAULT_MAX_CACHED_HANDLERS;
@@ -123,7 +128,7 @@ public final class Worker implements AutoCloseable {
       return this;
     }
 
-    /** Names the worker in the logs of nodes. The default contains the process ID. */
+    /** Names the worker in the logs of nodes. The default is the process ID and a random suffix. */
     public Builder workerId(String workerId) {
       this.workerId = Names.requireValid("workerId", workerId);
       return this;
@@ -138,7 +143,10 @@ public final class Worker implements AutoCloseable {
       return this;
     }
 
-    /** Limits how many handlers execute at once. The default is 1,024. */
+    /**
+     * Limits how many handlers execute at once. The default is 2,048. If several workflows are
+     * registered, one of them gets about three quarters at most.
+     */
     public Builder maxConcurrentTasks(int maxConcurrentTasks) {
       this.maxConcurrentTasks = maxConcurrentTasks;
       return this;

@@ -1,9 +1,8 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.OptionalLong;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.TaskToken;
-import dev.mailrun.server.dispatch.WorkerSession;
+import java.util.OptionalLong;
 
 /**
  * A task that a worker holds, and its state machine. It pins the run, and exists only in the

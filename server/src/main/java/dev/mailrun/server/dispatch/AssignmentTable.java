@@ -1,31 +1,31 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.protocol.CommitTask;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.HashMap;
-import dev.mailrun.server.partition.Leadership;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.mailrun.server.partition.NodeResults;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
-import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
-import dev.mailrun.server.dispatch.WorkerSession;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.mailrun.server.dispatch.Assignment.State;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.NodeResults;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The assignments of one leadership, and every transition of their state machine.
@@ -33,9 +33,9 @@ import dev.mailrun.server.dispatch.Assignment.State;
  * <p>A run has at most one assignment, and an assignment at most one command of its worker in
  * flight. A token is checked here before a command is proposed, and the engine checks the history
  * position when it is applied, so a worker that lost its task records nothing. A reclaim is as safe
- * as a new assignment: it succeeds only if the run is unassigned and its history is the one that the
- * worker has. Whenever an assignment ends, the run's own state decides whether it is queued again,
- * so no wake-up is lost.
+ * as a new assignment: it succeeds only if the run is unassigned and its history is the one that
+ * the worker has. Whenever an assignment ends, the run's own state decides whether it is queued
+ * again, so no wake-up is lost.
  */
 final class AssignmentTable {
   private static final CommandResult OK = Results.create(ResultCode.RESULT_CODE_OK, "");
@@ -210,7 +210,7 @@ final class AssignmentTable {
 
   /** Tells the worker of a run that a cancellation or a termination has been applied. */
   void onStopRequested(String runId) {
-Assignment assignment = assignmentsByRunId.get(runId);
+    Assignment assignment = assignmentsByRunId.get(runId);
     if (assignment == null) {
       return;
     }

@@ -1,33 +1,33 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.TextFormat;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
-import java.util.function.Consumer;
-import dev.mailrun.transport.EventLoop;
-import dev.mailrun.server.partition.Leadership;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.mailrun.server.NodeMetrics;
-import dev.mailrun.server.partition.NodeResults;
-import org.jspecify.annotations.Nullable;
 import dev.mailrun.protocol.ReclaimTask;
-import dev.mailrun.replication.Replica;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
-import java.util.Set;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TaskTokens;
-import com.google.protobuf.TextFormat;
-import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.protocol.WorkerHello;
-import dev.mailrun.server.dispatch.WorkerSession;
-import static java.util.Objects.requireNonNull;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.NodeResults;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.TurnScheduler;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects the workers of a node to the assignments of the partitions that it leads. */
 public final class Dispatcher {
@@ -47,7 +47,7 @@ public final class Dispatcher {
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private long turnStartNanos;
-private int delayedRunCount;
+  private int delayedRunCount;
   private boolean hasNewPools;
   private boolean hasChangedPoolSizes;
 
@@ -63,7 +63,7 @@ private int delayedRunCount;
   }
 
   private void startTurn(long nowNanos) {
- turnStartNanos = nowNanos;
+    turnStartNanos = nowNanos;
     if (hasNewPools) {
       hasNewPools = false;
       partitionsById.values().forEach(p -> p.getLeadership().getEngine().announceUnstoredRuns());
@@ -196,7 +196,8 @@ private int delayedRunCount;
       Replica replica = leadership.getReplica();
       // A deposed leader that has not noticed yet would refuse a task that it does not know.
       if (replica.getSlots().contains(slot)
-          && !TaskTokens.isAfter(request.getTaskToken(), replica.getGroupId(), leadership.getTerm())) {
+          && !TaskTokens.isAfter(
+              request.getTaskToken(), replica.getGroupId(), leadership.getTerm())) {
         leadership.loadRun(
             reclaim.getRunId(),
             run -> callback.accept(partition.getAssignments().reclaim(run, session, reclaim)));
@@ -263,8 +264,8 @@ private int delayedRunCount;
   private WorkerPool activatePool(String workflow) {
     WorkerPool pool = getPool(workflow);
     if (activePools.add(pool)) {
- pool.startTurn(turnStartNanos);
- }
+      pool.startTurn(turnStartNanos);
+    }
     return pool;
   }
 }

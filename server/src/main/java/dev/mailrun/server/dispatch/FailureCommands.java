@@ -1,14 +1,14 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.ArrayList;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import java.util.ArrayList;
 import java.util.List;
-import dev.mailrun.engine.RunHandle;
 
 /** The commands with which a leader fails a task in place of its worker. */
 final class FailureCommands {

@@ -1,18 +1,18 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.function.Consumer;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.server.dispatch.WorkflowQueue.Priority;
 import dev.mailrun.server.partition.DueQueue;
-import java.util.function.Function;
-import java.util.HashMap;
 import dev.mailrun.server.partition.Leadership;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.mailrun.engine.RunHandle;
 import java.util.Set;
-import dev.mailrun.engine.store.Table;
-import dev.mailrun.server.dispatch.WorkflowQueue.Priority;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the runnable runs of one leadership into the queues of their workflows, and polls those. */
 final class PartitionDispatcher implements Leadership.Service {
@@ -98,8 +98,6 @@ final class PartitionDispatcher implements Leadership.Service {
     }
     return queue;
   }
-
-  
 
   @Override
   public void poll() {

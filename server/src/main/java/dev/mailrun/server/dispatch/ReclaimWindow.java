@@ -1,11 +1,12 @@
 package dev.mailrun.server.dispatch;
 
-import dev.mailrun.server.partition.Leadership;
-import dev.mailrun.server.partition.PartitionContext;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.PartitionContext;
 
 /**
  * The start of a leadership, in which workers reclaim the tasks of earlier leaders.
@@ -15,7 +16,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * runnable in this term are not delayed.
  */
 final class ReclaimWindow {
-  /** A worker needs about 1 s to suspect a silent leader. With an election, this stays below 5 s. */
+  /**
+   * A worker needs about 1 s to suspect a silent leader. With an election, this stays below 5 s.
+   */
   static final long DURATION_MILLIS = 2_000;
 
   private final long startLogTime;

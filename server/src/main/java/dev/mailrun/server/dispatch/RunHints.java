@@ -1,12 +1,11 @@
 package dev.mailrun.server.dispatch;
 
+import dev.mailrun.protocol.WorkerHello;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.SequencedMap;
 import java.util.Set;
-import dev.mailrun.protocol.WorkerHello;
-import dev.mailrun.server.dispatch.WorkerSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader remembers about runs between their tasks. Each kind of hint is kept for a bounded

@@ -1,15 +1,15 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.engine.ItemPrefetch;
-import dev.mailrun.server.partition.Leadership;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import dev.mailrun.engine.RunHandle;
-import java.util.stream.Stream;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
-import dev.mailrun.server.dispatch.WorkerSession;
-import static java.util.Objects.requireNonNull;
+import dev.mailrun.server.partition.Leadership;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which workers may get the task of a run, and builds that task. */
 record TaskRouter(Leadership leadership, RunHints hints) {

@@ -1,7 +1,5 @@
 package dev.mailrun.server.dispatch;
 
-import dev.mailrun.server.dispatch.Dispatcher;
-import dev.mailrun.server.dispatch.WorkerSession;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;

@@ -1,13 +1,12 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.function.Predicate;
-import dev.mailrun.server.dispatch.WorkerSession;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.server.dispatch.Assignment.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,8 +128,6 @@ final class WorkerPool {
     double share = assignedCount == 0 ? 0 : (double) committingCount / assignedCount;
     committingShare += SMOOTHING_FACTOR * (share - committingShare);
   }
-
-  
 
   /**
    * Returns whether credits are held by tasks that wait for this node's log. If so, less other work

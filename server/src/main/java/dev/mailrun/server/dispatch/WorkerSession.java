@@ -1,13 +1,14 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
-import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attached worker and its credits, in tasks and in bytes.
@@ -74,8 +75,6 @@ public final class WorkerSession {
   boolean usesProtocol1() {
     return hello.getProtocolVersion() < 2;
   }
-
-  
 
   void markDetached() {
     attached = false;

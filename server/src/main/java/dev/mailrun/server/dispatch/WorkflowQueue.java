@@ -1,16 +1,15 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import dev.mailrun.server.partition.DueQueue;
 import dev.mailrun.engine.ItemPrefetch;
-import dev.mailrun.server.partition.Leadership;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.partition.DueQueue;
+import dev.mailrun.server.partition.Leadership;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs of one workflow in one partition that need a worker. Runs woken by a live event go

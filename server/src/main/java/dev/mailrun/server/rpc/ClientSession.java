@@ -1,6 +1,5 @@
 package dev.mailrun.server.rpc;
 
-import dev.mailrun.protocol.TaskNotice;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ClientFrame;
@@ -14,6 +13,7 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
@@ -107,7 +107,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (frame.getPing()) {
       getOutput();
     }
-    
+
     for (Request request : frame.getRequestsList()) {
       service.getRequestHandler().handle(this, request);
     }
@@ -119,8 +119,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
 
     if (worker != null) {
-dispatcher.handleWorkerFrame(worker, frame);
-}
+      dispatcher.handleWorkerFrame(worker, frame);
+    }
   }
 
   private void authenticate(ClientHello hello) {
@@ -147,7 +147,8 @@ dispatcher.handleWorkerFrame(worker, frame);
       reject(RequestHandler.createDenial(Right.WORKER));
       return;
     }
-    if (isWithinNameLimit(hello.getWorkerIdBytes()) && isWithinNameLimit(hello.getBuildIdBytes())
+    if (isWithinNameLimit(hello.getWorkerIdBytes())
+        && isWithinNameLimit(hello.getBuildIdBytes())
         && hello.getWorkflowsList().asByteStringList().stream()
             .allMatch(ClientSession::isWithinNameLimit)) {
       worker = dispatcher.attach(this, hello);
@@ -156,7 +157,11 @@ dispatcher.handleWorkerFrame(worker, frame);
       reject(
           Results.create(
               ResultCode.RESULT_CODE_INVALID_ARGUMENT,
-              "Names have at most %d bytes, a worker at most %d workflows, and all workers together %d".formatted(Limits.MAX_NAME_BYTES, Dispatcher.MAX_WORKFLOWS_PER_WORKER, Dispatcher.MAX_WORKFLOWS_PER_NODE)));
+              "Names have at most %d bytes, a worker at most %d workflows, and all workers together %d"
+                  .formatted(
+                      Limits.MAX_NAME_BYTES,
+                      Dispatcher.MAX_WORKFLOWS_PER_WORKER,
+                      Dispatcher.MAX_WORKFLOWS_PER_NODE)));
     }
   }
 
@@ -235,12 +240,12 @@ dispatcher.handleWorkerFrame(worker, frame);
   }
 
   @Override
-public void sendTaskNotice(TaskNotice notice) {
-getOutput().addTaskNotices(notice);
-countOutput(notice.getSerializedSize());
-}
+  public void sendTaskNotice(TaskNotice notice) {
+    getOutput().addTaskNotices(notice);
+    countOutput(notice.getSerializedSize());
+  }
 
-@Override
+  @Override
   public void sendAttachAddress(String clientAddress) {
     getOutput().addAttachAddresses(clientAddress);
   }

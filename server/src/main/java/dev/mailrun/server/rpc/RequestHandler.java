@@ -1,9 +1,9 @@
 package dev.mailrun.server.rpc;
 
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -58,7 +58,8 @@ public final class RequestHandler {
   void handle(ClientSession session, Request request) {
     CommandResult refusal =
         switch (request.getCommand().getKindCase()) {
-          case KIND_NOT_SET -> request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
+          case KIND_NOT_SET ->
+              request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
           case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
           case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
           case START,
@@ -136,10 +137,11 @@ public final class RequestHandler {
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }
-          if ((command.hasCancel() || command.hasTerminate()) && result.getCode() == ResultCode.RESULT_CODE_OK) {
-dispatcher.onStopRequested(leadership, command.getRunId());
-}
-recordSend(command, result, latencyNanos);
+          if ((command.hasCancel() || command.hasTerminate())
+              && result.getCode() == ResultCode.RESULT_CODE_OK) {
+            dispatcher.onStopRequested(leadership, command.getRunId());
+          }
+          recordSend(command, result, latencyNanos);
           callback.accept(result);
         });
     return null;
@@ -156,7 +158,7 @@ recordSend(command, result, latencyNanos);
     if (worker == null) {
       return NodeResults.TASK_LOST;
     }
-    
+
     outcomeLimiter.admitCommand(
         session,
         request.getCommand(),
@@ -179,7 +181,8 @@ recordSend(command, result, latencyNanos);
     if (request.getReclaimTask().getRunIdBytes().size() > Limits.MAX_NAME_BYTES) {
       return NodeResults.TASK_LOST;
     }
-    dispatcher.reclaim(worker, request, response -> session.respond(response.setId(request.getId()).build()));
+    dispatcher.reclaim(
+        worker, request, response -> session.respond(response.setId(request.getId()).build()));
     return null;
   }
 

@@ -1,6 +1,11 @@
 package dev.mailrun.server.dispatch;
 
-import java.util.concurrent.atomic.AtomicReference;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.server.partition.TestCommands.createCompletion;
+import static dev.mailrun.server.partition.TestCommands.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
@@ -10,23 +15,17 @@ import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SuspectReport;
+import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
-import dev.mailrun.server.dispatch.Dispatcher;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
-import static dev.mailrun.server.partition.TestCommands.createCompletion;
-import static dev.mailrun.server.partition.TestCommands.createStart;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.mailrun.protocol.RunStatus;
-import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +76,7 @@ class DispatcherTest {
     Task stale = worker.takeTasksAfter(50).getFirst();
 
     harness.reelect();
-Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirst();
+    Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirst();
     var staleResult = worker.commit(createCompletion(stale));
     var currentResult = worker.commit(createCompletion(current));
     harness.advanceMillis(50);
@@ -136,9 +135,12 @@ Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirs
     harness.reelect();
     harness.submit(createStart("new"));
 
-    assertThat(holder.notices).map(TaskNotice::getKind).containsExactly(TaskNotice.Kind.KIND_LEADER_CHANGED);
+    assertThat(holder.notices)
+        .map(TaskNotice::getKind)
+        .containsExactly(TaskNotice.Kind.KIND_LEADER_CHANGED);
     assertThat(other.takeTasksAfter(1_000)).map(Task::getRunId).containsExactly("new");
-    assertThat(reclaim(holder, task.toBuilder().setHistoryLength(1).build()).hasTaskToken()).isFalse();
+    assertThat(reclaim(holder, task.toBuilder().setHistoryLength(1).build()).hasTaskToken())
+        .isFalse();
     TaskToken token = reclaim(holder, task).getTaskToken();
     assertThat(reclaim(other, task).getResult().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
     assertThat(other.takeTasksAfter(5_000)).isEmpty();
@@ -168,7 +170,8 @@ Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirs
     }
     var current = new TestWorker(harness, TestWorker.createHello("current"), 1_000);
     current.sendFrame(ClientFrame.newBuilder().setCreditBytes(3 << 20));
-    var previous = new TestWorker(harness, TestWorker.createHello("previous").clearProtocolVersion(), 1_000);
+    var previous =
+        new TestWorker(harness, TestWorker.createHello("previous").clearProtocolVersion(), 1_000);
 
     assertThat(current.takeTasksAfter(1_000)).hasSize(3);
     assertThat(previous.takeTasksAfter(0)).hasSize(16);
@@ -303,16 +306,30 @@ Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirs
   }
 
   private Response reclaim(TestWorker worker, Task task) {
-    var reclaim = ReclaimTask.newBuilder().setRunId(task.getRunId()).setInstanceId(task.getInstanceId()).setPosition(task.getHistoryLength());
+    var reclaim =
+        ReclaimTask.newBuilder()
+            .setRunId(task.getRunId())
+            .setInstanceId(task.getInstanceId())
+            .setPosition(task.getHistoryLength());
     var response = new AtomicReference<Response.Builder>();
-    harness.dispatcher.reclaim(worker.session, Request.newBuilder().setTaskToken(task.getToken()).setReclaimTask(reclaim).build(), response::set);
+    harness.dispatcher.reclaim(
+        worker.session,
+        Request.newBuilder().setTaskToken(task.getToken()).setReclaimTask(reclaim).build(),
+        response::set);
     harness.advanceMillis(10);
     return response.get().build();
   }
 
   private static Request createParking(Task task, boolean unknownVersion) {
-    var failure = FailTask.newBuilder().setInstanceId(task.getInstanceId()).setPark(true).setUnknownVersion(unknownVersion);
-    return Request.newBuilder().setTaskToken(task.getToken()).setCommand(Command.newBuilder().setRunId(task.getRunId()).setFailTask(failure)).build();
+    var failure =
+        FailTask.newBuilder()
+            .setInstanceId(task.getInstanceId())
+            .setPark(true)
+            .setUnknownVersion(unknownVersion);
+    return Request.newBuilder()
+        .setTaskToken(task.getToken())
+        .setCommand(Command.newBuilder().setRunId(task.getRunId()).setFailTask(failure))
+        .build();
   }
 
   private void runTurns(int turnCount) {
@@ -327,7 +344,7 @@ Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirs
       var worker = new TestWorker(harness, "build", 10);
       for (Task task : worker.takeTasksAfter(5_000)) {
         var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(alone);
-worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+        worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
       }
       harness.dispatcher.detach(worker.session);
     }

@@ -1,6 +1,5 @@
 package dev.mailrun.server.dispatch;
 
-import dev.mailrun.protocol.TaskNotice;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +11,7 @@ import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.NodeMetrics;
 import dev.mailrun.transport.ManualEventLoop;
@@ -120,7 +120,8 @@ class WorkerDiscoveryTest {
     @Override
     public void sendTask(Task task) {}
 
-@Override public void sendTaskNotice(TaskNotice notice) {}
+    @Override
+    public void sendTaskNotice(TaskNotice notice) {}
 
     @Override
     public void sendAttachAddress(String clientAddress) {
@@ -178,7 +179,9 @@ class WorkerDiscoveryTest {
   void nodesForgetAWorkflowAfterItsLastWorkerHasLeft() {
     startNodes(5);
     Dispatcher dispatcher = nodes.getFirst().dispatcher;
-    WorkerSession session = dispatcher.attach(new FakeWorker("link"), WorkerHello.newBuilder().addWorkflows("retired").build());
+    WorkerSession session =
+        dispatcher.attach(
+            new FakeWorker("link"), WorkerHello.newBuilder().addWorkflows("retired").build());
     loop.advance(SECONDS.toNanos(5));
     assertThat(nodes).allMatch(node -> node.dispatcher.findPool("retired") != null);
 

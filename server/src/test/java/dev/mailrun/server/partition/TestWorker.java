@@ -1,11 +1,11 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.protocol.ClientFrame;
-import dev.mailrun.protocol.Limits;
-import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.dispatch.WorkerSession;
 import java.util.ArrayList;

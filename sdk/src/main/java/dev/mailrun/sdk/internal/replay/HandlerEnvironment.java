@@ -19,14 +19,10 @@ public record HandlerEnvironment(
     LongSupplier wallClockMillis,
     RandomGenerator random) {
 
-  /** Creates the production environment, with a virtual thread for each handler. */
-  public static HandlerEnvironment createThreaded() {
+  /** Creates the production environment, in which {@code executor} runs jobs concurrently. */
+  public static HandlerEnvironment createThreaded(Executor executor) {
     return new HandlerEnvironment(
-        Thread::startVirtualThread,
-        true,
-        System::nanoTime,
-        System::currentTimeMillis,
-        new SecureRandom());
+        executor, true, System::nanoTime, System::currentTimeMillis, new SecureRandom());
   }
 
   /** Creates a deterministic environment that runs everything on the calling thread. */

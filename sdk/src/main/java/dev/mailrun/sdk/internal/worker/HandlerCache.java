@@ -3,26 +3,34 @@ package dev.mailrun.sdk.internal.worker;
 import dev.mailrun.sdk.internal.replay.HandlerExecution;
 import dev.mailrun.sdk.internal.replay.RunIdentity;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocked handlers of suspended runs with long histories, evicted oldest first. A cached
- * handler has seen only committed entries, so it stays valid if another worker extends the history.
+ * The blocked handlers of suspended runs with long histories, bounded in number and in bytes, and
+ * evicted oldest first. A cached handler has seen only committed entries, so it stays valid if
+ * another worker extends the history.
  */
 final class HandlerCache {
-  /** A handler that waits for the entry at {@code position}. */
-  record BlockedHandler(HandlerExecution execution, int position) {}
+  /** A handler rarely retains its whole history, so a few of any size are kept. */
+  private static final int MIN_HANDLER_COUNT = 4;
 
-  private final int capacity;
+  /** A handler that waits for the entry at {@code position}, and has seen {@code sizeBytes}. */
+  record BlockedHandler(HandlerExecution execution, int position, long sizeBytes) {}
+
+  private final int maxCount;
+  private final long maxBytes;
   private final SequencedMap<RunIdentity, BlockedHandler> handlers = new LinkedHashMap<>();
+  private long chargedBytes;
 
-  HandlerCache(int capacity) {
-    this.capacity = capacity;
+  HandlerCache(int maxCount, long maxBytes) {
+    this.maxCount = maxCount;
+    this.maxBytes = maxBytes;
   }
 
   boolean isEnabled() {
-    return capacity > 0;
+    return maxCount > 0;
   }
 
   boolean isEmpty() {
@@ -30,21 +38,34 @@ final class HandlerCache {
   }
 
   void put(RunIdentity run, BlockedHandler handler) {
-    BlockedHandler replaced = handlers.put(run, handler);
-    if (replaced != null) {
-      replaced.execution().abandon();
-    }
-    if (handlers.size() > capacity) {
-      handlers.pollFirstEntry().getValue().execution().abandon();
+    evict(run);
+    handlers.put(run, handler);
+    chargedBytes += computeCharge(handler);
+    while (handlers.size() > maxCount || chargedBytes > maxBytes) {
+      evict(handlers.firstEntry().getKey());
     }
   }
 
   @Nullable BlockedHandler remove(RunIdentity run) {
-    return handlers.remove(run);
+    BlockedHandler handler = handlers.remove(run);
+    if (handler != null) {
+      chargedBytes -= computeCharge(handler);
+    }
+    return handler;
   }
 
   void clear() {
-    handlers.values().forEach(handler -> handler.execution().abandon());
-    handlers.clear();
+    List.copyOf(handlers.keySet()).forEach(this::evict);
+  }
+
+  private void evict(RunIdentity run) {
+    BlockedHandler handler = remove(run);
+    if (handler != null) {
+      handler.execution().abandon();
+    }
+  }
+
+  private long computeCharge(BlockedHandler handler) {
+    return Math.min(handler.sizeBytes(), maxBytes / MIN_HANDLER_COUNT);
   }
 }

@@ -85,7 +85,7 @@ final class NodeSelector {
   void adjustSubset(Map<String, Integer> workerCounts) {
     List<String> responsive =
         subset.stream().filter(a -> workerCounts.containsKey(a) && !omitted.contains(a)).toList();
-    List<String> crowded =
+    List<String> overloadedNodes =
         responsive.stream()
             .filter(a -> workerCounts.getOrDefault(a, 0) > MAX_WORKERS_PER_NODE)
             .toList();
@@ -95,17 +95,18 @@ final class NodeSelector {
                 .allMatch(a -> workerCounts.getOrDefault(a, 0) < MIN_WORKERS_PER_NODE);
     if (needsNode && !omitted.isEmpty()) {
       omitted.remove(random.nextInt(omitted.size()));
-    } else if (!crowded.isEmpty()
+    } else if (!overloadedNodes.isEmpty()
         && responsive.size() > MIN_RESPONSIVE_NODES
         && candidates.size() <= MAX_NODES_FOR_FULL_ATTACHMENT) {
-      omitted.add(chooseCrowdedNode(crowded, workerCounts));
+      omitted.add(chooseOverloadedNode(overloadedNodes, workerCounts));
     }
   }
 
   /** Takes the fuller of two random nodes. All workers would leave the fullest one together. */
-  private String chooseCrowdedNode(List<String> crowded, Map<String, Integer> workerCounts) {
-    String first = crowded.get(random.nextInt(crowded.size()));
-    String second = crowded.get(random.nextInt(crowded.size()));
+  private String chooseOverloadedNode(
+      List<String> overloadedNodes, Map<String, Integer> workerCounts) {
+    String first = overloadedNodes.get(random.nextInt(overloadedNodes.size()));
+    String second = overloadedNodes.get(random.nextInt(overloadedNodes.size()));
     return workerCounts.getOrDefault(first, 0) >= workerCounts.getOrDefault(second, 0)
         ? first
         : second;

@@ -1,71 +1,79 @@
 package dev.mailrun.sdk.internal.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.WorkerHello;
-import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.NodeConnection;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks and credits of one connection to a node. When the connection closes, its tasks end,
- * because the node reassigns them.
+ * One connection to a node: its credits, and the lease under which its tasks may start steps.
+ *
+ * <p>A node reassigns tasks {@link Limits#WORKER_TIMEOUT_MILLIS} after it last received a frame. It
+ * returns the time at which the worker sent that frame, and the lease is counted from there. So
+ * frames that waited in a buffer while this process was frozen renew nothing.
  */
 final class NodeSession implements NodeConnection.Listener {
   /** Generous, since giving up on a slow node repeats steps, and a dead one is replaced anyway. */
   private static final long NODE_TIMEOUT_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(2L * Limits.WORKER_TIMEOUT_MILLIS);
+      MILLISECONDS.toNanos(2L * Limits.WORKER_TIMEOUT_MILLIS);
 
-  /**
-   * A task that waits for the node gives its credit back, so that commit latency does not limit
-   * throughput. This many windows bound all tasks of the session.
-   */
-  private static final int MAX_HELD_WINDOWS = 4;
+  private static final long LEASE_NANOS = MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS - 250);
+  private static final int PING_AFTER_TICKS = 2;
+  private static final int SILENT_AFTER_TICKS = 4;
+  private static final long NEGLIGIBLE_CREDIT_BYTES = 64 << 10;
 
-  /** Receives what concerns the cluster rather than a task. */
+  /** Receives the events of all sessions. */
   interface Listener {
-    /** Receives every frame that is not a rejection. */
+    /** Called once, when the node has accepted the worker. */
+    void onSessionReady(NodeSession session);
+
+    /** Receives every frame, before the callbacks of its responses run. */
     void onNodeFrame(NodeSession session, NodeFrame frame);
 
     /** Called once. {@code failure} is null if the session was retiring. */
     void onSessionClosed(NodeSession session, @Nullable String failure);
   }
 
-  /** The collaborators that all sessions share. */
-  record Context(NodeConnection.Context connections, TurnScheduler turns, TaskHost host) {}
-
-  private final Context context;
+  private final EventLoop loop;
   private final Listener listener;
   private final NodeConnection connection;
-  private final Set<ActiveTask> tasks = new LinkedHashSet<>();
-  private int taskWindow;
-  private int unusedCredits;
+  private final CreditBalance taskCredits = new CreditBalance(1);
+  private final CreditBalance byteCredits = new CreditBalance(NEGLIGIBLE_CREDIT_BYTES);
+  private volatile long leaseEndNanos;
+  private double capacityShare;
+  private int taskCount;
   private int openRequestCount;
+  private int silentTickCount;
   private int workerCount;
   private double demand;
   private long lastTaskNanos;
   private boolean hasNewRequests;
+  private boolean accepted;
   private boolean retiring;
 
   NodeSession(
       String address,
-      Context context,
+      NodeConnection.Context context,
       Listener listener,
       ClientHello hello,
       WorkerHello workerHello) {
-    this.context = context;
+    this.loop = context.loop();
     this.listener = listener;
-    this.lastTaskNanos = context.connections().loop().getNanoTime();
-    this.connection = new NodeConnection(address, context.connections(), hello, this);
+    this.lastTaskNanos = loop.getNanoTime();
+    this.leaseEndNanos = lastTaskNanos;
+    this.connection = new NodeConnection(address, context, hello, this);
     connection.setSilenceTimeoutNanos(NODE_TIMEOUT_NANOS);
     connection.enableHeartbeats();
     connection.editNextFrame().setWorkerHello(workerHello);
@@ -79,6 +87,16 @@ final class NodeSession implements NodeConnection.Listener {
     return connection.isReady();
   }
 
+  /** Returns whether the node cannot have timed this worker out. Any thread may call it. */
+  boolean hasLease() {
+    return loop.getNanoTime() - leaseEndNanos < 0;
+  }
+
+  /** Returns whether the node has sent nothing for so long that it may have been replaced. */
+  boolean isSilent() {
+    return silentTickCount >= SILENT_AFTER_TICKS;
+  }
+
   /** Returns how many workers the node last reported, including this one. */
   int getWorkerCount() {
     return workerCount;
@@ -89,22 +107,27 @@ final class NodeSession implements NodeConnection.Listener {
     return lastTaskNanos;
   }
 
-  /** Returns the number of recent tasks, which {@link #decayDemand} halves. */
+  /** Returns the number of recent tasks, which each tick halves. */
   double getDemand() {
     return demand;
   }
 
-  /** Tasks that are still held keep counting, or a slow step could fill a window of one. */
-  void decayDemand() {
-    demand = Math.max(demand / 2, tasks.size());
+  void onTick() {
+    // Tasks that are still held keep counting, or a slow step could use up a share of one.
+    demand = Math.max(demand / 2, taskCount);
+    silentTickCount = taskCount == 0 ? 0 : silentTickCount + 1;
+    if (silentTickCount == PING_AFTER_TICKS) {
+      connection.ping();
+    }
   }
 
-  /** Sets how many executing tasks and unused credits the session may have together. */
-  void setTaskWindow(int taskWindow) {
-    this.taskWindow = taskWindow;
-    if (unusedCredits > 2 * taskWindow) {
-      addCredits(taskWindow - unusedCredits);
-    }
+  void renewLease() {
+    connection.ping();
+  }
+
+  /** Sets the part of the worker's free capacity that the node gets as credits. */
+  void setCapacityShare(double capacityShare) {
+    this.capacityShare = capacityShare;
   }
 
   /** While retiring, the session accepts no task, and closes after its last one has ended. */
@@ -112,14 +135,41 @@ final class NodeSession implements NodeConnection.Listener {
     this.retiring = retiring;
   }
 
-  void sendRequest(NodeConnection.ResponseHandler handler, Request.Builder request) {
-    hasNewRequests = true;
-    openRequestCount++;
-    connection.send(request, handler);
+  boolean isRetiring() {
+    return retiring;
   }
 
-  void onRequestAnswered() {
-    openRequestCount--;
+  void countDelivery(Task task) {
+    lastTaskNanos = loop.getNanoTime();
+    demand++;
+    taskCredits.subtract(1);
+    byteCredits.subtract(task.getSerializedSize());
+  }
+
+  boolean isLowOnCredits() {
+    return taskCredits.isLow() || byteCredits.isLow();
+  }
+
+  void addTaskCount(int change) {
+    taskCount += change;
+  }
+
+  /** Sends {@code request}. If the connection closes first, {@code callback} is not called. */
+  void sendRequest(Request.Builder request, Consumer<Response> callback) {
+    hasNewRequests = true;
+    openRequestCount++;
+    connection.send(
+        request,
+        new NodeConnection.ResponseHandler() {
+          @Override
+          public void onResponse(Response response) {
+            openRequestCount--;
+            callback.accept(response);
+          }
+
+          @Override
+          public void onConnectionLost(boolean sent, CommandResult reason) {}
+        });
   }
 
   void releaseTask(TaskToken token) {
@@ -127,8 +177,8 @@ final class NodeSession implements NodeConnection.Listener {
   }
 
   /** Writes at once, since the task may kill the process before the next turn. */
-  void announceIsolatedTask(TaskToken token) {
-    connection.editNextFrame().addStartedIsolatedTasks(token);
+  void reportSuspect(TaskToken token, boolean alone) {
+    connection.editNextFrame().addSuspectReportsBuilder().setToken(token).setAlone(alone);
     connection.flush();
   }
 
@@ -136,29 +186,26 @@ final class NodeSession implements NodeConnection.Listener {
     connection.editNextFrame().setKnownMapVersion(knownVersion);
   }
 
-  void removeTask(ActiveTask task) {
-    tasks.remove(task);
-    if (retiring || countGrantableCredits() > unusedCredits) {
-      context.turns().requestTurn();
-    }
-  }
-
   /** Runs in every turn. Credits travel with commits, and alone only when they run low. */
-  void prepareFrame() {
-    int credits = countGrantableCredits();
-    if (credits > (hasNewRequests ? 0 : unusedCredits)) {
-      addCredits(credits);
+  void prepareFrame(int freeTaskCount, long freeBytes) {
+    if (connection.isReady()) {
+      long taskChange = taskCredits.adjustTo(computeShare(freeTaskCount), hasNewRequests);
+      long byteChange = byteCredits.adjustTo(computeShare(freeBytes), hasNewRequests);
+      if (taskChange != 0 || byteChange != 0) {
+        ClientFrame.Builder frame = connection.editNextFrame();
+        frame.setCredits(Math.toIntExact(frame.getCredits() + taskChange));
+        frame.setCreditBytes(frame.getCreditBytes() + byteChange);
+      }
     }
     hasNewRequests = false;
-    if (retiring && tasks.isEmpty()) {
-      releaseAllAndClose();
+    if (retiring && taskCount == 0 && openRequestCount == 0) {
+      close();
     }
   }
 
-  /** Gives back every task, so that the node does not count the close as a worker's death. */
-  void releaseAllAndClose() {
+  /** Sends pending releases first, so that the node does not count the close as a lost worker. */
+  void close() {
     retiring = true;
-    tasks.forEach(task -> releaseTask(task.getToken()));
     connection.flush();
     connection.close();
   }
@@ -166,57 +213,24 @@ final class NodeSession implements NodeConnection.Listener {
   @Override
   public void onFrame(NodeConnection source, NodeFrame frame) {
     workerCount = frame.getWorkerCount();
-    if (frame.getTasksCount() > 0) {
-      if (frame.getResponsesCount() == 0) {
-        acceptTasks(frame.getTasksList());
-      } else {
-        // The frame's responses come first: one may cache the handler that a task resumes.
-        context.connections().loop().execute(() -> acceptTasks(frame.getTasksList()));
-      }
+    silentTickCount = 0;
+    if (frame.hasAcknowledgedNanos()) {
+      leaseEndNanos = frame.getAcknowledgedNanos() + LEASE_NANOS;
     }
-    if (!frame.hasRejection()) {
-      listener.onNodeFrame(this, frame);
+    if (!accepted && connection.isReady()) {
+      accepted = true;
+      listener.onSessionReady(this);
     }
+    listener.onNodeFrame(this, frame);
   }
 
   @Override
   public void onClose(NodeConnection source, CommandResult reason) {
-    List.copyOf(tasks).forEach(ActiveTask::end);
+    leaseEndNanos = loop.getNanoTime();
     listener.onSessionClosed(this, retiring ? null : reason.getMessage());
   }
 
-  private void acceptTasks(List<Task> deliveredTasks) {
-    if (!connection.isReady()) {
-      return;
-    }
-    lastTaskNanos = context.connections().loop().getNanoTime();
-    // Tasks that crossed a revocation make this negative. Stopping at 0, here or on the node, would
-    // let the two counts differ for good.
-    unusedCredits -= deliveredTasks.size();
-    demand += deliveredTasks.size();
-    for (Task task : deliveredTasks) {
-      if (!retiring && context.host().admit(task)) {
-        var activeTask = new ActiveTask(context.host(), this, task);
-        tasks.add(activeTask);
-        activeTask.begin();
-      } else {
-        releaseTask(task.getToken());
-      }
-    }
-  }
-
-  private void addCredits(int count) {
-    unusedCredits += count;
-    var frame = connection.editNextFrame();
-    frame.setCredits(frame.getCredits() + count);
-  }
-
-  private int countGrantableCredits() {
-    if (retiring || !context.host().canGrantCredits()) {
-      return 0;
-    }
-    long capacity =
-        Math.min((long) taskWindow + openRequestCount, (long) taskWindow * MAX_HELD_WINDOWS);
-    return Math.clamp(capacity - unusedCredits - tasks.size(), 0, taskWindow);
+  private long computeShare(long freeAmount) {
+    return retiring || freeAmount <= 0 ? 0 : Math.max(1, Math.round(capacityShare * freeAmount));
   }
 }

@@ -14,13 +14,17 @@ import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,45 +40,82 @@ public final class WorkerCore {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int TICKS_PER_MAP_REQUEST = 4;
   private static final int MAX_BACKOFF_TICKS = 4;
+  private static final int TICKS_PER_VERSION_WARNING = 240;
+  private static final int MIN_STATE_MACHINE_VERSION = 2;
 
   private record Backoff(int failureCount, long retryTick) {}
 
   private final EventLoop loop;
   private final WorkerSettings settings;
   private final RandomGenerator random;
-  private final NodeSession.Context context;
+  private final TurnScheduler turns;
+  private final NodeConnection.Context connections;
+  private final WorkerHello workerHello;
+  private final TaskManager tasks;
   private final NodeSelector selector;
   private final NodeSession.Listener listener = new SessionListener();
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
   private final Map<String, Backoff> backoffs = new HashMap<>();
+  private final Set<String> seedsOfOtherCluster = new HashSet<>();
   private final List<Runnable> stopListeners = new ArrayList<>();
   private @Nullable Runnable onAttached;
   private String clusterId = "";
   private long mapVersion = -1;
   private long tickCount;
-  private boolean stopping;
+  private long lastCommitId;
+  private int stateMachineVersion = MIN_STATE_MACHINE_VERSION;
 
-  /** Creates a worker that is idle until {@link #start}. */
+  /** Creates a worker whose handlers run on the executor of {@code environment}. */
   public WorkerCore(
       EventLoop loop,
       Network network,
       HandlerEnvironment environment,
       WorkerSettings settings,
       List<WorkflowDefinition<?>> workflows) {
-    var turns = new TurnScheduler(loop);
-    // A single-threaded worker has nothing to wait for: its handlers finish before the turn.
-    turns.setLingerNanos(environment.canBlock() ? TimeUnit.MILLISECONDS.toNanos(1) : 0);
-    var host = new TaskHost(loop, turns, environment, settings, workflows);
+    this(loop, network, environment, environment::executor, settings, workflows);
+  }
+
+  /**
+   * Creates a worker that is idle until {@link #start}.
+   *
+   * @param handlerExecutors supplies the executor for the handlers of each workflow
+   */
+  public WorkerCore(
+      EventLoop loop,
+      Network network,
+      HandlerEnvironment environment,
+      Supplier<Executor> handlerExecutors,
+      WorkerSettings settings,
+      List<WorkflowDefinition<?>> workflows) {
     this.loop = loop;
     this.settings = settings;
     this.random = environment.random();
-    this.context =
-        new NodeSession.Context(
-            new NodeConnection.Context(loop, network, FrameBatcher.attachTo(turns)), turns, host);
+    this.turns = new TurnScheduler(loop);
+    this.connections = new NodeConnection.Context(loop, network, FrameBatcher.attachTo(turns));
     this.selector = new NodeSelector(settings.seedAddresses(), random);
-    turns.addStage(
-        TurnScheduler.Phase.PROPOSE,
-        () -> List.copyOf(sessions.values()).forEach(NodeSession::prepareFrame));
+    this.lastCommitId = random.nextLong();
+    this.workerHello =
+        WorkerHello.newBuilder()
+            .setWorkerId(settings.workerId())
+            .setBuildId(settings.buildId())
+            .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
+            .addAllWorkflows(workflows.stream().map(WorkflowDefinition::name).toList())
+            .build();
+    List<HostedWorkflow> hosted =
+        workflows.stream()
+            .map(workflow -> new HostedWorkflow(workflow, environment, handlerExecutors.get()))
+            .toList();
+    this.tasks =
+        new TaskManager(
+            loop,
+            turns,
+            settings,
+            hosted,
+            Collections.unmodifiableMap(sessions),
+            () -> ++lastCommitId);
+    // A single-threaded worker has nothing to wait for: its handlers finish before the turn.
+    turns.setLingerNanos(environment.canBlock() ? TimeUnit.MILLISECONDS.toNanos(1) : 0);
+    turns.addStage(TurnScheduler.Phase.PROPOSE, this::prepareFrames);
   }
 
   /** Starts to connect. {@code onAttached} runs once, when a node has accepted the worker. */
@@ -84,31 +125,42 @@ public final class WorkerCore {
   }
 
   /**
-   * Stops taking tasks, lets current ones end for up to {@code timeoutNanos}, and releases the
+   * Starts no further step, records those that end within {@code timeoutNanos}, and interrupts the
    * rest. {@code onStopped} runs when all connections are closed.
    */
   public void stop(long timeoutNanos, Runnable onStopped) {
     stopListeners.add(onStopped);
-    stopping = true;
+    tasks.beginStop();
     reconcileSessions();
-    loop.schedule(timeoutNanos, this::releaseAllTasks);
-    completeIfStopped();
+    loop.schedule(timeoutNanos, this::closeAllSessions);
   }
 
-  private void releaseAllTasks() {
-    List.copyOf(sessions.values()).forEach(NodeSession::releaseAllAndClose);
+  private void closeAllSessions() {
+    tasks.releaseAll();
+    List.copyOf(sessions.values()).forEach(NodeSession::close);
+    turns.requestTurn();
   }
 
-  private void completeIfStopped() {
-    if (stopping && sessions.isEmpty()) {
-      context.host().getCache().clear();
+  private boolean hasStopped() {
+    return tasks.isStopping() && !tasks.hasUnfinishedTasks();
+  }
+
+  private void prepareFrames() {
+    boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= MIN_STATE_MACHINE_VERSION;
+    int freeTaskCount = takesTasks ? tasks.getScheduler().countFreeTasks() : 0;
+    long freeBytes = tasks.getScheduler().countFreeBytes();
+    for (NodeSession session : List.copyOf(sessions.values())) {
+      session.prepareFrame(freeTaskCount, freeBytes);
+    }
+    if (hasStopped() && !stopListeners.isEmpty()) {
+      closeAllSessions();
       stopListeners.forEach(Runnable::run);
       stopListeners.clear();
     }
   }
 
   private void tick() {
-    if (stopping) {
+    if (hasStopped()) {
       return;
     }
     tickCount++;
@@ -116,13 +168,19 @@ public final class WorkerCore {
     Map<String, Integer> workerCounts = new HashMap<>();
     for (NodeSession session : sessions.values()) {
       selector.onTaskActivity(session.getAddress(), session.getLastTaskNanos());
-      session.decayDemand();
+      session.onTick();
       if (session.isResponsive()) {
         workerCounts.put(session.getAddress(), session.getWorkerCount());
       }
     }
     selector.adjustSubset(workerCounts);
-    if (!sessions.isEmpty() && (mapVersion < 0 || tickCount % TICKS_PER_MAP_REQUEST == 0)) {
+    tasks.onTick();
+    if (tickCount % TICKS_PER_VERSION_WARNING == 0) {
+      warnIfClusterIsOutdated();
+    }
+    // A task that is being reclaimed may belong to a partition that has just moved.
+    boolean needsMap = mapVersion < 0 || tasks.getReclaimer().hasTasks();
+    if (!sessions.isEmpty() && (needsMap || tickCount % TICKS_PER_MAP_REQUEST == 0)) {
       List.copyOf(sessions.values()).get(random.nextInt(sessions.size())).requestMap(mapVersion);
     }
     reconcileSessions();
@@ -133,11 +191,14 @@ public final class WorkerCore {
     sessions.values().stream()
         .filter(session -> !session.isResponsive())
         .forEach(session -> responsiveAddresses.remove(session.getAddress()));
-    Set<String> selected =
-        stopping ? Set.of() : selector.select(responsiveAddresses, loop.getNanoTime());
+    Set<String> reclaimAddresses = tasks.getReclaimer().listReplicaAddresses();
+    Set<String> selected = new LinkedHashSet<>(reclaimAddresses);
+    if (!tasks.isStopping()) {
+      selected.addAll(selector.select(responsiveAddresses, loop.getNanoTime()));
+    }
     backoffs.keySet().retainAll(selected);
     for (String address : selected) {
-      Backoff backoff = backoffs.get(address);
+      Backoff backoff = reclaimAddresses.contains(address) ? null : backoffs.get(address);
       if (!sessions.containsKey(address) && (backoff == null || tickCount >= backoff.retryTick())) {
         sessions.put(address, openSession(address));
       }
@@ -145,37 +206,67 @@ public final class WorkerCore {
     for (NodeSession session : sessions.values()) {
       session.setRetiring(!selected.contains(session.getAddress()));
     }
-    assignTaskWindows(Math.max(1, selected.size()));
-    context.turns().requestTurn();
+    assignCapacityShares(Math.max(1, selected.size()));
+    turns.requestTurn();
   }
 
-  /** Shares half of the concurrency evenly, and half by where recent tasks came from. */
-  private void assignTaskWindows(int nodeCount) {
+  /** Shares half of the free capacity evenly, and half by where recent tasks came from. */
+  private void assignCapacityShares(int nodeCount) {
     double totalDemand = sessions.values().stream().mapToDouble(NodeSession::getDemand).sum();
     for (NodeSession session : sessions.values()) {
       double share =
           (1.0 / nodeCount + (session.getDemand() + 1.0 / nodeCount) / (totalDemand + 1)) / 2;
-      session.setTaskWindow(Math.max(1, (int) Math.round(share * settings.maxConcurrentTasks())));
+      session.setCapacityShare(share);
     }
   }
 
   private NodeSession openSession(String address) {
     var hello =
         ClientHello.newBuilder().setAccessToken(settings.accessToken()).setClusterId(clusterId);
-    var workerHello =
-        WorkerHello.newBuilder()
-            .setWorkerId(settings.workerId())
-            .setBuildId(settings.buildId())
-            .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
-            .addAllWorkflows(context.host().getWorkflowNames());
-    var session = new NodeSession(address, context, listener, hello.build(), workerHello.build());
+    var session = new NodeSession(address, connections, listener, hello.build(), workerHello);
     session.requestMap(mapVersion);
     return session;
   }
 
+  private void adoptMap(ClusterMap map) {
+    clusterId = map.getClusterId();
+    mapVersion = map.getVersion();
+    selector.setMap(map);
+    tasks.getReclaimer().setMap(map);
+    if (map.getStateMachineVersion() != stateMachineVersion) {
+      stateMachineVersion = map.getStateMachineVersion();
+      warnIfClusterIsOutdated();
+    }
+  }
+
+  private void warnIfClusterIsOutdated() {
+    if (stateMachineVersion < MIN_STATE_MACHINE_VERSION) {
+      LOG.warn(
+          "This worker takes no tasks: the cluster is at state machine version {}, and this SDK"
+              + " needs version {}. Upgrade every node; workers of the previous release keep working",
+          stateMachineVersion,
+          MIN_STATE_MACHINE_VERSION);
+    }
+  }
+
+  /** Starts over once most seeds belong to another cluster, as they do after a restore. */
+  private void onOtherCluster(String address) {
+    if (settings.seedAddresses().contains(address)) {
+      seedsOfOtherCluster.add(address);
+    }
+    if (seedsOfOtherCluster.size() > settings.seedAddresses().size() / 2) {
+      seedsOfOtherCluster.clear();
+      LOG.warn("Another cluster has replaced cluster {}; dropping its tasks", clusterId);
+      clusterId = "";
+      mapVersion = -1;
+      selector.setMap(ClusterMap.getDefaultInstance());
+      closeAllSessions();
+    }
+  }
+
   private final class SessionListener implements NodeSession.Listener {
     @Override
-    public void onNodeFrame(NodeSession session, NodeFrame frame) {
+    public void onSessionReady(NodeSession session) {
       if (onAttached != null) {
         onAttached.run();
         onAttached = null;
@@ -183,13 +274,22 @@ public final class WorkerCore {
       if (backoffs.remove(session.getAddress()) != null) {
         LOG.info("Connected to node {}", session.getAddress());
       }
-      ClusterMap map = frame.getClusterMap();
-      boolean selectionChanged = frame.hasClusterMap() && map.getVersion() > mapVersion;
-      if (selectionChanged) {
-        clusterId = map.getClusterId();
-        mapVersion = map.getVersion();
-        selector.setMap(map);
+      seedsOfOtherCluster.remove(session.getAddress());
+      tasks.getReclaimer().onSessionReady(session);
+    }
+
+    @Override
+    public void onNodeFrame(NodeSession session, NodeFrame frame) {
+      if (frame.getOtherCluster()) {
+        onOtherCluster(session.getAddress());
+        return;
       }
+      boolean selectionChanged =
+          frame.hasClusterMap() && frame.getClusterMap().getVersion() > mapVersion;
+      if (selectionChanged) {
+        adoptMap(frame.getClusterMap());
+      }
+      tasks.onNodeFrame(session, frame);
       for (String address : frame.getAttachAddressesList()) {
         selectionChanged |= selector.onAttachRequest(address, loop.getNanoTime());
       }
@@ -212,7 +312,7 @@ public final class WorkerCore {
         backoffs.put(address, new Backoff(failureCount, retryTick));
         selector.onFailure(address);
       }
-      completeIfStopped();
+      tasks.onSessionClosed(session);
     }
   }
 }

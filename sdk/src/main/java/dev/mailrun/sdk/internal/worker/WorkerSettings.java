@@ -8,7 +8,8 @@ import java.util.List;
  * @param seedAddresses client addresses, used until the cluster map names reachable nodes
  * @param accessToken empty if the cluster has no tokens
  * @param maxConcurrentTasks the number of handlers that execute at once
- * @param maxTaskBytes the worker accepts no further task while it holds this much task data
+ * @param maxTaskBytes the serialized size of tasks and their results. Cached handlers take half as
+ *     much again
  * @param maxCachedHandlers the number of suspended handlers of long runs that stay in memory
  */
 public record WorkerSettings(
@@ -19,7 +20,7 @@ public record WorkerSettings(
     int maxConcurrentTasks,
     long maxTaskBytes,
     int maxCachedHandlers) {
-  public static final int DEFAULT_MAX_CONCURRENT_TASKS = 1024;
+  public static final int DEFAULT_MAX_CONCURRENT_TASKS = 2048;
   public static final int DEFAULT_MAX_CACHED_HANDLERS = 256;
 
   /** Validates the ranges. */

@@ -116,7 +116,7 @@ class CreditTest {
     @Override
     public void send(MessageLite frame) {
       credits += ((ClientFrame) frame).getCredits();
-      deliver(NodeFrame.newBuilder());
+      deliver(NodeFrame.newBuilder().setAcknowledgedNanos(loop.getNanoTime()));
       addTasks(0);
     }
   }

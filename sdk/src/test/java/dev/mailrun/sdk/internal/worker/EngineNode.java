@@ -22,6 +22,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
@@ -48,7 +49,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
   static final long START_MILLIS = 1_800_000_000_000L;
 
   final List<ClientFrame> receivedFrames = new ArrayList<>();
-  final Set<String> isolatedRunIds = new HashSet<>();
+  final Set<String> suspectRunIds = new HashSet<>();
 
   private final EventLoop loop;
   private final PartitionEngine engine =
@@ -112,8 +113,13 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
               .build());
       if (isDue(run)) {
         idle = false;
-        if (link != null && link.credits > 0 && !link.runIdsByToken.containsValue(run.getRunId())) {
-          frame.addTasks(assignTask(run));
+        if (link != null
+            && link.credits > 0
+            && link.creditBytes > 0
+            && !link.runIdsByToken.containsValue(run.getRunId())) {
+          Task task = assignTask(run);
+          link.creditBytes -= task.getSerializedSize();
+          frame.addTasks(task);
         }
       }
     }
@@ -134,7 +140,9 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
     TaskToken token = TaskToken.newBuilder().setCounter(++taskCounter).build();
     link.credits--;
     link.runIdsByToken.put(token, run.getRunId());
-    return task.setToken(token).setIsolated(isolatedRunIds.contains(run.getRunId())).build();
+    return task.setToken(token)
+        .setWorkerLossCount(suspectRunIds.contains(run.getRunId()) ? 10 : 0)
+        .build();
   }
 
   private boolean deliverMessage(RunHandle run) {
@@ -190,6 +198,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
   private final class Link extends ManualConnection {
     final Map<TaskToken, String> runIdsByToken = new HashMap<>();
     int credits;
+    long creditBytes;
 
     Link(ConnectionHandler handler) {
       super(loop, handler);
@@ -199,16 +208,20 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
     public void send(MessageLite message) {
       var frame = (ClientFrame) message;
       receivedFrames.add(frame);
-      var answer = NodeFrame.newBuilder();
+      var answer = NodeFrame.newBuilder().setAcknowledgedNanos(frame.getSentNanos());
       frame.getRequestsList().forEach(request -> answer.addResponses(execute(request)));
       frame.getReleasedTasksList().forEach(runIdsByToken::remove);
       credits += frame.getCredits();
+      creditBytes += frame.getCreditBytes();
       assignTasks(answer);
       deliver(answer.build(), 0);
     }
 
     private Response execute(Request request) {
       var response = Response.newBuilder().setId(request.getId());
+      if (request.hasReclaimTask()) {
+        return response.setResult(Results.create(ResultCode.RESULT_CODE_TASK_LOST, "")).build();
+      }
       if (request.hasQuery()) {
         return response.setQueryResult(query(request.getQuery())).build();
       }

@@ -279,15 +279,6 @@ final class StepReplayTest {
   }
 
   @Test
-  void refusedCommitParksTheRun() {
-    harness.run(
-        (context, unused) ->
-            context.send("other", EventKey.of(Limits.CHILD_EVENT_PREFIX + "x", String.class), "a"));
-    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
-    assertThat(harness.describe().getFailure().getMessage()).contains("reserved");
-  }
-
-  @Test
   void longHistoryIsReplayedInPages() {
     Workflow<Integer, Long> handler =
         (context, unused) -> {

@@ -153,7 +153,7 @@ final class ThreadedWorkerTest {
     var peak = new AtomicInteger();
     harness.setLimits(maxConcurrentTasks, maxTaskBytes, 0);
     List<String> runIds = IntStream.range(0, 20).mapToObj(index -> "run-" + index).toList();
-    harness.update(node -> node.isolatedRunIds.addAll(isolated ? runIds : List.of()));
+    harness.update(node -> node.suspectRunIds.addAll(isolated ? runIds : List.of()));
     runIds.forEach(runId -> harness.submitStart(runId, null));
     harness.deploy(
         (context, unused) ->
@@ -171,16 +171,14 @@ final class ThreadedWorkerTest {
   }
 
   @Test
-  void isolatedTaskIsAnnouncedBeforeItRunsAndReleasedOnStop() {
+  void suspectIsReportedBeforeItRunsAndReleasedOnStop() {
     var announcedCount = new AtomicInteger(-1);
     var stepMayEnd = new CountDownLatch(1);
-    harness.update(node -> node.isolatedRunIds.add(WorkerHarness.RUN_ID));
+    harness.update(node -> node.suspectRunIds.add(WorkerHarness.RUN_ID));
     harness.deploy(
         (context, unused) -> {
           announcedCount.set(
-              harness.getFrames().stream()
-                  .mapToInt(ClientFrame::getStartedIsolatedTasksCount)
-                  .sum());
+              harness.getFrames().stream().mapToInt(ClientFrame::getSuspectReportsCount).sum());
           context.step("block", step -> stepMayEnd.await());
           return null;
         });

@@ -50,7 +50,7 @@ final class WorkerHarness implements AutoCloseable {
   WorkerHarness(boolean threaded) {
     environment =
         threaded
-            ? HandlerEnvironment.createThreaded()
+            ? HandlerEnvironment.createThreaded(new HandlerThreadPool("test-handler").createQueue())
             : HandlerEnvironment.createInline(System::nanoTime, new Random(1));
   }
 

@@ -1,0 +1,226 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs user code on platform threads, which the operating system preempts. Virtual threads that
+ * compute would keep their carriers, and stall every other handler.
+ *
+ * <p>Queues are served in turn. A job that blocks never delays another, but only a few jobs of each
+ * queue compute at once: more would finish no sooner, and would take the processors from the other
+ * queues and from the event loop.
+ *
+ * <p>At most one thread, the searcher, is being woken at a time, and it wakes the next if jobs
+ * remain. So a batch of short jobs is finished by the threads that are running already.
+ */
+public final class HandlerThreadPool {
+  /** Further threads are virtual. */
+  private static final int MAX_PLATFORM_THREADS = 4_096;
+
+  private static final int MAX_COMPUTING_JOBS = 4 * Runtime.getRuntime().availableProcessors();
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+  private static final boolean CAN_DETECT_NATIVE_CALLS =
+      ModuleLayer.boot().findModule("java.management").isPresent();
+
+  private final String threadName;
+  private final AtomicInteger platformThreadCount = new AtomicInteger();
+
+  /** Guards all of the following fields, and those of the queues. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final ArrayDeque<JobQueue> queuesWithJobs = new ArrayDeque<>();
+  private final SequencedSet<PoolThread> idleThreads = new LinkedHashSet<>();
+  private @Nullable PoolThread searcher;
+
+  /** Creates a pool of daemon threads, which end when they have been idle for 10 seconds. */
+  public HandlerThreadPool(String threadName) {
+    this.threadName = threadName;
+  }
+
+  /** Returns a new queue. Its caller bounds the number of jobs. */
+  public Executor createQueue() {
+    return new JobQueue();
+  }
+
+  /** Returns the thread that the caller must wake after unlocking, or null. */
+  private @Nullable PoolThread appointSearcher() {
+    if (searcher != null || queuesWithJobs.isEmpty()) {
+      return null;
+    }
+    searcher = idleThreads.isEmpty() ? new PoolThread() : idleThreads.removeLast();
+    return searcher;
+  }
+
+  /** A thread that waits for a socket or a file is runnable, but in a native call. */
+  private static boolean mayBeInNativeCall(Thread thread) {
+    if (!CAN_DETECT_NATIVE_CALLS) {
+      return true;
+    }
+    ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId());
+    return info == null || info.isInNative();
+  }
+
+  private final class JobQueue implements Executor {
+    final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
+
+    /** The threads that have not been seen to block since they took a job of this queue. */
+    final Set<Thread> computingThreads = new HashSet<>();
+
+    private long lastNativeCheckNanos = System.nanoTime();
+
+    @Override
+    public void execute(Runnable job) {
+      PoolThread appointed;
+      lock.lock();
+      try {
+        if (jobs.isEmpty()) {
+          queuesWithJobs.add(this);
+        }
+        jobs.add(job);
+        appointed = appointSearcher();
+      } finally {
+        lock.unlock();
+      }
+      if (appointed != null) {
+        appointed.wake();
+      }
+    }
+
+    boolean canStartJob() {
+      if (computingThreads.size() >= MAX_COMPUTING_JOBS) {
+        computingThreads.removeIf(thread -> thread.getState() != Thread.State.RUNNABLE);
+      }
+      if (computingThreads.size() >= MAX_COMPUTING_JOBS
+          && System.nanoTime() - lastNativeCheckNanos >= POLL_INTERVAL_NANOS) {
+        computingThreads.removeIf(HandlerThreadPool::mayBeInNativeCall);
+        lastNativeCheckNanos = System.nanoTime();
+      }
+      return computingThreads.size() < MAX_COMPUTING_JOBS;
+    }
+  }
+
+  private final class PoolThread implements Runnable {
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private volatile @Nullable Thread thread;
+    private @Nullable JobQueue lastQueue;
+
+    void wake() {
+      if (thread != null) {
+        woken.set(true);
+        LockSupport.unpark(thread);
+      } else if (!startPlatformThread()) {
+        Thread.ofVirtual().name(threadName).inheritInheritableThreadLocals(false).start(this);
+      }
+    }
+
+    private boolean startPlatformThread() {
+      if (platformThreadCount.get() >= MAX_PLATFORM_THREADS) {
+        return false;
+      }
+      try {
+        Thread.ofPlatform()
+            .name(threadName)
+            .daemon()
+            .inheritInheritableThreadLocals(false)
+            .start(this);
+      } catch (OutOfMemoryError threadLimitReached) {
+        return false;
+      }
+      platformThreadCount.incrementAndGet();
+      return true;
+    }
+
+    @Override
+    public void run() {
+      Thread current = Thread.currentThread();
+      thread = current;
+      try {
+        while (runNextJob()) {
+          Thread.interrupted();
+        }
+      } finally {
+        if (!current.isVirtual()) {
+          platformThreadCount.decrementAndGet();
+        }
+      }
+    }
+
+    /** Runs one job, or waits. Returns false if the thread has been idle until its timeout. */
+    private boolean runNextJob() {
+      Runnable job;
+      PoolThread appointed = null;
+      long parkNanos = IDLE_TIMEOUT_NANOS;
+      lock.lock();
+      try {
+        if (idleThreads.remove(this)) {
+          return false;
+        }
+        job = takeJob();
+        searcher = searcher == this ? null : searcher;
+        if (job != null) {
+          appointed = appointSearcher();
+        } else if (searcher == null && !queuesWithJobs.isEmpty()) {
+          searcher = this;
+          parkNanos = POLL_INTERVAL_NANOS;
+        } else {
+          idleThreads.add(this);
+        }
+      } finally {
+        lock.unlock();
+      }
+      if (appointed != null) {
+        appointed.wake();
+      }
+      if (job == null) {
+        awaitWakeUp(parkNanos);
+      } else {
+        job.run();
+      }
+      return true;
+    }
+
+    private void awaitWakeUp(long timeoutNanos) {
+      long deadlineNanos = System.nanoTime() + timeoutNanos;
+      while (!woken.getAndSet(false) && deadlineNanos - System.nanoTime() > 0) {
+        Thread.interrupted();
+        LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+      }
+    }
+
+    private @Nullable Runnable takeJob() {
+      if (lastQueue != null) {
+        lastQueue.computingThreads.remove(Thread.currentThread());
+        lastQueue = null;
+      }
+      for (int remaining = queuesWithJobs.size(); remaining > 0; remaining--) {
+        JobQueue queue = queuesWithJobs.removeFirst();
+        Runnable job = queue.canStartJob() ? queue.jobs.removeFirst() : null;
+        if (!queue.jobs.isEmpty()) {
+          queuesWithJobs.add(queue);
+        }
+        if (job != null) {
+          queue.computingThreads.add(Thread.currentThread());
+          lastQueue = queue;
+          return job;
+        }
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.Task;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Staggers the starts of suspects: tasks whose run was on several lost workers in a row. That finds
+ * a run that kills workers, while all suspects still execute concurrently.
+ *
+ * <p>Each start is reported to the node, and only a started suspect has a loss counted. The run
+ * that causes the losses therefore always has the highest count, and that starts first. The
+ * interval between starts quadruples with the count, so at each loss fewer others have started,
+ * until the run executes alone. Only then does a loss count as a failed task.
+ */
+final class SuspectQueue {
+  /** The interval at a count of 2 is 0.5 ms. It is 2 ms at 3, and 32 s from 10 on. */
+  private static final long BASE_INTERVAL_NANOS = 31_250;
+
+  private static final int MAX_LOSS_COUNT = 10;
+
+  /** The suspects of all nodes arrive within about this time, and are then started in order. */
+  private static final long COLLECTION_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A start that is late by up to this much does not delay the next. */
+  private static final long TIMER_SLACK_NANOS = MILLISECONDS.toNanos(2);
+
+  private final Queue<ActiveTask> waiting =
+      new PriorityQueue<>(
+          Comparator.comparing(
+              ActiveTask::getTask,
+              Comparator.comparingInt(Task::getWorkerLossCount)
+                  .reversed()
+                  .thenComparingLong(Task::getWorkerSurvivalMicros)));
+  private final SequencedSet<ActiveTask> started = new LinkedHashSet<>();
+  private long collectionEndNanos;
+  private long lastStartNanos;
+
+  /** Returns whether {@code task} must pass this queue before its handler starts. */
+  boolean isUnstartedSuspect(ActiveTask task) {
+    return task.getTask().getWorkerLossCount() > 0
+        && !task.handler.hasCommittedEntries()
+        && !started.contains(task);
+  }
+
+  void add(ActiveTask task, long nowNanos) {
+    if (waiting.isEmpty() && started.isEmpty()) {
+      collectionEndNanos = nowNanos + COLLECTION_NANOS;
+    }
+    waiting.add(task);
+  }
+
+  @Nullable ActiveTask peek() {
+    return waiting.peek();
+  }
+
+  /** Returns when the result of {@link #peek}, which is not null, may start. */
+  long getNextStartNanos() {
+    return started.isEmpty()
+        ? collectionEndNanos
+        : lastStartNanos
+            + Math.max(getIntervalNanos(started.getLast()), getIntervalNanos(waiting.element()));
+  }
+
+  /** Reports that the handler of {@code task} is about to start. */
+  void markStarted(ActiveTask task, long nowNanos) {
+    long latenessNanos = nowNanos - getNextStartNanos();
+    lastStartNanos =
+        nowNanos - (started.isEmpty() ? 0 : Math.min(latenessNanos, TIMER_SLACK_NANOS));
+    waiting.remove(task);
+    if (started.size() == 1) {
+      report(started.getFirst(), false);
+    }
+    started.add(task);
+    report(task, started.size() == 1);
+  }
+
+  /** Forgets a task that has ended, has committed, or cannot start. */
+  void remove(ActiveTask task) {
+    if (task.getTask().getWorkerLossCount() == 0) {
+      return;
+    }
+    if (!started.remove(task)) {
+      waiting.remove(task);
+    } else if (started.size() == 1) {
+      report(started.getFirst(), true);
+    }
+  }
+
+  private static void report(ActiveTask task, boolean alone) {
+    TaskAssignment assignment = task.getAssignment();
+    if (assignment != null) {
+      assignment.session().reportSuspect(assignment.token(), alone);
+    }
+  }
+
+  private static long getIntervalNanos(ActiveTask task) {
+    return BASE_INTERVAL_NANOS
+        << (2 * Math.min(task.getTask().getWorkerLossCount(), MAX_LOSS_COUNT));
+  }
+}

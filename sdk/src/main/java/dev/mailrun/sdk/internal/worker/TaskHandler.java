@@ -1,0 +1,203 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.replay.Decision;
+import dev.mailrun.sdk.internal.replay.HandlerExecution;
+import dev.mailrun.sdk.internal.replay.HistorySlice;
+import dev.mailrun.sdk.internal.replay.RunIdentity;
+import dev.mailrun.sdk.internal.replay.TaskOwner;
+import dev.mailrun.sdk.internal.worker.HandlerCache.BlockedHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handler of one task across its executions: the committed history that it replays or resumes
+ * with, and the commands that it waits for. It is confined to the loop.
+ */
+final class TaskHandler {
+  private final Task task;
+  private final HostedWorkflow workflow;
+  private final HandlerCache cache;
+  private int historyLength;
+  private boolean reachedStep;
+  private boolean cancellationRequested;
+  private volatile boolean hasAnnouncedStep;
+
+  /** The size of all that the handler has received or returned, and may still refer to. */
+  private long seenBytes;
+
+  /** Committed entries from position 0, for the next replay. It may end before the history. */
+  private List<HistoryEntry> historyPrefix;
+
+  private @Nullable HandlerExecution execution;
+  private boolean isBlocked;
+  private int resumePosition;
+
+  /** Committed entries from {@link #resumePosition}, for a blocked handler. */
+  private List<HistoryEntry> resumeEntries = List.of();
+
+  private final ArrayDeque<Command> pendingCommands = new ArrayDeque<>(1);
+
+  TaskHandler(Task task, HostedWorkflow workflow, HandlerCache cache) {
+    this.task = task;
+    this.workflow = workflow;
+    this.cache = cache;
+    this.historyLength = task.getHistoryLength();
+    this.historyPrefix = task.getFirstPosition() == 0 ? task.getHistoryList() : List.of();
+    this.seenBytes = task.getSerializedSize();
+    BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
+    if (cached != null) {
+      execution = cached.execution();
+      isBlocked = true;
+      resumePosition = cached.position();
+      seenBytes += cached.sizeBytes() - task.getInput().getSerializedSize();
+      int offset = resumePosition - task.getFirstPosition();
+      if (offset >= 0 && offset < task.getHistoryCount()) {
+        resumeEntries = task.getHistoryList().subList(offset, task.getHistoryCount());
+      }
+    }
+  }
+
+  int getHistoryLength() {
+    return historyLength;
+  }
+
+  /** Returns the position of the next entry that the handler reads. */
+  int getResumePosition() {
+    return resumePosition;
+  }
+
+  boolean hasCommittedEntries() {
+    return historyLength > task.getHistoryLength();
+  }
+
+  /** Returns whether this task has committed the start of its next step. Any thread may call it. */
+  boolean hasAnnouncedStep() {
+    return hasAnnouncedStep;
+  }
+
+  /** Resumes the handler if it is blocked, and otherwise replays it. */
+  void start(TaskOwner owner) {
+    if (isBlocked) {
+      var history = new HistorySlice(resumeEntries, historyLength, reachedStep);
+      isBlocked = false;
+      resumeEntries = List.of();
+      requireNonNull(execution).resume(owner, history);
+      return;
+    }
+    var history = new HistorySlice(historyPrefix, historyLength, reachedStep);
+    execution =
+        new HandlerExecution(workflow.definition, workflow.environment, task, history, owner);
+    if (cancellationRequested) {
+      execution.requestCancellation();
+    }
+    workflow.handlerExecutor.execute(execution);
+  }
+
+  void requestCancellation() {
+    cancellationRequested = true;
+    if (execution != null) {
+      execution.requestCancellation();
+    }
+  }
+
+  /** Interrupts the steps of an executing handler. */
+  void abort() {
+    requireNonNull(execution).abort();
+  }
+
+  /** Queues the commands of {@code decision}, with an ID for each that the task may outlast. */
+  void acceptDecision(Decision decision, LongSupplier commitIds) {
+    resumePosition = decision.resumePosition();
+    isBlocked = decision.blocked();
+    if (isBlocked) {
+      historyPrefix = List.of();
+    } else {
+      execution = null;
+    }
+    for (Command command : decision.commands()) {
+      CommitTask commit = command.getCommit();
+      pendingCommands.add(
+          commit.getEntriesCount() > 0 && commit.getEndCase() == CommitTask.EndCase.END_NOT_SET
+              ? command.toBuilder()
+                  .setCommit(commit.toBuilder().setCommitId(commitIds.getAsLong()))
+                  .build()
+              : command);
+    }
+  }
+
+  /** Returns the command whose result is awaited, or null if there is none. */
+  @Nullable Command getPendingCommand() {
+    return pendingCommands.peekFirst();
+  }
+
+  /**
+   * Returns whether the handler stays in memory if the pending command suspends the run. One that
+   * is blocked before a step never does, since another worker may record that step.
+   */
+  boolean isCacheable() {
+    if (!isBlocked || !cache.isEnabled() || pendingCommands.size() != 1) {
+      return false;
+    }
+    List<HistoryEntry> entries = pendingCommands.getFirst().getCommit().getEntriesList();
+    return !entries.isEmpty() && !entries.getLast().hasStep() && !entries.getLast().hasMarker();
+  }
+
+  /** Handles a commit after which the task does not continue. */
+  void onSuspended() {
+    if (isCacheable()) {
+      isBlocked = false;
+      long sizeBytes = seenBytes + pendingCommands.getFirst().getSerializedSize();
+      cache.put(
+          RunIdentity.of(task),
+          new BlockedHandler(requireNonNull(execution), resumePosition, sizeBytes));
+    }
+  }
+
+  /** Handles a commit after which the task continues. */
+  void onCommitted(CommandResult result) {
+    CommitTask commit = pendingCommands.removeFirst().getCommit();
+    List<HistoryEntry> entries = new ArrayList<>(commit.getEntriesList());
+    if (result.hasResolvedEntry()) {
+      entries.set(entries.size() - 1, result.getResolvedEntry());
+    }
+    if (!entries.isEmpty()) {
+      hasAnnouncedStep = HandlerExecution.announcesStep(entries.getLast());
+    }
+    historyLength = commit.getPosition() + entries.size();
+    reachedStep = !result.hasResolvedEntry();
+    addCommittedEntries(commit.getPosition(), entries);
+  }
+
+  void addCommittedEntries(int firstPosition, List<HistoryEntry> entries) {
+    for (HistoryEntry entry : entries) {
+      seenBytes += entry.getSerializedSize();
+    }
+    if (isBlocked) {
+      int offset = Math.min(resumePosition - firstPosition, entries.size());
+      resumeEntries = entries.subList(offset, entries.size());
+    } else if (firstPosition == historyPrefix.size()) {
+      List<HistoryEntry> extended = new ArrayList<>(historyPrefix.size() + entries.size());
+      extended.addAll(historyPrefix);
+      extended.addAll(entries);
+      historyPrefix = extended;
+    }
+  }
+
+  /** Unwinds the handler if it is blocked and not cached. */
+  void close() {
+    if (isBlocked) {
+      isBlocked = false;
+      requireNonNull(execution).abandon();
+    }
+  }
+}

@@ -1,0 +1,426 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.PrintableText;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.sdk.internal.replay.Decision;
+import dev.mailrun.sdk.internal.worker.ActiveTask.State;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.TurnScheduler;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Makes every transition of every {@link ActiveTask} of a worker. It is confined to the loop.
+ *
+ * <p>A task ends only when a leader has answered for it, or when the worker releases it. A lost
+ * connection, a leader change or a retryable refusal merely delays it, so none of them repeats a
+ * step. Sending a commit twice is safe, because the engine applies it only at its position.
+ */
+final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskManager.class);
+  private static final int MAX_READ_AHEAD_PAGES = 8;
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private record PostedDecision(ActiveTask task, Decision decision) {}
+
+  private final EventLoop loop;
+  private final TurnScheduler turns;
+  private final Map<String, HostedWorkflow> workflowsByName = new HashMap<>();
+  private final HandlerScheduler scheduler;
+  private final HandlerCache cache;
+  private final TaskReclaimer reclaimer;
+  private final LongSupplier commitIds;
+  private final Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
+  private final Set<ActiveTask> unfinishedTasks = new LinkedHashSet<>();
+  private final Set<ActiveTask> tasksAwaitingLease = new LinkedHashSet<>();
+  private final Queue<PostedDecision> postedDecisions = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean wakeUpPending = new AtomicBoolean();
+  private EventLoop.@Nullable ScheduledTask suspectTimer;
+  private volatile boolean stopping;
+
+  TaskManager(
+      EventLoop loop,
+      TurnScheduler turns,
+      WorkerSettings settings,
+      List<HostedWorkflow> workflows,
+      Map<String, NodeSession> sessionsByAddress,
+      LongSupplier commitIds) {
+    this.loop = loop;
+    this.turns = turns;
+    this.commitIds = commitIds;
+    long halfBudgetBytes = Math.ceilDiv(settings.maxTaskBytes(), 2);
+    this.scheduler = new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes);
+    this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
+    this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, this);
+    workflows.forEach(workflow -> workflowsByName.put(workflow.definition.name(), workflow));
+    turns.addStage(TurnScheduler.Phase.APPLY, this::runTurn);
+  }
+
+  HandlerScheduler getScheduler() {
+    return scheduler;
+  }
+
+  TaskReclaimer getReclaimer() {
+    return reclaimer;
+  }
+
+  boolean hasUnfinishedTasks() {
+    return !unfinishedTasks.isEmpty();
+  }
+
+  @Override
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  /** Starts no further step. Each task is released as soon as it has nothing left to record. */
+  void beginStop() {
+    stopping = true;
+    for (ActiveTask task : List.copyOf(unfinishedTasks)) {
+      if (task.getState() != State.EXECUTING
+          && task.getState() != State.COMMITTING
+          && !task.handler.hasAnnouncedStep()) {
+        release(task);
+      }
+    }
+  }
+
+  /** Gives up all tasks and cached handlers, and interrupts running steps. */
+  void releaseAll() {
+    List.copyOf(unfinishedTasks).forEach(this::release);
+    cache.clear();
+  }
+
+  void onTick() {
+    scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
+    for (ActiveTask task : unfinishedTasks) {
+      TaskAssignment assignment = task.getAssignment();
+      if (assignment != null && assignment.session().isSilent()) {
+        reclaimer.add(task);
+      }
+    }
+  }
+
+  void onNodeFrame(NodeSession session, NodeFrame frame) {
+    if (frame.getResponsesCount() == 0) {
+      handleFrame(session, frame);
+    } else {
+      // A response may cache the handler that a task resumes, or bring the token of a notice.
+      loop.execute(() -> handleFrame(session, frame));
+    }
+  }
+
+  void onSessionClosed(NodeSession session) {
+    listTasksByToken(session).values().forEach(this::beginReclaim);
+  }
+
+  private void handleFrame(NodeSession session, NodeFrame frame) {
+    if (!session.isResponsive()) {
+      return;
+    }
+    frame.getTasksList().forEach(task -> addTask(session, task));
+    if (frame.getTaskNoticesCount() > 0) {
+      handleNotices(listTasksByToken(session), frame.getTaskNoticesList());
+    }
+    if (!tasksAwaitingLease.isEmpty()) {
+      tasksAwaitingLease.stream().filter(ActiveTask::hasLease).toList().forEach(this::requeue);
+    }
+    startHandlers();
+  }
+
+  private void addTask(NodeSession session, Task delivered) {
+    session.countDelivery(delivered);
+    HostedWorkflow workflow = workflowsByName.get(delivered.getWorkflow());
+    if (workflow == null || stopping || session.isRetiring()) {
+      session.releaseTask(delivered.getToken());
+      return;
+    }
+    var task =
+        new ActiveTask(
+            this,
+            delivered,
+            workflow,
+            new TaskHandler(delivered, workflow, cache),
+            new HistoryPager(delivered, readAheadPermits));
+    task.setAssignment(new TaskAssignment(session, delivered.getToken()));
+    unfinishedTasks.add(task);
+    scheduler.onTaskAdded(task);
+    scheduler.enqueue(task, loop.getNanoTime());
+    if (session.isLowOnCredits()) {
+      turns.requestTurn();
+    }
+  }
+
+  private void handleNotices(Map<TaskToken, ActiveTask> tasksByToken, List<TaskNotice> notices) {
+    for (TaskNotice notice : notices) {
+      ActiveTask task = tasksByToken.get(notice.getToken());
+      if (task != null && !task.isFinished()) {
+        switch (notice.getKind()) {
+          case KIND_LEADER_CHANGED -> beginReclaim(task);
+          case KIND_RUN_CLOSED -> end(task);
+          case KIND_CANCELLATION_REQUESTED -> task.handler.requestCancellation();
+          case KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+        }
+      }
+    }
+  }
+
+  private Map<TaskToken, ActiveTask> listTasksByToken(NodeSession session) {
+    Map<TaskToken, ActiveTask> tasks = new LinkedHashMap<>();
+    for (ActiveTask task : unfinishedTasks) {
+      TaskAssignment assignment = task.getAssignment();
+      if (assignment != null && assignment.session() == session) {
+        tasks.put(assignment.token(), task);
+      }
+    }
+    return tasks;
+  }
+
+  private void startHandlers() {
+    long nowNanos = loop.getNanoTime();
+    for (ActiveTask task = scheduler.findStartableTask(nowNanos);
+        task != null;
+        task = scheduler.findStartableTask(nowNanos)) {
+      if (task.hasLease()) {
+        task.transitionTo(State.EXECUTING);
+        scheduler.onHandlerStarting(task, nowNanos);
+        task.handler.start(task);
+      } else {
+        awaitLease(task);
+      }
+    }
+    if (suspectTimer != null) {
+      suspectTimer.cancel();
+    }
+    long delayNanos = scheduler.getSuspectDelayNanos(nowNanos);
+    suspectTimer = delayNanos > 0 ? loop.schedule(delayNanos, this::startHandlers) : null;
+  }
+
+  private void awaitLease(ActiveTask task) {
+    task.transitionTo(State.AWAITING_LEASE);
+    scheduler.dequeue(task);
+    tasksAwaitingLease.add(task);
+    TaskAssignment assignment = task.getAssignment();
+    if (assignment != null) {
+      assignment.session().renewLease();
+    }
+  }
+
+  private void requeue(ActiveTask task) {
+    tasksAwaitingLease.remove(task);
+    task.transitionTo(State.QUEUED);
+    if (stopping && !task.handler.hasAnnouncedStep()) {
+      release(task);
+    } else {
+      scheduler.enqueue(task, loop.getNanoTime());
+    }
+  }
+
+  /** Wakes the loop at most once per turn. */
+  @Override
+  public void postDecision(ActiveTask task, Decision decision) {
+    postedDecisions.add(new PostedDecision(task, decision));
+    if (!wakeUpPending.get() && wakeUpPending.compareAndSet(false, true)) {
+      loop.execute(turns::requestTurn);
+    }
+  }
+
+  private void runTurn() {
+    wakeUpPending.set(false);
+    for (var posted = postedDecisions.poll(); posted != null; posted = postedDecisions.poll()) {
+      onDecision(posted.task(), posted.decision());
+    }
+    startHandlers();
+  }
+
+  private void onDecision(ActiveTask task, Decision decision) {
+    scheduler.onHandlerStopped();
+    task.handler.acceptDecision(decision, commitIds);
+    if (task.getState() == State.ABORTING) {
+      end(task);
+    } else if (!decision.commands().isEmpty()) {
+      logFailure(decision.commands().getLast());
+      task.transitionTo(State.COMMITTING);
+      sendRequest(task);
+    } else if (task.wasStepRefused()) {
+      requeue(task);
+    } else {
+      task.transitionTo(State.READING_HISTORY);
+      sendRequest(task);
+    }
+  }
+
+  /** Sends the request that the state of {@code task} waits for, if it has an assignment. */
+  private void sendRequest(ActiveTask task) {
+    TaskAssignment assignment = task.getAssignment();
+    if (assignment == null) {
+      return;
+    }
+    TaskHandler handler = task.handler;
+    Consumer<Response> callback =
+        response -> {
+          if (task.hasAssignment(assignment)) {
+            onResponse(task, assignment, response);
+          }
+        };
+    if (task.getState() == State.COMMITTING) {
+      var request =
+          Request.newBuilder()
+              .setCommand(requireNonNull(handler.getPendingCommand()))
+              .setTaskToken(assignment.token())
+              .setHandlerCached(handler.isCacheable() && !stopping);
+      assignment.session().sendRequest(request, callback);
+    } else if (task.getState() == State.READING_HISTORY) {
+      task.pager.readPage(
+          assignment.session(), handler.getResumePosition(), handler.getHistoryLength(), callback);
+    }
+  }
+
+  private void onResponse(ActiveTask task, TaskAssignment assignment, Response response) {
+    CommandResult result = response.getResult();
+    ResultCode code =
+        response.hasQueryResult() ? response.getQueryResult().getCode() : result.getCode();
+    switch (code) {
+      case RESULT_CODE_OK -> {
+        if (task.getState() == State.COMMITTING) {
+          onCommandApplied(task, result);
+        } else {
+          onPage(task, task.pager.getEntries(response));
+        }
+      }
+      case RESULT_CODE_NOT_LEADER, RESULT_CODE_SLOT_MOVED, RESULT_CODE_UNKNOWN ->
+          beginReclaim(task);
+      case RESULT_CODE_UNAVAILABLE, RESULT_CODE_OVERLOADED ->
+          loop.schedule(
+              RETRY_DELAY_NANOS,
+              () -> {
+                if (task.hasAssignment(assignment)) {
+                  sendRequest(task);
+                }
+              });
+      case RESULT_CODE_TASK_LOST -> end(task);
+      default -> {
+        LOG.warn(
+            "The node refused a request of run \"{}\" with {}: {}",
+            PrintableText.escape(task.getTask().getRunId()),
+            code,
+            PrintableText.escape(result.getMessage()));
+        release(task);
+      }
+    }
+  }
+
+  private void onCommandApplied(ActiveTask task, CommandResult result) {
+    if (!result.getTaskContinues()) {
+      task.handler.onSuspended();
+      end(task);
+      return;
+    }
+    task.handler.onCommitted(result);
+    if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING) {
+      task.handler.requestCancellation();
+    }
+    if (task.handler.getPendingCommand() == null) {
+      requeue(task);
+    } else {
+      sendRequest(task);
+    }
+  }
+
+  private void onPage(ActiveTask task, List<HistoryEntry> entries) {
+    if (entries.isEmpty()) {
+      release(task);
+    } else {
+      task.handler.addCommittedEntries(task.handler.getResumePosition(), entries);
+      requeue(task);
+    }
+  }
+
+  /** The release ends the assignment if its node, against expectation, still has it. */
+  private void beginReclaim(ActiveTask task) {
+    task.releaseAssignment();
+    reclaimer.add(task);
+  }
+
+  @Override
+  public void onReclaimed(ActiveTask task, TaskAssignment assignment, RunStatus status) {
+    task.releaseAssignment();
+    task.setAssignment(assignment);
+    if (status == RunStatus.RUN_STATUS_CANCELLING) {
+      task.handler.requestCancellation();
+    }
+    sendRequest(task);
+  }
+
+  @Override
+  public void onReclaimRefused(ActiveTask task) {
+    release(task);
+  }
+
+  private void release(ActiveTask task) {
+    task.releaseAssignment();
+    end(task);
+  }
+
+  /** Ends a task that no node assigns to this worker. An executing handler is interrupted first. */
+  private void end(ActiveTask task) {
+    if (stopping || scheduler.isConstrained()) {
+      turns.requestTurn();
+    }
+    task.setAssignment(null);
+    unfinishedTasks.remove(task);
+    tasksAwaitingLease.remove(task);
+    reclaimer.remove(task);
+    if (task.getState() == State.EXECUTING) {
+      task.transitionTo(State.ABORTING);
+      task.handler.abort();
+    } else {
+      task.transitionTo(State.ENDED);
+      scheduler.onTaskEnded(task);
+      task.handler.close();
+      task.pager.close();
+    }
+  }
+
+  private static void logFailure(Command command) {
+    FailTask failure = command.getFailTask();
+    if (command.hasFailTask()) {
+      String effect = failure.getPark() ? "is being parked" : "failed a task";
+      LOG.atLevel(failure.getUnknownVersion() ? Level.DEBUG : Level.WARN)
+          .log(
+              "Run \"{}\" {}: {}: {}",
+              PrintableText.escape(command.getRunId()),
+              failure.getUnknownVersion() ? "needs another build" : effect,
+              failure.getCause().getType(),
+              PrintableText.escape(failure.getCause().getMessage()));
+    }
+  }
+}

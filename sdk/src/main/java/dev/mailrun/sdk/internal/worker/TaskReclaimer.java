@@ -1,0 +1,211 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.protocol.TaskTokens;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.client.RoutingTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the leader for tasks whose node has stopped leading, has disconnected or is silent. One
+ * task of each partition probes its replicas, and the others follow to the node that answers as
+ * leader. A new leader waits about 2 s for that.
+ */
+final class TaskReclaimer {
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Receives a leader's answer. The task has been removed by then. */
+  interface Listener {
+    void onReclaimed(ActiveTask task, TaskAssignment assignment, RunStatus status);
+
+    void onReclaimRefused(ActiveTask task);
+  }
+
+  private final EventLoop loop;
+  private final Map<String, NodeSession> sessionsByAddress;
+  private final Listener listener;
+
+  /** Each task, with the sessions that have yet to answer for it. */
+  private final Map<ActiveTask, Set<NodeSession>> tasks = new LinkedHashMap<>();
+
+  private @Nullable RoutingTable table;
+  private boolean probeScheduled;
+
+  /** {@code sessionsByAddress} is a view of the worker's sessions. */
+  TaskReclaimer(EventLoop loop, Map<String, NodeSession> sessionsByAddress, Listener listener) {
+    this.loop = loop;
+    this.sessionsByAddress = sessionsByAddress;
+    this.listener = listener;
+  }
+
+  void setMap(ClusterMap map) {
+    if (RoutingTable.isComplete(map)) {
+      table = new RoutingTable(map);
+    }
+  }
+
+  boolean hasTasks() {
+    return !tasks.isEmpty();
+  }
+
+  void add(ActiveTask task) {
+    tasks.computeIfAbsent(task, unused -> new HashSet<>());
+    scheduleProbe(0);
+  }
+
+  void remove(ActiveTask task) {
+    tasks.remove(task);
+  }
+
+  /** Returns the client addresses of the nodes that may lead the partition of any task. */
+  Set<String> listReplicaAddresses() {
+    Set<String> addresses = new LinkedHashSet<>();
+    groupByPartition().keySet().forEach(index -> addresses.addAll(listAddresses(index)));
+    return addresses;
+  }
+
+  /** Asks a node that has just connected for all tasks, ahead of the session's first credits. */
+  void onSessionReady(NodeSession session) {
+    groupByPartition()
+        .forEach(
+            (index, group) -> {
+              if (listAddresses(index).contains(session.getAddress())) {
+                group.forEach(task -> sendRequest(task, session));
+              }
+            });
+  }
+
+  private void scheduleProbe(long delayNanos) {
+    if (!probeScheduled && !tasks.isEmpty()) {
+      probeScheduled = true;
+      loop.schedule(delayNanos, this::probeReplicas);
+    }
+  }
+
+  private void probeReplicas() {
+    probeScheduled = false;
+    tasks.keySet().removeIf(TaskReclaimer::hasResponsiveNode);
+    groupByPartition().forEach(this::probePartition);
+    scheduleProbe(PROBE_INTERVAL_NANOS);
+  }
+
+  private static boolean hasResponsiveNode(ActiveTask task) {
+    TaskAssignment assignment = task.getAssignment();
+    return assignment != null && !assignment.session().isSilent();
+  }
+
+  private void probePartition(int partitionIndex, List<ActiveTask> group) {
+    for (String address : listAddresses(partitionIndex)) {
+      NodeSession session = sessionsByAddress.get(address);
+      if (session != null && session.isResponsive()) {
+        sendRequest(
+            group.getFirst(), session, () -> group.forEach(task -> sendRequest(task, session)));
+      }
+    }
+  }
+
+  private void sendRequest(ActiveTask task, NodeSession session) {
+    sendRequest(task, session, () -> {});
+  }
+
+  private void sendRequest(ActiveTask task, NodeSession session, Runnable onLeaderFound) {
+    Set<NodeSession> askedSessions = tasks.get(task);
+    TaskAssignment current = task.getAssignment();
+    if (askedSessions == null
+        || (current != null && current.session() == session)
+        || !askedSessions.add(session)) {
+      return;
+    }
+    session.sendRequest(
+        createRequest(task),
+        response -> {
+          askedSessions.remove(session);
+          ResultCode code = response.getResult().getCode();
+          if (code == ResultCode.RESULT_CODE_OK) {
+            onGranted(task, session, response);
+            onLeaderFound.run();
+          } else if (code == ResultCode.RESULT_CODE_TASK_LOST) {
+            onRefused(task, askedSessions);
+            onLeaderFound.run();
+          }
+        });
+  }
+
+  /** Takes the token of the latest leader, also if another node has answered meanwhile. */
+  private void onGranted(ActiveTask task, NodeSession session, Response response) {
+    TaskToken token = response.getTaskToken();
+    if (task.isFinished()
+        || TaskTokens.isAfter(task.getLastToken(), token.getPartitionId(), token.getTerm())) {
+      session.releaseTask(token);
+    } else {
+      tasks.remove(task);
+      listener.onReclaimed(
+          task, new TaskAssignment(session, token), response.getResult().getRunStatus());
+    }
+  }
+
+  /** Ignores the refusal if the task has had an assignment since, and may have moved on. */
+  @SuppressWarnings("ReferenceEquality")
+  private void onRefused(ActiveTask task, Set<NodeSession> askedSessions) {
+    if (tasks.get(task) == askedSessions) {
+      tasks.remove(task);
+      listener.onReclaimRefused(task);
+    }
+  }
+
+  private static Request.Builder createRequest(ActiveTask task) {
+    Command pending = task.handler.getPendingCommand();
+    return Request.newBuilder()
+        .setTaskToken(task.getLastToken())
+        .setReclaimTask(
+            ReclaimTask.newBuilder()
+                .setRunId(task.getTask().getRunId())
+                .setInstanceId(task.getTask().getInstanceId())
+                .setGeneration(task.getTask().getGeneration())
+                .setPosition(task.handler.getHistoryLength())
+                .setCommitId(pending == null ? 0 : pending.getCommit().getCommitId()));
+  }
+
+  private Map<Integer, List<ActiveTask>> groupByPartition() {
+    Map<Integer, List<ActiveTask>> groups = new LinkedHashMap<>();
+    for (ActiveTask task : tasks.keySet()) {
+      int index =
+          table == null ? 0 : table.getPartitionIndex(Slots.computeSlot(task.getTask().getRunId()));
+      groups.computeIfAbsent(index, unused -> new ArrayList<>()).add(task);
+    }
+    return groups;
+  }
+
+  private List<String> listAddresses(int partitionIndex) {
+    RoutingTable routes = table;
+    if (routes == null) {
+      return List.copyOf(sessionsByAddress.keySet());
+    }
+    PartitionInfo partition = routes.getMap().getPartitions(partitionIndex);
+    return Stream.concat(
+            partition.getReplicaNodeIdsList().stream(), partition.getTargetNodeIdsList().stream())
+        .flatMap(nodeId -> Stream.ofNullable(routes.findNode(nodeId)))
+        .map(NodeInfo::getClientAddress)
+        .toList();
+  }
+}
