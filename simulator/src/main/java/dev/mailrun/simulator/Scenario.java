@@ -18,6 +18,8 @@ enum Scenario {
   RECONFIGURATION(RandomScenarios::runReconfiguration),
   LARGE_CLUSTER(RandomScenarios::runLargeCluster, ClusterShape::drawLarge),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
+  DEAD_LETTERS(AccountingScenarios::runDeadLetters),
+  CHILD_REUSE(AccountingScenarios::runChildReuse, RetentionScenario::drawShape),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),

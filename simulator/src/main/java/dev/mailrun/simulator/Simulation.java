@@ -1,5 +1,8 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.accounting.AccountingWorkflows;
+import dev.mailrun.simulator.accounting.Ledger;
 import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.IdleCheck;
 import dev.mailrun.simulator.cluster.ReplicaComparison;
@@ -41,6 +44,7 @@ final class Simulation {
   final SplittableRandom random;
   final Scheduler scheduler;
   final History history;
+  final Ledger ledger = new Ledger();
   final SimulatedCluster cluster;
   final Clients clients;
   final FaultSchedule faults;
@@ -55,9 +59,7 @@ final class Simulation {
     history = new History(scheduler, this::getMaxClockLag);
     ClusterShape shape = scenario.drawShape(random);
     scheduler.trace(shape);
-    cluster =
-        new SimulatedCluster(
-            scheduler, shape, ScriptedWorkflow.createDefinitions(history), random.split());
+    cluster = new SimulatedCluster(scheduler, shape, createWorkflows(shape), random.split());
 
     clients = new Clients(scheduler, cluster, random.split());
     faults = new FaultSchedule(scheduler, cluster, clients, random.split());
@@ -80,6 +82,16 @@ final class Simulation {
 
   private Duration getMaxClockLag() {
     return faults.getMaxClockLag();
+  }
+
+  /** A specialized worker hosts only one workflow, so further workflows would lack workers. */
+  private List<WorkflowDefinition<?>> createWorkflows(ClusterShape shape) {
+    List<WorkflowDefinition<?>> workflows =
+        new ArrayList<>(ScriptedWorkflow.createDefinitions(history));
+    if (!shape.specializedWorkers()) {
+      workflows.addAll(AccountingWorkflows.createDefinitions(ledger));
+    }
+    return workflows;
   }
 
   Workloads createWorkloads() {
@@ -131,7 +143,9 @@ final class Simulation {
   private void waitUntilIdle() {
     long endNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
     List<String> findings;
-    while (!(findings = IdleCheck.listFindings(faults.listMembers(), scheduler.getNowMillis()))
+    while (!(findings =
+            IdleCheck.listFindings(
+                faults.listMembers(), scheduler.getNowMillis(), ledger.getPaddingBytes()))
         .isEmpty()) {
       if (scheduler.getNowNanos() >= endNanos) {
         cluster.traceReplicas();

@@ -30,14 +30,19 @@ public final class IdleCheck {
 
   private IdleCheck() {}
 
-  /** Describes everything that keeps {@code nodes} from being idle at {@code nowMillis}. */
-  public static List<String> listFindings(List<SimulatedNode> nodes, long nowMillis) {
+  /**
+   * Describes everything that keeps {@code nodes} from being idle at {@code nowMillis}.
+   *
+   * @param oversizedBytes the size of the payloads that exceed a segment, which grows to hold them
+   */
+  public static List<String> listFindings(
+      List<SimulatedNode> nodes, long nowMillis, long oversizedBytes) {
     List<String> findings = new ArrayList<>();
     boolean isNodeDown = nodes.stream().anyMatch(node -> node.getProcess() == null);
     for (SimulatedNode node : nodes) {
       if (node.isInMap()) {
         checkGauges(node, findings);
-        checkLogSize(node, isNodeDown, findings);
+        checkLogSize(node, isNodeDown, oversizedBytes, findings);
         checkKeys(node, nowMillis, findings);
       }
     }
@@ -52,13 +57,17 @@ public final class IdleCheck {
     }
   }
 
-  private static void checkLogSize(SimulatedNode node, boolean isNodeDown, List<String> findings) {
+  private static void checkLogSize(
+      SimulatedNode node, boolean isNodeDown, long oversizedBytes, List<String> findings) {
     ReplicationSettings.Log log = node.getConfig().replication().log();
     long segmentCount = log.files().maxSpareSegments() + EXTRA_SEGMENT_COUNT;
     // A leader keeps more for a voter that may return.
     long retainedBytes = isNodeDown ? log.maxRetainedBytes() : log.retainedBytes();
     long maxBytes =
-        retainedBytes + log.flushIntervalBytes() + segmentCount * log.files().segmentBytes();
+        retainedBytes
+            + log.flushIntervalBytes()
+            + segmentCount * log.files().segmentBytes()
+            + oversizedBytes;
     long usedBytes = node.getStorage().getUsedBytes();
     if (usedBytes > maxBytes) {
       findings.add(node + " has " + usedBytes + " bytes of files; expected at most " + maxBytes);

@@ -7,6 +7,7 @@ import dev.mailrun.server.Node;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeEnvironment;
 import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.rpc.Right;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  private String nodeToken = "first-token";
   private boolean ioErrorsExpected;
   private boolean powerLossPending;
   private boolean shuttingDown;
@@ -167,6 +170,18 @@ public final class SimulatedNode {
     return slowDiskLatency != null;
   }
 
+  /** Replaces the token with which nodes authenticate each other. The node must be down. */
+  public void setNodeToken(String token) {
+    nodeToken = token;
+  }
+
+  /** Clients and workers have no token, and every right. */
+  private Set<Right> getRights(String token) {
+    return (token.isEmpty() || token.equals(nodeToken))
+        ? Authorizer.OPEN.getRights(token)
+        : Set.of();
+  }
+
   /** Lets the node stop at an I/O error, until it is next started. */
   public void expectIoErrors() {
     ioErrorsExpected = true;
@@ -203,7 +218,7 @@ public final class SimulatedNode {
             loop,
             machine.getClock()::getWallMillis,
             loop.createRandom(),
-            new NodeEnvironment.Networks(loop, loop, Authorizer.OPEN, ""),
+            new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
             new NodeEnvironment.Storage(
                 DataDirectory.open(storage.disk()),
                 storage.store(),
