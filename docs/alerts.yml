@@ -27,6 +27,10 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: Timeouts are decided more than 1 s after their deadline}
+      - alert: MailrunTimeoutsHeld
+        expr: max(mailrun_timeouts_held) == 1
+        labels: {severity: warning}
+        annotations: {summary: No wait times out until 'mailrun timeouts release --cluster'}
       - alert: MailrunRequestsRefused
         expr: >-
           sum(rate(mailrun_http_responses_total{status=~"429|5.."}[5m]))

@@ -13,6 +13,7 @@ import dev.mailrun.cli.client.ResumeCommand;
 import dev.mailrun.cli.client.RunActionCommand;
 import dev.mailrun.cli.client.SendCommand;
 import dev.mailrun.cli.client.StartCommand;
+import dev.mailrun.cli.client.TimeoutsCommand;
 import dev.mailrun.cli.dev.DemoCommand;
 import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.dev.ServerAotTrainingCommand;
@@ -59,6 +60,7 @@ public final class Main {
           new Subcommand("cancel", RunActionCommand.Cancel.class),
           new Subcommand("terminate", RunActionCommand.Terminate.class),
           new Subcommand("resume", ResumeCommand.class),
+          new Subcommand("timeouts", TimeoutsCommand.class),
           new Subcommand("list", ListCommand.class),
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),

@@ -9,6 +9,8 @@ import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
+import dev.mailrun.sdk.RunFilter;
+import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.sdk.workflow.TimedOut;
@@ -19,6 +21,7 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +66,7 @@ final class BackupRestoreTest {
     target = register(TestCluster.start(directory.resolve("target"), 1, 0));
     sourceClient = register(connect(source));
     targetClient = register(connect(target));
+    assertThat(source.runCommand("cluster", "settings", "--run-retention=90d").exitCode()).isZero();
     createIdleRuns(source.getHttp(0));
     JsonNode manifest = backUpUnderLoad();
 
@@ -200,6 +204,45 @@ final class BackupRestoreTest {
         .extracting(letter -> letter.path("runId").asText())
         .containsExactly("closed");
     assertThat(http.readAllPages("/v1/runs?workflow=producer", "runs")).hasSize(PAIR_COUNT);
+  }
+
+  @Test
+  void timeoutsAreHeldUntilTheOperatorReleasesThem() throws Exception {
+    TestHttp http = target.getHttp(0);
+    WaitOptions overdue = WaitOptions.deadline(Instant.EPOCH).closeOnTimeout();
+    Workflow<Integer, Boolean> order =
+        (context, _) ->
+            context.waitFor(EventKey.of("payment", byte[].class), overdue) instanceof TimedOut;
+    try (Worker _ =
+        Worker.builder(ConnectionOptions.of(target.getClientAddresses()))
+            .register(WorkflowDefinition.of("order", Integer.class, order))
+            .start()) {
+      for (String runId : List.of("paid", "unpaid", "disputed")) {
+        targetClient.start(runId, "order", 0);
+        http.waitForOpenWait(runId);
+      }
+    }
+    assertThat(http.send("paid", "payment", "r1", "{}").status()).isEqualTo(202);
+    assertThat(http.get("/metrics").text()).contains("mailrun_timeouts_held 1");
+    assertThat(target.runCommand("list", "--overdue", "--json").json().findValuesAsText("runId"))
+        .containsExactlyInAnyOrder("unpaid", "disputed");
+
+    targetClient.holdTimeouts("disputed");
+    assertThat(target.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
+    assertThat(http.send("unpaid", "payment", "r1", "{}").status()).isEqualTo(409);
+    assertThat(targetClient.listRuns(RunFilter.ALL.withOverdueWait()))
+        .extracting(RunInfo::runId)
+        .containsExactly("disputed");
+    assertThat(target.runCommand("describe", "disputed").output()).contains("held for this run");
+
+    targetClient.releaseTimeouts("disputed");
+    assertThat(http.send("disputed", "payment", "r1", "{}").status()).isEqualTo(409);
+  }
+
+  @Test
+  void theRestoredClusterKeepsTheLongerRetentionOfTheBackup() {
+    assertThat(target.runCommand("cluster", "settings").output())
+        .containsPattern("Run retention +90d");
   }
 
   @Test

@@ -37,7 +37,9 @@ class OperatorInterfaceTest {
   void commandsDriveAShipment() throws Exception {
     assertThat(run("start", "cli", "shipment", "{\"paymentTimeoutMs\": 600000}"))
         .isEqualTo("Started cli");
-    assertThat(run("start", "cli", "shipment")).isEqualTo("cli already exists");
+    assertThat(run("start", "cli", "shipment"))
+        .startsWith("cli already exists")
+        .contains("Conflict");
     http.waitForOpenWait("cli");
     assertThat(run("describe", "cli")).contains("running", "payment until 2");
 
@@ -146,6 +148,15 @@ class OperatorInterfaceTest {
     for (String path : List.of("", "/events", "/events/1/payload", "/history?export=true")) {
       contract.check(http.get("/v1/runs/api" + path), 200);
     }
+    for (String path :
+        List.of(
+            "/v1/runs/api/timeouts/hold",
+            "/v1/runs/api/timeouts/release",
+            "/v1/cluster/timeouts/hold",
+            "/v1/cluster/timeouts/release")) {
+      contract.check(http.post(path, ""), 200);
+    }
+    contract.check(http.post("/v1/cluster/settings", "{\"runQuotaBytes\": 2000000000}"), 200);
     contract.check(http.post("/v1/runs/api/resume", ""), 202);
     contract.check(http.post("/v1/runs/api/terminate", "{\"reason\": \"test\"}"), 202);
     contract.check(http.post("/v1/runs/api/cancel", ""), 409);

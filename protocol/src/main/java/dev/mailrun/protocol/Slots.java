@@ -28,4 +28,13 @@ public final class Slots {
   public static byte[] encodeKeyPrefix(int slot) {
     return new byte[] {(byte) (slot >>> Byte.SIZE), (byte) slot};
   }
+
+  /** Returns a run ID that routes a command to {@code slot}, after about {@link #COUNT} hashes. */
+  public static String findRunId(int slot) {
+    int candidate = 0;
+    while (computeSlot(Integer.toString(candidate)) != slot) {
+      candidate++;
+    }
+    return Integer.toString(candidate);
+  }
 }

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.ResumeRun;
+import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -135,6 +137,19 @@ public final class MailrunClient implements AutoCloseable {
     executeAndRequireOk(createCommand(runId).setResume(ResumeRun.getDefaultInstance()));
   }
 
+  /**
+   * Keeps the run's waits for events and children open after their deadlines, so that a late event
+   * still wins, until {@link #releaseTimeouts}. Sleeps are not held.
+   */
+  public void holdTimeouts(String runId) {
+    setTimeoutHold(runId, true);
+  }
+
+  /** Ends {@link #holdTimeouts}. An overdue wait times out, unless the whole cluster is held. */
+  public void releaseTimeouts(String runId) {
+    setTimeoutHold(runId, false);
+  }
+
   /** Marks a dead letter as handled, so that it is no longer listed or kept. */
   public void acknowledgeDeadLetter(String runId, long sequence) {
     executeAndRequireOk(
@@ -215,6 +230,14 @@ public final class MailrunClient implements AutoCloseable {
 
   private SendResult executeSend(Command command) {
     return Commands.toSendResult(command, execute(command));
+  }
+
+  private void setTimeoutHold(String runId, boolean held) {
+    long requestToken = ThreadLocalRandom.current().nextLong() | 1;
+    executeAndRequireOk(
+        createCommand(runId)
+            .setSetTimeoutHold(
+                SetTimeoutHold.newBuilder().setHeld(held).setRequestToken(requestToken)));
   }
 
   private void executeAndRequireOk(Command.Builder command) {

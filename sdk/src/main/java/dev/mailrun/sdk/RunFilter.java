@@ -31,6 +31,11 @@ public final class RunFilter {
     return new RunFilter(toProto().setStartedBefore(time.toEpochMilli()));
   }
 
+  /** Selects the runs whose wait for an event or a child is still open after its deadline. */
+  public RunFilter withOverdueWait() {
+    return new RunFilter(toProto().setOverdue(true));
+  }
+
   ListRuns.Builder toProto() {
     return conditions.toBuilder();
   }

@@ -69,7 +69,8 @@ final class BackupAttempt {
         .put("clusterId", cluster.path("clusterId").asText())
         .put("stateMachineVersion", cluster.path("stateMachineVersion").asInt())
         .put("windowStart", getTimes(opened).getFirst())
-        .put("windowEnd", getTimes(confirmed).getLast());
+        .put("windowEnd", getTimes(confirmed).getLast())
+        .set("settings", cluster.get("settings"));
   }
 
   private static List<Long> getTimes(List<JsonNode> sessions) {

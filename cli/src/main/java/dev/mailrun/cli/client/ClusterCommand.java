@@ -14,10 +14,11 @@ import picocli.CommandLine.Parameters;
 
 /** {@code mailrun cluster}. */
 @Command(
-    description = "Form a cluster, show its health and change its membership.",
+    description = "Form a cluster, show its health and change its settings and membership.",
     subcommands = {
       ClusterCommand.Init.class,
       ClusterCommand.Status.class,
+      ClusterSettingsCommand.class,
       ClusterCommand.Drain.class,
       ClusterCommand.Activate.class,
       ClusterCommand.Remove.class,

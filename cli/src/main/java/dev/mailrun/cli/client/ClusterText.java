@@ -15,6 +15,10 @@ final class ClusterText {
     new Columns()
         .addField("Cluster", "clusterId")
         .add("State", ClusterText::formatState)
+        .add(
+            "Timeouts",
+            row ->
+                row.path("timeoutsHeld").asBoolean() ? "held; see 'mailrun timeouts release'" : "")
         .addField("Replication factor", "replicationFactor")
         .add("Controller nodes", row -> Columns.formatValue(row.at("/controller/replicaNodeIds")))
         .add(

@@ -34,6 +34,7 @@ public final class DescribeCommand extends ClientCommand {
         .addTime("Started", "startedAt")
         .addTime("Closed", "closedAt")
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
+        .add("Timeouts", DescribeCommand::formatHolds)
         .add("Events", DescribeCommand::formatEventCounts)
         .add("Input", run -> formatJson(run, "input"))
         .add("Status value", run -> formatJson(run, "statusValue"))
@@ -65,6 +66,14 @@ public final class DescribeCommand extends ClientCommand {
     return status
         + (hidesCancellation ? " (cancellation requested)" : "")
         + (run.path("terminated").asBoolean() ? " (terminated)" : "");
+  }
+
+  private static String formatHolds(JsonNode run) {
+    boolean clusterHeld = run.path("clusterTimeoutsHeld").asBoolean();
+    if (run.path("timeoutsHeld").asBoolean()) {
+      return "held for this run" + (clusterHeld ? " and for the cluster" : "");
+    }
+    return clusterHeld ? "held for the cluster" : "";
   }
 
   private static String formatEventCounts(JsonNode run) {

@@ -28,6 +28,11 @@ public final class ListCommand extends ClientCommand {
   @Option(names = "--newer-than", paramLabel = "DURATION", description = "The greatest age.")
   private @Nullable Duration maxAge;
 
+  @Option(
+      names = "--overdue",
+      description = "Only runs whose wait for an event or a child is open after its deadline.")
+  private boolean overdue;
+
   @Mixin private PageReader pages = new PageReader();
 
   @Override
@@ -36,6 +41,7 @@ public final class ListCommand extends ClientCommand {
         ApiRequest.of("GET", "v1", "runs")
             .withParameter("status", status)
             .withParameter("workflow", workflow)
+            .withParameter("overdue", overdue)
             .withParameter("startedBefore", computeStartTime(minAge))
             .withParameter("startedAfter", computeStartTime(maxAge));
     return pages.readPages(client, request, "runs");

@@ -1,12 +1,14 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.protocol.Slots;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +22,13 @@ public final class RestoreCommand extends ClientCommand {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  private static final String NEXT_STEPS =
+      """
+      The backup has been restored. A restore holds all timeouts. To end the hold:
+        1. Have senders repeat what they sent since the start of the backup's window.
+        2. Review the runs that would time out: mailrun list --overdue
+        3. mailrun timeouts release --cluster""";
+
   @Parameters(paramLabel = "FILE", description = "A file that 'mailrun backup' wrote.")
   private Path file = Path.of("");
 
@@ -32,7 +41,14 @@ public final class RestoreCommand extends ClientCommand {
     if (verifyOnly) {
       return manifest;
     }
+    JsonNode cluster = callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
+    if (!cluster.has("settings")) {
+      throw new ApiException(
+          "failed_precondition",
+          "The cluster cannot hold the timeouts of restored runs until every node is upgraded");
+    }
     beginRestore(client, manifest);
+    raiseSettings(client, cluster.path("settings"), manifest.path("settings"));
     printNotice(
         "Loading "
             + manifest.path("runCount")
@@ -50,7 +66,7 @@ public final class RestoreCommand extends ClientCommand {
   @Override
   void printText(JsonNode manifest, PrintWriter output) {
     BackupCommand.MANIFEST_COLUMNS.printRecord(output, manifest);
-    output.println(verifyOnly ? "The backup is complete." : "The backup has been restored.");
+    output.println(verifyOnly ? "The backup is complete." : NEXT_STEPS);
   }
 
   /** The check keeps a restore into the wrong cluster from closing its empty partitions. */
@@ -64,6 +80,21 @@ public final class RestoreCommand extends ClientCommand {
         changePartitions(client, manifest, "abort");
       }
       throw e;
+    }
+  }
+
+  /** Keeps the new cluster from purging runs that the backup's cluster would have retained. */
+  private static void raiseSettings(ApiClient client, JsonNode current, JsonNode backupSettings)
+      throws IOException, InterruptedException {
+
+    ObjectNode changes = ApiClient.createObject();
+    for (Map.Entry<String, JsonNode> setting : backupSettings.properties()) {
+      if (setting.getValue().asLong() > current.path(setting.getKey()).asLong()) {
+        changes.set(setting.getKey(), setting.getValue());
+      }
+    }
+    if (!changes.isEmpty()) {
+      callWithRetry(client, ClusterSettingsCommand.CHANGE.withJson(changes));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionStatus;
@@ -20,6 +21,14 @@ final class ClusterJson {
     json.writeNumberField("stateMachineVersion", status.getStateMachineVersion());
     json.writeBooleanField("controllerAvailable", status.getControllerAvailable());
     json.writeBooleanField("settled", status.getSettled());
+    json.writeBooleanField("timeoutsHeld", status.getSettings().getTimeoutsHeld());
+    if (SettingsEdits.isInitialized(status.getSettings())) {
+      json.writeObjectFieldStart("settings");
+      json.writeNumberField("runRetentionMs", status.getSettings().getRunRetentionMs());
+      json.writeNumberField("historyRetentionMs", status.getSettings().getHistoryRetentionMs());
+      json.writeNumberField("runQuotaBytes", status.getSettings().getRunQuotaBytes());
+      json.writeEndObject();
+    }
     Json.writeList(json, "nodes", status.getNodesList(), ClusterJson::writeNode);
     Json.writeList(json, "partitions", status.getPartitionsList(), ClusterJson::writePartition);
     json.writeObjectFieldStart("controller");

@@ -12,10 +12,12 @@ import dev.mailrun.cluster.ClusterAdmin;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.ChangeSettingsRequest;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.SetIntentRequest;
 import dev.mailrun.cluster.wire.StatusRequest;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.server.rpc.Right;
 import java.util.List;
@@ -32,6 +34,9 @@ final class ClusterRoutes {
     return List.of(
         Route.of(GET, "/v1/cluster", Right.READ, this::showStatus),
         Route.of(POST, "/v1/cluster/init", Right.ADMIN, this::initializeCluster),
+        Route.of(POST, "/v1/cluster/settings", Right.ADMIN, this::changeSettings),
+        createHoldRoute("hold", true),
+        createHoldRoute("release", false),
         createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
         createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
         createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
@@ -51,6 +56,30 @@ final class ClusterRoutes {
             .setReplicationFactor(body.getInt("replicationFactor", 0))
             .setPartitionCount(body.getInt("partitionCount", 0));
     execute(exchange, AdminRequest.newBuilder().setInit(init));
+  }
+
+  private void changeSettings(Exchange exchange) {
+    JsonBody body = exchange.parseJsonBody("runRetentionMs", "historyRetentionMs", "runQuotaBytes");
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request
+        .getChangeSettingsBuilder()
+        .getChangesBuilder()
+        .setRunRetentionMs(body.getPositiveLong("runRetentionMs"))
+        .setHistoryRetentionMs(body.getPositiveLong("historyRetentionMs"))
+        .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"));
+    execute(exchange, request);
+  }
+
+  private Route createHoldRoute(String action, boolean held) {
+    var change =
+        ChangeSettingsRequest.newBuilder()
+            .setChanges(ClusterSettings.newBuilder().setTimeoutsHeld(held))
+            .build();
+    return Route.of(
+        POST,
+        "/v1/cluster/timeouts/" + action,
+        Right.ADMIN,
+        exchange -> execute(exchange, AdminRequest.newBuilder().setChangeSettings(change)));
   }
 
   private Route createIntentRoute(String action, NodeIntent intent) {

@@ -45,7 +45,7 @@ final class RestoreRoutes {
             .setBackupTime(exchange.getQueryNumber("backupTime", 0))
             .setStateMachineVersion(Math.clamp(version, 0, Integer.MAX_VALUE));
     runs.submit(
-        Command.newBuilder().setRunId(findRunIdOfSlot(slot)).setRestore(step).build(),
+        Command.newBuilder().setRunId(Slots.findRunId((int) slot)).setRestore(step).build(),
         ResultCallbacks.onCommandSuccess(
             exchange,
             result ->
@@ -103,14 +103,5 @@ final class RestoreRoutes {
           throw Problem.invalidArgument(
               "action is \"" + name + "\"; expected check, begin, finish or abort");
     };
-  }
-
-  /** Commands are routed by run ID. The search takes {@link Slots#COUNT} hashes on average. */
-  private static String findRunIdOfSlot(long slot) {
-    int candidate = 0;
-    while (Slots.computeSlot(Integer.toString(candidate)) != slot) {
-      candidate++;
-    }
-    return Integer.toString(candidate);
   }
 }

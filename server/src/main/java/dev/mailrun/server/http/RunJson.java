@@ -40,6 +40,8 @@ final class RunJson {
       json.writeNullField("openWait");
     }
     json.writeBooleanField("cancelRequested", run.getCancelRequested());
+    json.writeBooleanField("timeoutsHeld", run.getTimeoutsHeld());
+    json.writeBooleanField("clusterTimeoutsHeld", run.getClusterTimeoutsHeld());
     json.writeBooleanField("terminated", run.getTerminated());
     json.writeNumberField("generation", run.getGeneration());
     json.writeNumberField("historyLength", run.getHistoryLength());

@@ -24,7 +24,7 @@ final class RunListRoutes {
     return List.of(
         Route.of(HttpMethod.GET, "/v1/runs", Right.READ, this::listRuns)
             .withPaging()
-            .withQueryParameters("status", "workflow", "startedAfter", "startedBefore"));
+            .withQueryParameters("status", "workflow", "startedAfter", "startedBefore", "overdue"));
   }
 
   private void listRuns(Exchange exchange) {
@@ -41,7 +41,7 @@ final class RunListRoutes {
   }
 
   private static ListRuns.Builder parseFilter(Exchange exchange) {
-    ListRuns.Builder filter = ListRuns.newBuilder();
+    ListRuns.Builder filter = ListRuns.newBuilder().setOverdue(exchange.getQueryFlag("overdue"));
     String status = exchange.getQueryParameter("status");
     if (status != null) {
       if (!STATUS_NAMES.contains(status)) {

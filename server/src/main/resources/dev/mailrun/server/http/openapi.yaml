@@ -26,6 +26,10 @@ paths:
           in: query
           description: Only runs of this workflow.
           schema: {type: string}
+        - name: overdue
+          in: query
+          description: Only runs whose wait for an event or a child is open after its deadline.
+          schema: {type: boolean}
         - name: startedAfter
           in: query
           description: A time.
@@ -270,6 +274,40 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/timeouts/hold:
+    post:
+      operationId: holdRunTimeouts
+      summary: Keep a run's waits for events and children open after their deadlines
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      responses:
+        "200":
+          description: The run is held.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/timeouts/release:
+    post:
+      operationId: releaseRunTimeouts
+      summary: End the hold of a run
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      responses:
+        "200":
+          description: An overdue wait has timed out, unless the cluster is held.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/runs/{runId}/resume:
     post:
       operationId: resumeRun
@@ -369,6 +407,52 @@ paths:
       responses:
         "200":
           description: The status of the cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/settings:
+    post:
+      operationId: changeClusterSettings
+      summary: Change the given settings
+      x-right: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ClusterSettings"}
+      responses:
+        "200":
+          description: Every partition has applied the change.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/timeouts/hold:
+    post:
+      operationId: holdClusterTimeouts
+      summary: Keep all waits for events and children open after their deadlines
+      x-right: admin
+      responses:
+        "200":
+          description: Every partition has applied the change.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/timeouts/release:
+    post:
+      operationId: releaseClusterTimeouts
+      summary: End the hold of the cluster, but not those of single runs
+      x-right: admin
+      responses:
+        "200":
+          description: Every partition has applied the change.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
@@ -756,7 +840,7 @@ components:
         outcome:
           type: string
           enum: [started, already_exists, cancel_requested, terminated, resumed, acknowledged,
-            closed, loaded]
+            closed, loaded, held, released]
         conflict: {type: boolean, description: The workflow or input differs from the first start.}
     BackupSession:
       type: object
@@ -840,6 +924,8 @@ components:
         failure: {$ref: "#/components/schemas/Failure"}
         openWait: {oneOf: [{$ref: "#/components/schemas/OpenWait"}, {type: "null"}]}
         cancelRequested: {type: boolean}
+        timeoutsHeld: {type: boolean}
+        clusterTimeoutsHeld: {type: boolean}
         terminated: {type: boolean}
         generation: {type: integer}
         historyLength: {type: integer}
@@ -991,6 +1077,12 @@ components:
         inSyncNodeIds: {type: array, items: {type: integer}}
         load: {type: integer}
         sizeBytes: {type: integer}
+    ClusterSettings:
+      type: object
+      properties:
+        runRetentionMs: {type: integer, minimum: 1}
+        historyRetentionMs: {type: integer, minimum: 1}
+        runQuotaBytes: {type: integer, minimum: 1}
     Cluster:
       type: object
       required:
@@ -1003,6 +1095,8 @@ components:
         stateMachineVersion: {type: integer}
         controllerAvailable: {type: boolean}
         settled: {type: boolean}
+        timeoutsHeld: {type: boolean}
+        settings: {$ref: "#/components/schemas/ClusterSettings"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         controller: {$ref: "#/components/schemas/Partition"}

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.simulator.runtime.SimulatedNetwork;
@@ -58,7 +59,7 @@ final class NodeConfigs {
     return new NodeConfig(
         member,
         clientAddress,
-        shape.policy(),
+        index == 0 ? shape.policy() : shortenRetention(shape.policy()),
         limitBacklog(
             createReplicationSettings(shape.smallBuffers()), shape.limits().maxBacklogBytes()),
         resources,
@@ -78,6 +79,11 @@ final class NodeConfigs {
             apply.checkpointBytes(),
             apply.historyBytes()),
         settings.snapshots());
+  }
+
+  /** The cluster adopts the longest retention of its nodes, so this value must have no effect. */
+  private static PartitionPolicy shortenRetention(PartitionPolicy policy) {
+    return policy.toBuilder().setRunRetentionMs(policy.getRunRetentionMs() * 7 / 8).build();
   }
 
   private static ReplicationSettings createReplicationSettings(boolean smallBuffers) {

@@ -155,6 +155,16 @@ public final class SimulatedCluster {
         .toList();
   }
 
+  /** Starts another worker, which hosts only {@code workflows}. */
+  public void addWorker(List<WorkflowDefinition<?>> workflows) {
+    workers.add(
+        new SimulatedWorker(
+            network.addMachine("worker" + (workers.size() + 1)),
+            NodeConfigs.listClientSeeds(shape),
+            workflows));
+    workers.getLast().start();
+  }
+
   /** Starts a spare node, if one is left. It joins through the seeds. */
   public void addNode() {
     if (!spareNodes.isEmpty()) {
