@@ -19,7 +19,9 @@ import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +30,17 @@ final class RecoveryService {
   /** Covers the three rounds of calls of one recovery, behind an earlier request. */
   private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(25);
 
+  private static final int MAX_REMEMBERED_CALLS = 256;
+
   private final ControlContext context;
   private final CallClient calls;
   private final ReportRoute route;
 
-  /** The last call that this node has coordinated. Its response is null while it is running. */
-  private long coordinatedCallId;
+  /** The last calls that this node has coordinated. A response is null while its call runs. */
+  private final SequencedMap<Long, @Nullable AdminResponse> responsesByCallId =
+      new LinkedHashMap<>();
 
-  private @Nullable AdminResponse coordinatedResponse = AdminResponse.getDefaultInstance();
+  private boolean executing;
 
   RecoveryService(ControlContext context, CallClient calls, ReportRoute route) {
     this.context = context;
@@ -95,20 +100,28 @@ final class RecoveryService {
                             + " that is gone for good with --lost")));
   }
 
-  /** A call that arrives during another recovery gets no reply, so its caller repeats it. */
+  /**
+   * A call that would execute beside another gets no reply, so its caller repeats it. Dry runs
+   * change nothing and run at once, so that they cannot starve a recovery.
+   */
   private void coordinateRecovery(Call call, Consumer<Reply.Builder> onReply) {
-    if (coordinatedResponse == null) {
+    AdminResponse earlierResponse = responsesByCallId.get(call.getId());
+    if (earlierResponse != null) {
+      onReply.accept(Reply.newBuilder().setAdmin(earlierResponse));
+    }
+    boolean execute = call.getRecoverController().getExecute();
+    if (responsesByCallId.containsKey(call.getId()) || (execute && executing)) {
       return;
     }
-    if (call.getId() == coordinatedCallId) {
-      onReply.accept(Reply.newBuilder().setAdmin(coordinatedResponse));
-      return;
+    responsesByCallId.put(call.getId(), null);
+    if (responsesByCallId.size() > MAX_REMEMBERED_CALLS) {
+      responsesByCallId.pollFirstEntry();
     }
-    coordinatedCallId = call.getId();
-    coordinatedResponse = null;
+    executing |= execute;
     Consumer<AdminResponse> onResponse =
         response -> {
-          coordinatedResponse = response;
+          executing &= !execute;
+          responsesByCallId.replace(call.getId(), response);
           onReply.accept(Reply.newBuilder().setAdmin(response));
         };
     new ControllerRecovery(context, calls, call.getRecoverController(), onResponse).start();

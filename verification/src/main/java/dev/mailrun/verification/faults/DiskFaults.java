@@ -10,17 +10,18 @@ import java.util.stream.Stream;
 
 /** Changes the data directory of a node that is not running. */
 final class DiskFaults {
-  /** The file by whose identity a node recognizes that its directory was copied. */
-  private static final Path LOCK_FILE = Path.of("lock");
+  /** The files by whose identity a node recognizes that its directory was copied. */
+  private static final List<String> IDENTITY_FILES = List.of("lock", "metadata/format");
 
   private static final int CORRUPTED_BYTES_PER_FILE = 32;
 
   private DiskFaults() {}
 
-  /** Deletes {@code directory}, or with {@code keepsIdentity} all of it but the lock file. */
+  /** Deletes {@code directory}, or with {@code keepsIdentity} all of it but those files. */
   static void deleteFiles(Path directory, boolean keepsIdentity) throws IOException {
     for (Path path : listPaths(directory).reversed()) {
-      boolean identifies = path.equals(directory) || path.equals(directory.resolve(LOCK_FILE));
+      boolean identifies =
+          IDENTITY_FILES.stream().anyMatch(file -> directory.resolve(file).startsWith(path));
       if (!(keepsIdentity && identifies)) {
         Files.delete(path);
       }
