@@ -25,6 +25,11 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
     return new NodeStorage(disk.copyBlocks(), store.copyFlushed());
   }
 
+  /** Returns this directory after {@code tool} has copied {@code backup} over it. */
+  public NodeStorage restoreFiles(NodeStorage backup, MemoryDisk.RestoreTool tool) {
+    return new NodeStorage(disk.restoreFiles(backup.disk, tool), backup.store);
+  }
+
   public NodeStorage withEmptyStore() {
     return new NodeStorage(disk, new MemoryStateStore());
   }

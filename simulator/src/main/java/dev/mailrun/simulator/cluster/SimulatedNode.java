@@ -1,6 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A machine that runs the production {@link Node}. A fatal error of the node fails the simulation,
- * unless it is an I/O error that was injected.
+ * unless it is an injected I/O error or an expected fencing.
  */
 public final class SimulatedNode {
   private static final Latency READ_LATENCY = Latency.ofMicros(20, 500);
@@ -47,6 +48,7 @@ public final class SimulatedNode {
   private SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private String nodeToken = "first-token";
   private boolean ioErrorsExpected;
+  private boolean fencingExpected;
   private boolean powerLossPending;
   private boolean shuttingDown;
   private long startNanos;
@@ -187,6 +189,11 @@ public final class SimulatedNode {
     ioErrorsExpected = true;
   }
 
+  /** Lets the node stop when a peer denies its right to its node ID. */
+  public void expectFencing() {
+    fencingExpected = true;
+  }
+
   /** Runs {@code task} on the node's loop, or drops it if the node is down. */
   public void execute(Consumer<Node> task) {
     Node target = node;
@@ -251,7 +258,11 @@ public final class SimulatedNode {
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
-    if (!ioErrorsExpected || !(cause instanceof IOException)) {
+    boolean expected =
+        cause instanceof FencedException
+            ? fencingExpected
+            : ioErrorsExpected && cause instanceof IOException;
+    if (!expected) {
       throw new Violation("crash", this + " stopped", failure);
     }
     scheduler.trace(this, "stops after", cause);

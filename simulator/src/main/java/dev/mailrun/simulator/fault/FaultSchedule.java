@@ -219,10 +219,14 @@ public final class FaultSchedule {
         cluster, nodes.stream().map(SimulatedNode::getLastNodeId).toList())) {
       return false;
     }
+    destroyNodes(nodes);
+    return true;
+  }
+
+  public void destroyNodes(List<SimulatedNode> nodes) {
     scheduler.trace("FAULT", FaultKind.DESTROY_NODE, nodes);
     nodes.forEach(faults::destroyWithoutBudget);
     majorityDestroyed = true;
-    return true;
   }
 
   /** Injects a fault that ends after {@code duration}, with {@link #heal} or with the result. */

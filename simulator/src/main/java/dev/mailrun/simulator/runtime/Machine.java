@@ -17,6 +17,7 @@ public final class Machine {
   Latency extraNetworkLatency = Latency.NONE;
   double peerFrameFaultProbability;
 
+  private final Map<String, String> hostOverrides = new HashMap<>();
   private final String name;
   private final MachineClock clock;
 
@@ -37,6 +38,27 @@ public final class Machine {
     powered = true;
     network.resumeStalledConnections();
     return new SimulatedProcess(this, onFailure);
+  }
+
+  /**
+   * Makes {@code host} lead to {@code target} on this machine, as a line of its hosts file does.
+   */
+  public void overrideHost(String host, Machine target) {
+    hostOverrides.put(host, target.name);
+  }
+
+  String resolveAddress(String address) {
+    String host = hostOverrides.get(address.substring(0, address.lastIndexOf(':')));
+    return host == null ? address : replaceHost(address, host);
+  }
+
+  /** Returns the port of {@code address} on this machine. */
+  String getLocalAddress(String address) {
+    return replaceHost(address, name);
+  }
+
+  private static String replaceHost(String address, String host) {
+    return host + address.substring(address.lastIndexOf(':'));
   }
 
   /** Delays every frame that the machine sends. */

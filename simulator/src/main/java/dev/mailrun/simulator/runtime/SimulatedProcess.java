@@ -134,12 +134,13 @@ public final class SimulatedProcess implements EventLoop, Network {
 
   @Override
   public Connection connect(String address, ConnectionHandler handler) {
-    return SimulatedConnection.connect(this, address, handler);
+    return SimulatedConnection.connect(this, machine.resolveAddress(address), handler);
   }
 
   @Override
   public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory) {
-    return machine.network.listen(address, new SimulatedNetwork.Listener(this, handlerFactory));
+    return machine.network.listen(
+        machine.getLocalAddress(address), new SimulatedNetwork.Listener(this, handlerFactory));
   }
 
   private final class Timer implements ScheduledTask {

@@ -1,0 +1,130 @@
+package dev.mailrun.simulator;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.simulator.cluster.NodeCopies;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.fault.FaultKind;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.workload.Workloads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** An operator starts copies of a loaded cluster's nodes. The cluster must keep every promise. */
+final class CopyScenarios {
+  private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
+  private static final Duration RESTART_INTERVAL = Duration.ofMillis(700);
+  private static final int DEADLINE_MILLIS = 5_000;
+  private static final List<FaultKind> FAULT_KINDS =
+      List.of(
+          FaultKind.KILL_NODE, FaultKind.POWER_LOSS, FaultKind.ISOLATE_NODE, FaultKind.PAUSE_NODE);
+
+  /** The names of nodes that lead to a copy, on the machine of a copy. */
+  private enum OverriddenNames {
+    NONE,
+    OWN,
+    ALL_COPIES
+  }
+
+  private CopyScenarios() {}
+
+  /** The copies keep their names and settings, and a supervisor restarts those that stop. */
+  static void startUnforkedCopies(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(8);
+    workloads.planRace(5, 8);
+    simulation.faults.planFaults(DURATION, FAULT_KINDS, Duration.ofSeconds(4));
+    Duration copyTime = Latency.ofMillis(0, 3_000).draw(simulation.random);
+    simulation.scheduler.runFor(copyTime);
+
+    Map<String, SimulatedNode> copiesByName = new TreeMap<>();
+    NodeCopies factory = createFactory(simulation);
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (simulation.random.nextInt(4) != 0) {
+        copiesByName.put(nodes.get(index).toString(), factory.copyNode(index));
+      }
+    }
+    OverriddenNames names = OverriddenNames.values()[simulation.random.nextInt(3)];
+    overrideNames(copiesByName, names);
+    int reachableCopyCount = names == OverriddenNames.ALL_COPIES ? copiesByName.size() - 1 : 0;
+    for (long count = DURATION.minus(copyTime).dividedBy(RESTART_INTERVAL); count >= 0; count--) {
+      copiesByName.values().forEach(SimulatedNode::start);
+      simulation.scheduler.runFor(RESTART_INTERVAL);
+      copiesByName.values().forEach(copy -> checkConnections(copy, reachableCopyCount));
+    }
+    copiesByName.values().forEach(SimulatedNode::kill);
+    simulation.heal();
+  }
+
+  private static void checkConnections(SimulatedNode copy, int reachableCopyCount) {
+    ClusterMember member = copy.getMember();
+    if (member != null && member.getPeerConnectionCount() > reachableCopyCount) {
+      throw new Violation("identity", "the cluster has accepted the copy " + copy);
+    }
+  }
+
+  private static void overrideNames(
+      Map<String, SimulatedNode> copiesByName, OverriddenNames names) {
+    for (SimulatedNode copy : copiesByName.values()) {
+      copiesByName.forEach(
+          (name, target) -> {
+            if (names == OverriddenNames.ALL_COPIES
+                || (names == OverriddenNames.OWN && target.equals(copy))) {
+              copy.getMachine().overrideHost(name, target.getMachine());
+            }
+          });
+    }
+  }
+
+  /**
+   * Copies of different ages are forked, and start after a deadline. The fork must have every run
+   * that was started before the first copy, with its wait still open.
+   */
+  static void startFork(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planStorm(2, DEADLINE_MILLIS);
+    workloads.planMixed(6);
+    simulation.scheduler.runFor(Duration.ofSeconds(2));
+    // The map then changes while the copies are taken.
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    simulation.faults.inject(FaultKind.DRAIN_NODE, nodes.getLast(), Duration.ofMillis(100));
+
+    List<SimulatedNode> fork = new ArrayList<>();
+    NodeCopies factory = createFactory(simulation);
+    for (int index = 0; index < nodes.size(); index++) {
+      simulation.scheduler.runFor(Latency.ofMillis(0, 200).draw(simulation.random));
+      fork.add(factory.forkNode(index));
+    }
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    fork.forEach(SimulatedNode::start);
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+
+    QueryResult result = describeRun(simulation, fork.getFirst(), "run-1");
+    if (!result.getRun().hasOpenWait()) {
+      throw new Violation("fork", "the fork has lost a run, or fired its timeout: " + result);
+    }
+    fork.forEach(SimulatedNode::kill);
+    simulation.heal();
+  }
+
+  private static QueryResult describeRun(Simulation simulation, SimulatedNode node, String runId) {
+    Query query =
+        Query.newBuilder().setRunId(runId).setDescribe(DescribeRun.getDefaultInstance()).build();
+    List<QueryResult> results = new ArrayList<>();
+    Duration timeout = Simulation.PROGRESS_TIMEOUT;
+    node.execute(target -> target.getClient().query(query, timeout.toNanos(), results::add));
+    simulation.cluster.waitUntil("the fork answers", () -> !results.isEmpty(), timeout);
+    return results.getFirst();
+  }
+
+  private static NodeCopies createFactory(Simulation simulation) {
+    return new NodeCopies(simulation.scheduler, simulation.cluster, simulation.random.split());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.formation.Fork;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.server.NodeConfig;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.storage.DataDirectory;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Creates machines outside the cluster that hold volume snapshots of its nodes. */
+public final class NodeCopies {
+  /** Separates the names of the copies from those of the cluster's nodes. */
+  private static final int INDEX_OFFSET = 100;
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+  private final SplittableRandom random;
+
+  public NodeCopies(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  /** Returns a stopped copy of the node at {@code index}, with unchanged settings. */
+  public SimulatedNode copyNode(int index) {
+    SimulatedNode copy = createCopy(index, NodeConfigs.create(index, cluster.getShape()));
+    copy.expectFencing();
+    return copy;
+  }
+
+  /** Returns a stopped copy of the node at {@code index}, after {@code mailrun fork}. */
+  public SimulatedNode forkNode(int index) {
+    SimulatedNode copy = createCopy(index, createForkConfig(index));
+    Map<String, NodeAddresses> addressesByNode = new TreeMap<>();
+    for (int i = 0; i < cluster.getNodes().size(); i++) {
+      MemberSettings member = createForkConfig(i).member();
+      addressesByNode.put(
+          NodeConfigs.getNodeName(i),
+          new NodeAddresses(member.peerAddress(), member.clientAddress(), member.httpAddress()));
+    }
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
+      try (DataDirectory directory = DataDirectory.open(copy.getStorage().disk())) {
+        new Fork("drill", addressesByNode).applyTo(directory);
+      }
+    }
+    return copy;
+  }
+
+  private NodeConfig createForkConfig(int index) {
+    return NodeConfigs.create(INDEX_OFFSET + index, cluster.getShape());
+  }
+
+  private SimulatedNode createCopy(int index, NodeConfig config) {
+    Machine machine =
+        cluster.getNetwork().addMachine(NodeConfigs.getNodeName(INDEX_OFFSET + index));
+    var copy =
+        new SimulatedNode(
+            scheduler, machine, config, cluster.getShape().diskLatency(), random.split());
+    copy.replaceStorage(cluster.getNodes().get(index).getStorage().copyBlocks());
+    return copy;
+  }
+}
