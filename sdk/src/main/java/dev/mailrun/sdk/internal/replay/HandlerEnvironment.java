@@ -1,7 +1,9 @@
 package dev.mailrun.sdk.internal.replay;
 
 import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -11,13 +13,25 @@ import java.util.random.RandomGenerator;
  * @param executor runs handlers, and the attempts of steps that are parallel or have a timeout
  * @param canBlock whether {@code executor} gives each task a thread. If not, a handler unwinds at
  *     every commit, parallel steps run in order, and step timeouts have no effect
+ * @param awaitCompletion blocks a handler until the future is done
  */
 public record HandlerEnvironment(
     Executor executor,
     boolean canBlock,
     LongSupplier nanoClock,
     LongSupplier wallClockMillis,
-    RandomGenerator random) {
+    RandomGenerator random,
+    Consumer<CompletableFuture<?>> awaitCompletion) {
+
+  /** Creates an environment whose handlers wait for the worker by parking their threads. */
+  public HandlerEnvironment(
+      Executor executor,
+      boolean canBlock,
+      LongSupplier nanoClock,
+      LongSupplier wallClockMillis,
+      RandomGenerator random) {
+    this(executor, canBlock, nanoClock, wallClockMillis, random, CompletableFuture::join);
+  }
 
   /** Creates the production environment, in which {@code executor} runs jobs concurrently. */
   public static HandlerEnvironment createThreaded(Executor executor) {

@@ -41,7 +41,7 @@ public final class HandlerExecution implements Runnable {
     this.definition = definition;
     this.input = task.getInput();
     this.signals = new StepSignals(task.getCancelRequested());
-    this.gate = new HandlerGate(owner, environment.canBlock(), this::reportEndlessUnwind);
+    this.gate = new HandlerGate(owner, environment, this::reportEndlessUnwind);
     var buffer = new CommitBuffer(task, createPolicy(definition));
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
     // Only workers that record decoding errors support the newer key scheme.

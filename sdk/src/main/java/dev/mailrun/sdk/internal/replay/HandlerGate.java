@@ -20,7 +20,7 @@ final class HandlerGate {
 
   private record Resumption(TaskOwner owner, HistorySlice history) {}
 
-  private final boolean canBlock;
+  private final HandlerEnvironment environment;
   private final Supplier<Decision> endlessUnwindDecision;
   private volatile CompletableFuture<@Nullable Resumption> resumption = new CompletableFuture<>();
   private @Nullable TaskOwner owner;
@@ -30,9 +30,10 @@ final class HandlerGate {
   private boolean inStep;
   private int callsWhileUnwinding;
 
-  HandlerGate(TaskOwner owner, boolean canBlock, Supplier<Decision> endlessUnwindDecision) {
+  HandlerGate(
+      TaskOwner owner, HandlerEnvironment environment, Supplier<Decision> endlessUnwindDecision) {
     this.owner = owner;
-    this.canBlock = canBlock;
+    this.environment = environment;
     this.endlessUnwindDecision = endlessUnwindDecision;
   }
 
@@ -70,7 +71,7 @@ final class HandlerGate {
   }
 
   boolean canBlock() {
-    return canBlock;
+    return environment.canBlock();
   }
 
   boolean isUnwinding() {
@@ -108,6 +109,7 @@ final class HandlerGate {
     var answer = new CompletableFuture<@Nullable Resumption>();
     resumption = answer;
     report(decision);
+    environment.awaitCompletion().accept(answer);
     Resumption next = answer.join();
     if (next == null) {
       unwinding = true;
@@ -138,7 +140,7 @@ final class HandlerGate {
       report(endlessUnwindDecision.get());
       finalDecision = null;
     }
-    while (canBlock) {
+    while (canBlock()) {
       Thread.interrupted();
       LockSupport.park(this);
     }
