@@ -1,6 +1,5 @@
 package dev.mailrun.server.http;
 
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.server.rpc.Authorizer;
 import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -41,13 +40,13 @@ final class AccessControl {
     }
     Set<Right> rights = getRights(exchange);
     if (rights.isEmpty()) {
-      throw Problem.fromResult(
-          ResultCode.RESULT_CODE_UNAUTHENTICATED,
+      throw new Problem(
+          HttpResponseStatus.UNAUTHORIZED,
+          "unauthenticated",
           "The request needs the header 'Authorization: Bearer TOKEN' with a valid token");
     }
     if (!rights.contains(right)) {
-      throw Problem.fromResult(
-          ResultCode.RESULT_CODE_PERMISSION_DENIED,
+      throw createDenial(
           "The token lacks the right '" + right.name().toLowerCase(Locale.ROOT) + "'");
     }
   }
@@ -57,8 +56,7 @@ final class AccessControl {
     if (urlToken != null) {
       Set<Right> rights = authorizer.getRights(urlToken);
       if (!Set.of(Right.SEND).containsAll(rights)) {
-        throw Problem.fromResult(
-            ResultCode.RESULT_CODE_PERMISSION_DENIED,
+        throw createDenial(
             "A token in the URL must have no right but 'send', because proxies log URLs");
       }
       return rights;
@@ -99,5 +97,9 @@ final class AccessControl {
     return NetUtil.isValidIpV4Address(name)
         || name.equalsIgnoreCase("localhost")
         || allowedHosts.contains(name.toLowerCase(Locale.ROOT));
+  }
+
+  private static Problem createDenial(String detail) {
+    return new Problem(HttpResponseStatus.FORBIDDEN, "permission_denied", detail);
   }
 }

@@ -2,7 +2,6 @@ package dev.mailrun.server.http;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
-import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
@@ -43,8 +42,9 @@ public final class Problem extends RuntimeException {
   public static Problem fromResult(ResultCode result, String detail) {
     return switch (result) {
       case RESULT_CODE_INVALID_ARGUMENT -> new Problem(BAD_REQUEST, "invalid_argument", detail);
-      case RESULT_CODE_UNAUTHENTICATED -> new Problem(UNAUTHORIZED, "unauthenticated", detail);
-      case RESULT_CODE_PERMISSION_DENIED -> new Problem(FORBIDDEN, "permission_denied", detail);
+      // The caller has passed AccessControl, so another node refused the token of this node.
+      case RESULT_CODE_UNAUTHENTICATED, RESULT_CODE_PERMISSION_DENIED ->
+          new Problem(SERVICE_UNAVAILABLE, "unavailable", "The leader has another node token");
       case RESULT_CODE_RUN_NOT_FOUND -> new Problem(NOT_FOUND, "run_not_found", detail);
       case RESULT_CODE_EVENT_NOT_FOUND -> new Problem(NOT_FOUND, "event_not_found", detail);
       case RESULT_CODE_RUN_CLOSED -> new Problem(CONFLICT, "run_closed", detail);

@@ -107,12 +107,12 @@ final class RunQueryRoutes {
   }
 
   /** Returns the query for the event that the path names with {runId} and {sequence}. */
-  static Query createEventQuery(Exchange exchange) {
+  private static Query createEventQuery(Exchange exchange) {
     var getEvent = GetEvent.newBuilder().setSequence(exchange.getPathNumber("{sequence}"));
     return createQuery(exchange).setGetEvent(getEvent).build();
   }
 
-  static Payload requirePayload(MailboxEvent event) {
+  private static Payload requirePayload(MailboxEvent event) {
     if (!event.hasPayload()) {
       throw new Problem(
           HttpResponseStatus.GONE,

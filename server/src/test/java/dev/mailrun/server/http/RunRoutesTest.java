@@ -121,6 +121,7 @@ class RunRoutesTest {
     "RESULT_CODE_OVERLOADED, 429 overloaded",
     "RESULT_CODE_DISK_FULL, 503 disk_full",
     "RESULT_CODE_UNAVAILABLE, 503 unavailable",
+    "RESULT_CODE_UNAUTHENTICATED, 503 unavailable",
     "RESULT_CODE_UNKNOWN, 503 outcome_unknown",
     "RESULT_CODE_UNSPECIFIED, 503 outcome_unknown"
   })
