@@ -98,8 +98,9 @@ public final class MailrunClient implements AutoCloseable {
   }
 
   /**
-   * Sends an event without blocking. Sends that are in flight together may be accepted in any
-   * order. If too many are in flight, the result is a refusal with {@link ErrorCode#OVERLOADED}.
+   * Sends an event without blocking. Sends to one run are accepted in the order of their calls, and
+   * if one fails retryably or ends unknown, so do those behind it. If too many are in flight, the
+   * result is a refusal with {@link ErrorCode#OVERLOADED}.
    */
   public <T> CompletableFuture<SendResult> sendAsync(
       String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
@@ -222,7 +223,7 @@ public final class MailrunClient implements AutoCloseable {
     return reader.listDeadLetters();
   }
 
-  /** Ends open requests as refused or unknown, and closes the connections. */
+  /** Ends open reads, waits for the answers to all other requests, and closes the connections. */
   @Override
   public void close() {
     session.close();

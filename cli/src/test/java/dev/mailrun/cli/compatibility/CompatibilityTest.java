@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestHttp;
+import dev.mailrun.cli.TestInstallation;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.cli.compatibility.FixtureWorkflows.OrderResult;
 import dev.mailrun.sdk.DeadLetterInfo;
@@ -60,9 +61,28 @@ final class CompatibilityTest {
   void storedRunsGiveTheSameAnswersAndContinue(Fixture fixture, @TempDir Path directory)
       throws Exception {
     fixture.extractArchive(directory);
-    Path answers = Fixture.getClusterDirectory(directory).resolve(Fixture.ANSWERS_FILE);
-    try (TestCluster cluster = Fixture.startCluster(directory);
-        MailrunClient startedClient = Fixture.createClient(cluster)) {
+    try (TestCluster cluster = Fixture.startCluster(directory)) {
+      checkStoredRuns(cluster, directory);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void restoredRunsGiveTheSameAnswersAndContinue(Fixture fixture, @TempDir Path directory)
+      throws Exception {
+    fixture.extractArchive(directory);
+    try (TestCluster cluster = Fixture.startCluster(directory.resolve("restored"))) {
+      TestInstallation.Result restore =
+          cluster.runCommand("restore", fixture.getBackup().toString());
+      assertThat(restore.exitCode()).as(restore.error()).isZero();
+      assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
+      checkStoredRuns(cluster, directory);
+    }
+  }
+
+  private void checkStoredRuns(TestCluster cluster, Path archiveDirectory) throws Exception {
+    Path answers = Fixture.getClusterDirectory(archiveDirectory).resolve(Fixture.ANSWERS_FILE);
+    try (MailrunClient startedClient = Fixture.createClient(cluster)) {
       http = cluster.getHttp(0);
       client = startedClient;
       checkAnswers(ApiClient.parseJson(Files.readAllBytes(answers)));

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * What one release stored: an archive of a killed one-node cluster with the HTTP answers that it
- * gave, and exported histories. See docs/testing.md for how to add one.
+ * gave, its backup, and exported histories. See docs/testing.md for how to add one.
  */
 record Fixture(String release) {
   /** Timeouts and retention periods must not end while the fixture is in use. */
@@ -36,6 +36,10 @@ record Fixture(String release) {
 
   static List<Fixture> listAll() throws IOException {
     return listFiles(ROOT).stream().map(path -> new Fixture("" + path.getFileName())).toList();
+  }
+
+  Path getBackup() {
+    return ROOT.resolve(release).resolve("backup.zip");
   }
 
   Path getHistoryDirectory() {

@@ -72,6 +72,7 @@ final class FixtureWriter {
       }
       writeAnswers();
       writeHistories(fixture);
+      assertThat(cluster.runCommand("backup", fixture.getBackup().toString()).exitCode()).isZero();
       assertThat(client.describe("overdue").orElseThrow().openWait()).isPresent();
     }
     fixture.writeArchive(directory);
