@@ -42,9 +42,12 @@ final class StaleDiskScenarios {
   static void losePowerAfterFailedSyncs(Simulation simulation) {
     planWorkloads(simulation);
     List<SimulatedNode> nodes = simulation.cluster.getNodes();
-    runFor(simulation, 0, 3_000);
-    nodes.forEach(
-        node -> simulation.faults.inject(FaultKind.FAILED_SYNC, node, Duration.ofMillis(200)));
+    // Only a batch of more than one sector leaves a gap that the next append does not cover.
+    for (int count = 0; count < 5; count++) {
+      runFor(simulation, 250, 700);
+      nodes.forEach(
+          node -> simulation.faults.inject(FaultKind.FAILED_SYNC, node, Duration.ofMillis(200)));
+    }
     runFor(simulation, 500, 2_500);
     nodes.forEach(SimulatedNode::losePower);
     restartAndHeal(simulation);

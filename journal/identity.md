@@ -1,0 +1,79 @@
+# One holder for each identity
+
+## Problem
+
+Raft assumes that a node ID is one process with one disk. Operators copy disks, restore files and repeat
+commands. Each row is one run on real processes on one machine, under about 80 starts a second in the first:
+
+| Situation | 7311692 | Now |
+|---|---|---|
+| Three directories are copied twice and started, at new addresses and with unchanged settings | A production node halted, and reads got no answer afterwards | All six copies exit. 2,113 of 2,113 starts are acknowledged and read back |
+| `rsync -a` restores a node whose only witness is down | An acknowledged run answered 404 | No answer until the witness returns; then 20 of 20 |
+| Two `cluster recover 0` at once, on six nodes without their controllers | Both executed | One executes, and the other finds a majority |
+
+From reading, a restart after a failed fsync also trusted pages that Linux had marked clean. That one is
+reproduced only on `MemoryDisk`.
+
+## Copies
+
+Whatever is on a disk can be copied, so only the address tells a copy from its original. A node keeps its
+address for life, and a receiver dials that address and compares a random process ID.
+
+| Option | Result |
+|---|---|
+| Accept the hello if the address is silent | Rejected: the original may be cut off. Planted, it fails `copied-nodes` at its seed 10 |
+| Refuse a copy, and let it run | Not built. It would still forward its HTTP requests and its outbox to production, so it halts |
+| Refuse every node that the map lacks | Not built. A node that missed a join could never meet the rest of its majority while the controllers are down. Such a node is dialed at the address that it states, unless the receiver's map is current |
+| A new peer protocol version | Not needed. 7311692 answers an unknown seed request with its cluster ID, and has process ID 0 in both messages. An upgrade under load, with one rollback, kept 3,459 of 3,459 acknowledged starts and made no node suspect |
+
+Dialing back doubles the handshakes of a cold node, inside the 0.4 s that it waited for a witness of a
+rollback. That wait now starts with the first answer.
+
+`mailrun fork` rewrites only the two membership files. The controller's log still holds the old map, and may be
+ahead of them. Rewriting that log needs the store and the WAL; outranking it would drop a split that a partition
+has already executed. So a node translates every map of another cluster ID, and the controller commits the result.
+A wrong guess: that nothing needed a changed address. `mailrun dev` resumes on other ports, and now forks for that.
+
+## Recovery
+
+The argument is at the top of `ControllerRecovery`. What the first design missed:
+
+- **Bans belong in the map too.** A node that joins later would otherwise dial the lost controllers, and an
+  emptied lost node would get its banned ID back.
+- **Partitions need bans as well.** Their lost replicas are a second majority.
+- **A fixed coordinator may be a former controller,** whose old log forbade creating the group. The new group
+  starts at a higher term and index.
+- **Dry runs must not queue.** When they did, they starved the real command for 50 s in one of 600 seeds.
+- **The commit index is volatile,** so overlapping commands could choose two survivors. The last term and
+  index are not. This came from reading.
+
+## Restored files
+
+The plan was a static `lock` and a new `counter` file. Making `lock` the counter, with the ctime of `format` in
+it, needs no new file and leaves `format` as 7311692 reads it. A timestamp in the file, compared with its mtime,
+was not built: a power loss can separate the two, and would make every node suspect. Of `cp -a`, `cp -R`, `tar` and
+rsync's replacement, the old check caught only `tar`.
+
+## Reverted fixes
+
+The first seed of the default rotation, then 49 long, that fails with one fix switched off:
+
+| Switched off | Scenario | Seed | Finding |
+|---|---|---|---|
+| Dial back | `copied-nodes` | 132 | A copy is accepted |
+| Translation of the controller's log | `fork` | 525 | The fork fires a held timeout |
+| One coordinator | `lost-controllers` | 87 | Two controllers |
+| Bans | `lost-controllers` | 136 | A started run is not found |
+| Times of `lock` and `format` | `restored-files` | 36 | A started run is not found |
+| Rewriting the WAL's end | `failed-syncs` | 135 | The history check fails |
+
+Two scenarios first missed their fault. Commands at random times never overlapped within the few milliseconds
+that matter (0 of 200 seeds), so they now start on several nodes at once. One failed sync was not found in 3,000
+seeds of the rotation, so a seed now has five.
+
+## Remaining gaps
+
+- Client ports do not dial back. Unforked copies that have a majority among themselves can deliver to a production
+  node while their own originals are down.
+- Nodes that are named as lost but only cut off are a second cluster until they reach a survivor.
+- A restore of a backup from the last second of a process can leave `lock` unchanged.
