@@ -25,6 +25,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class PartitionEngine {
   private final RunListener listener;
   private final Restore restore;
   private final CatchUpCounter catchUp;
+  private final BuildLedger builds;
   private LogContext context;
   private long startedRunCount;
 
@@ -93,6 +95,10 @@ public final class PartitionEngine {
     this.catchUp = new CatchUpCounter(stored.getCatchUp());
     long logTime = stored.getLogTime();
     this.context = new LogContext(logTime, logTime, 0, catchUp.getTotalMillis(), policy);
+    this.builds =
+        new BuildLedger(
+            stored.getBuildsList(),
+            context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime);
     this.startedRunCount = stored.getStartedRunCount();
   }
 
@@ -118,6 +124,20 @@ public final class PartitionEngine {
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
     context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), policy);
+    if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
+      builds.markUnknownUntil(now);
+    }
+    batch.getBuildsList().forEach(builds::update);
+  }
+
+  /** Returns the applied state, which only a batch may change. */
+  public BuildLedger getBuilds() {
+    return builds;
+  }
+
+  /** Returns a log time that is not after any dispatch since the run last suspended. */
+  public long getRunnableSince(RunHandle handle) {
+    return Tasks.getRunnableSince(Objects.requireNonNull(handle.getRun()));
   }
 
   /** Returns whether log time may lag, so that an interval without entries delays timeouts. */
@@ -251,6 +271,8 @@ public final class PartitionEngine {
         .setStartedRunCount(startedRunCount)
         .setRestore(restore.getProgress())
         .setCatchUp(catchUp.getState())
+        .addAllBuilds(builds.listRecords())
+        .setBuildsUnknownUntil(context.isVersionAtLeast(2) ? builds.getUnknownUntil() : 0)
         .build()
         .toByteString();
   }
@@ -339,7 +361,7 @@ public final class PartitionEngine {
           DeadLetters.acknowledgeDeadLetter(run, command.getAcknowledgeDeadLetter().getSequence());
       case RESEND_DEAD_LETTER -> Resends.applyResend(run, command.getResendDeadLetter(), context);
       case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
-      case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), now);
+      case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), context);
       case COMPLETE_DELIVERY ->
           Outbox.completeDelivery(run, command.getCompleteDelivery(), context);
       case SET_TIMEOUT_HOLD -> TimeoutHolds.setHold(run, command.getSetTimeoutHold());

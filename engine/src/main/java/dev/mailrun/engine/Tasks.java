@@ -61,11 +61,11 @@ final class Tasks {
     return task;
   }
 
-  static CommandResult failTask(Run run, FailTask failure, long now) {
+  static CommandResult failTask(Run run, FailTask failure, LogContext context) {
     if (!isCurrent(run, failure.getInstanceId(), failure.getGeneration(), failure.getPosition())) {
       return TASK_LOST;
     }
-    Parking.recordFailure(run, failure.getCause(), failure.getPark(), now);
+    recordFailure(run, failure.getCause(), failure.getPark(), context);
     return RunResults.createSuccess(run);
   }
 

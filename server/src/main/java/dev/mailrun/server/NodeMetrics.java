@@ -28,6 +28,7 @@ public final class NodeMetrics {
   private final Timer recordLateness;
   private final Counter dispatchedTasks;
   private final Counter lostTasks;
+  private final Counter cancellationRetries;
   private final Map<ResultCode, Counter> sendCounters = new EnumMap<>(ResultCode.class);
   private long commitLatencySumNanos;
   private long commitCount;
@@ -41,6 +42,7 @@ public final class NodeMetrics {
         createTimer("mailrun.timer.record.lateness", "From a deadline to its history entry");
     dispatchedTasks = registry.counter("mailrun.tasks.dispatched");
     lostTasks = registry.counter("mailrun.tasks.lost");
+    cancellationRetries = registry.counter("mailrun.cancellation.retries");
   }
 
   /** Registers a gauge. The registry must be read on the node's loop. */
@@ -82,6 +84,11 @@ public final class NodeMetrics {
 
   public void countDispatchedTask() {
     dispatchedTasks.increment();
+  }
+
+  /** Counts the backoff of a step in a run that is being cancelled. */
+  public void countCancellationRetry() {
+    cancellationRetries.increment();
   }
 
   public void countLostTask() {

@@ -3,6 +3,7 @@ package dev.mailrun.server.dispatch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.TaskToken;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task that a worker holds, and its state machine. It pins the run, and exists only in the
@@ -32,6 +33,10 @@ final class Assignment {
   final String workflow;
   final TaskToken token;
   private final int sizeBytes;
+
+  /** Null for a reclaimed task, whose loss is already recorded. */
+  BuildTracker.@Nullable Build build;
+
   private State state = State.EXECUTING;
   private boolean hasSubmittedCommand;
 

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
@@ -44,6 +45,7 @@ final class AssignmentTable {
   private final TaskRouter router;
   private final RunHints hints;
   private final ReclaimWindow reclaimWindow;
+  private final BuildTracker builds;
   private final Function<String, WorkerPool> poolsByWorkflow;
   private final Consumer<RunHandle> onRunUnassigned;
   private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
@@ -53,12 +55,14 @@ final class AssignmentTable {
   AssignmentTable(
       TaskRouter router,
       ReclaimWindow reclaimWindow,
+      BuildTracker builds,
       Function<String, WorkerPool> poolsByWorkflow,
       Consumer<RunHandle> onRunUnassigned) {
     this.leadership = router.leadership();
     this.router = router;
     this.hints = router.hints();
     this.reclaimWindow = reclaimWindow;
+    this.builds = builds;
     this.poolsByWorkflow = poolsByWorkflow;
     this.onRunUnassigned = onRunUnassigned;
   }
@@ -73,13 +77,28 @@ final class AssignmentTable {
 
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
   void assign(RunHandle run, WorkerSession worker) {
-    Task task = router.buildTask(run, worker, createToken());
+    Task.Builder builder = router.buildTask(run, worker, createToken());
+    BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
+    Task task = builder.build();
     Assignment assignment = addAssignment(run, worker, task.getToken(), task.getSerializedSize());
+    assignment.build = build;
     if (task.getWorkerLossCount() == 0) {
       assignment.markStarted(getNanoTime(), false);
     }
     worker.addCredits(-1, -task.getSerializedSize());
-    worker.link.sendTask(task);
+    build.runWhenActive(() -> sendTask(assignment, task));
+  }
+
+  /** The run may have been cancelled or terminated while the task waited for its build's record. */
+  private void sendTask(Assignment assignment, Task task) {
+    if (!assignment.isHeld()) {
+      assignment.worker.addCredits(1, task.getSerializedSize());
+      return;
+    }
+    boolean isOutdated =
+        assignment.run.getStatus() == RunStatus.RUN_STATUS_CANCELLING && !task.getCancelRequested();
+    assignment.worker.link.sendTask(
+        isOutdated ? task.toBuilder().setCancelRequested(true).build() : task);
     leadership.getContext().metrics().countDispatchedTask();
   }
 
@@ -134,6 +153,9 @@ final class AssignmentTable {
       callback.accept(OK);
     } else {
       transition(assignment, State.COMMITTING);
+      if (assignment.build != null) {
+        assignment.build.onCommand(command);
+      }
       leadership.submit(
           command,
           result -> {
@@ -164,10 +186,18 @@ final class AssignmentTable {
             new RunHints.CachedHandler(assignment.worker, commit.getGeneration(), waitPosition));
       }
     }
+    if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING
+        && commit.getEntriesCount() > 0
+        && !commit.getEntriesList().getLast().getWait().getRetriedStep().isEmpty()) {
+      leadership.getContext().metrics().countCancellationRetry();
+    }
     boolean mayRepeat =
         result.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE
             && !assignment.worker.usesProtocol1();
     boolean continues = assignment.isHeld() && (result.getTaskContinues() || mayRepeat);
+    if (!continues && result.getCode() != ResultCode.RESULT_CODE_OK) {
+      recordLoss(assignment);
+    }
     transition(assignment, continues ? State.EXECUTING : State.ENDED);
   }
 
@@ -239,6 +269,7 @@ final class AssignmentTable {
   /** Takes the task from its worker without a final command. */
   private void revoke(Assignment assignment) {
     if (assignment.isHeld()) {
+      recordLoss(assignment);
       transition(
           assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
     }
@@ -246,11 +277,18 @@ final class AssignmentTable {
 
   /** Takes the task from its worker, and frees the run once {@code commands} have results. */
   private void fail(Assignment assignment, List<Command> commands) {
+    recordLoss(assignment);
     transition(assignment, State.REVOKED);
     for (Command command : commands.subList(0, commands.size() - 1)) {
       leadership.submit(command, _ -> {});
     }
     leadership.submit(commands.getLast(), _ -> transition(assignment, State.ENDED));
+  }
+
+  private static void recordLoss(Assignment assignment) {
+    if (assignment.build != null) {
+      assignment.build.onTaskLost();
+    }
   }
 
   private Assignment addAssignment(

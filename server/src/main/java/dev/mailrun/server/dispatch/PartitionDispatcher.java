@@ -19,6 +19,7 @@ final class PartitionDispatcher implements Leadership.Service {
   private final Leadership leadership;
   private final TaskRouter router;
   private final ReclaimWindow reclaimWindow;
+  private final BuildTracker builds;
   private final AssignmentTable assignments;
   private final Runnable onEnd;
   private final Map<String, WorkflowQueue> queuesByWorkflow = new HashMap<>();
@@ -31,7 +32,9 @@ final class PartitionDispatcher implements Leadership.Service {
     this.leadership = leadership;
     this.router = new TaskRouter(leadership, new RunHints());
     this.reclaimWindow = new ReclaimWindow(leadership);
-    this.assignments = new AssignmentTable(router, reclaimWindow, poolsByWorkflow, this::requeue);
+    this.builds = new BuildTracker(leadership, poolsByWorkflow);
+    this.assignments =
+        new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
     this.onEnd = onEnd;
   }
 
@@ -100,7 +103,13 @@ final class PartitionDispatcher implements Leadership.Service {
   }
 
   @Override
+  public void onLogTime(long logTime) {
+    builds.onEntryApplied();
+  }
+
+  @Override
   public void poll() {
+    builds.poll();
     for (WorkflowQueue queue : List.copyOf(activeQueues)) {
       queue.poll(reclaimWindow.isOpen());
       if (queue.isIdle()) {

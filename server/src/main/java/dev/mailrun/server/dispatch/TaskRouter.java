@@ -65,7 +65,7 @@ record TaskRouter(Leadership leadership, RunHints hints) {
   }
 
   /** Builds the task of a run that has handler work. */
-  Task buildTask(RunHandle run, WorkerSession worker, TaskToken token) {
+  Task.Builder buildTask(RunHandle run, WorkerSession worker, TaskToken token) {
     RunHints.CachedHandler cached = restrictTo(worker, hints.removeCachedHandler(run.getRunId()));
     Task.Builder task =
         requireNonNull(
@@ -76,7 +76,7 @@ record TaskRouter(Leadership leadership, RunHints hints) {
     } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
       task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
     }
-    return task.setToken(token).build();
+    return task.setToken(token);
   }
 
   private static RunHints.CachedHandler restrictTo(

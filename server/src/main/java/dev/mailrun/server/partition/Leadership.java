@@ -6,6 +6,7 @@ import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
@@ -152,6 +153,11 @@ public final class Leadership {
 
   public void addService(Service service) {
     services.add(service);
+  }
+
+  /** Adds {@code record} to the next entry. Records are applied in order, or the term ends. */
+  public void proposeBuild(BuildRecord record) {
+    proposer.enqueueBuild(record);
   }
 
   /** Proposes a valid command. The callback runs exactly once. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.engine.CommandVersions;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
+import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
@@ -47,6 +48,7 @@ final class Proposer {
   private final PartitionEngine engine;
   private final ArrayDeque<QueuedCommand> queue = new ArrayDeque<>();
   private final Map<Long, Proposal> proposalsByIndex = new LinkedHashMap<>();
+  private final List<BuildRecord> queuedBuilds = new ArrayList<>();
   private long queuedSinceNanos;
 
   Proposer(PartitionContext context, Replica replica, PartitionEngine engine) {
@@ -67,6 +69,11 @@ final class Proposer {
     queue.add(new QueuedCommand(command, callback));
   }
 
+  void enqueueBuild(BuildRecord record) {
+    queuedBuilds.add(record);
+    context.turns().requestTurn();
+  }
+
   /** Proposes the queue. Commands that cannot be proposed for a second are refused. */
   void proposeQueued() {
     while (!queue.isEmpty() && context.time().isConfirmed() && proposeBatch()) {
@@ -74,6 +81,9 @@ final class Proposer {
     }
     if (queue.isEmpty()) {
       proposeNewerPolicy();
+      if (!queuedBuilds.isEmpty() && !(context.time().isConfirmed() && proposeBatch())) {
+        context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
+      }
       proposeTimeIfLagPossible();
       return;
     }
@@ -135,11 +145,12 @@ final class Proposer {
         break;
       }
     }
-    CommandBatch batch = builder.build();
+    CommandBatch batch = builder.addAllBuilds(queuedBuilds).build();
     long index = replica.propose(batch.toByteString());
     if (index == 0) {
       return false;
     }
+    queuedBuilds.clear();
     for (int count = 0; count < callbacks.size(); count++) {
       queue.removeFirst();
     }
