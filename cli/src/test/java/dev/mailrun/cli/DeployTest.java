@@ -89,8 +89,9 @@ final class DeployTest extends HandlerTestBase {
         });
     List<String> results = new ArrayList<>();
 
+    runIds.forEach(runId -> client.send(runId, GO, 1));
     for (String runId : runIds) {
-      results.add(finishRun(runId));
+      results.add(awaitCompletion(runId));
     }
 
     assertThat(results).containsExactlyInAnyOrderElementsOf(effects);
@@ -229,6 +230,10 @@ final class DeployTest extends HandlerTestBase {
 
   private static String finishRun(String runId) throws Exception {
     client.send(runId, GO, 1);
+    return awaitCompletion(runId);
+  }
+
+  private static String awaitCompletion(String runId) throws Exception {
     RunInfo run = waitUntilStopped(runId);
     assertThat(run.state()).as("%s", run).isEqualTo(RunState.COMPLETED);
     return client.awaitResult(runId, String.class, TestCluster.TIMEOUT);

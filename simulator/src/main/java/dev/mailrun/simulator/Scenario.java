@@ -25,6 +25,7 @@ enum Scenario {
   RESTORED_FILES(StaleDiskScenarios::restoreFilesWithoutWitness),
   FAILED_SYNCS(StaleDiskScenarios::losePowerAfterFailedSyncs),
   LOST_CONTROLLERS(LostControllersScenario::run, ClusterShape::drawMedium),
+  DEPLOY(DeployScenario::run),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),

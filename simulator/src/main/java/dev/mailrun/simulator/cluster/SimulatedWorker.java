@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** A machine that runs the production worker and replay code. */
 public final class SimulatedWorker {
   private final Machine machine;
-  private final WorkerSettings settings;
-  private final List<WorkflowDefinition<?>> workflows;
   private final List<Runnable> blockedHandlers = new ArrayList<>();
+  private WorkerSettings settings;
+  private List<WorkflowDefinition<?>> workflows;
   private @Nullable SimulatedProcess process;
   private int blockCount;
 
@@ -78,6 +78,14 @@ public final class SimulatedWorker {
     } else {
       handler.run();
     }
+  }
+
+  /** Kills the worker, and starts it with other code. */
+  public void deploy(String buildId, List<WorkflowDefinition<?>> newWorkflows) {
+    kill();
+    settings = WorkerSettings.of(settings.seedAddresses(), settings.workerId(), buildId);
+    workflows = newWorkflows;
+    start();
   }
 
   public void kill() {

@@ -190,6 +190,11 @@ public final class Clients {
                 query, REQUEST_TIMEOUT.toNanos(), result -> run.recordRead(expected, result)));
   }
 
+  /** Repeats a command for a run outside the history until it has a definite answer. */
+  public void submit(Command command) {
+    submit(drawGateway(), command, () -> _ -> {});
+  }
+
   /** {@code recordAttempt} is called before each attempt, and its result with the answer. */
   private void submit(
       Gateway gateway, Command command, Supplier<Consumer<CommandResult>> recordAttempt) {
