@@ -48,6 +48,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: See 'mailrun list --status parked'}
+      - alert: MailrunCancellationDelayed
+        expr: sum(increase(mailrun_cancellation_retries_total[15m])) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations: {summary: A step keeps failing; see 'mailrun list --status cancelling'}
       - alert: MailrunDeadLetters
         expr: sum(mailrun_dead_letters) > 0
         for: 15m
