@@ -1,10 +1,12 @@
 package dev.mailrun.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.TextFormat;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -38,6 +40,10 @@ public final class Dispatcher {
 
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
+  /** Workers reconnect at least once a second, so after this time without one, none is missing. */
+  private static final long ATTACHMENT_SETTLE_NANOS = MILLISECONDS.toNanos(1_250);
+
+  private final EventLoop loop;
   private final TurnScheduler turns;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
@@ -47,11 +53,13 @@ public final class Dispatcher {
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private long turnStartNanos;
+  private long lastAttachNanos;
   private int delayedRunCount;
-  private boolean hasNewPools;
+  private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
 
   public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
+    this.loop = loop;
     this.turns = turns;
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
@@ -64,8 +72,8 @@ public final class Dispatcher {
 
   private void startTurn(long nowNanos) {
     turnStartNanos = nowNanos;
-    if (hasNewPools) {
-      hasNewPools = false;
+    if (needsUnstoredRuns) {
+      needsUnstoredRuns = false;
       partitionsById.values().forEach(p -> p.getLeadership().getEngine().announceUnstoredRuns());
     }
     if (hasChangedPoolSizes) {
@@ -114,6 +122,7 @@ public final class Dispatcher {
         partition.retryParkedRuns(pool.workflow, pool.getSessions().getLast().hello.getBuildId());
       }
     }
+    sessions.forEach(partition.getReclaimWindow()::addWorker);
     partitionsById.put(partitionId, partition);
     leadership.addService(partition);
   }
@@ -133,10 +142,13 @@ public final class Dispatcher {
       WorkerPool pool = requireNonNull(getOrCreatePool(workflow));
       if (!pool.hasWorker(other -> other.hello.getBuildId().equals(hello.getBuildId()))) {
         partitionsById.values().forEach(p -> p.retryParkedRuns(workflow, hello.getBuildId()));
+        needsUnstoredRuns = true;
       }
       pool.add(session);
     }
     sessions.add(session);
+    lastAttachNanos = loop.getNanoTime();
+    partitionsById.values().forEach(p -> p.getReclaimWindow().addWorker(session));
     hasChangedPoolSizes = true;
     return session;
   }
@@ -149,6 +161,7 @@ public final class Dispatcher {
     hasChangedPoolSizes = true;
     int lostTaskCount = 0;
     for (PartitionDispatcher partition : partitionsById.values()) {
+      partition.getReclaimWindow().removeWorker(session);
       lostTaskCount += partition.getAssignments().onWorkerLost(session);
     }
     if (lostTaskCount > 0) {
@@ -171,10 +184,25 @@ public final class Dispatcher {
     for (TaskToken token : frame.getReleasedTasksList()) {
       withAssignments(token, table -> table.release(session, token));
     }
+    for (ReclaimReport report : frame.getReclaimReportsList()) {
+      onReclaimReport(session, report);
+    }
     if (frame.getCredits() != 0 || frame.getCreditBytes() != 0) {
       session.addCredits(frame.getCredits(), frame.getCreditBytes());
       turns.requestTurn();
     }
+  }
+
+  private void onReclaimReport(WorkerSession session, ReclaimReport report) {
+    PartitionDispatcher partition = findPartition(report.getToken());
+    if (partition == null) {
+      return;
+    }
+    if (report.getWorkersAttachEverywhere()
+        && loop.getNanoTime() - lastAttachNanos > ATTACHMENT_SETTLE_NANOS) {
+      partition.getReclaimWindow().markWorkersComplete();
+    }
+    partition.getReclaimWindow().removeWorker(session);
   }
 
   /** Validates and proposes the CommitTask or FailTask of {@code request}. */
@@ -223,9 +251,14 @@ public final class Dispatcher {
   }
 
   private @Nullable AssignmentTable findAssignments(TaskToken token) {
+    PartitionDispatcher partition = findPartition(token);
+    return partition == null ? null : partition.getAssignments();
+  }
+
+  private @Nullable PartitionDispatcher findPartition(TaskToken token) {
     PartitionDispatcher partition = partitionsById.get(token.getPartitionId());
     return partition != null && partition.getLeadership().getTerm() == token.getTerm()
-        ? partition.getAssignments()
+        ? partition
         : null;
   }
 
@@ -241,7 +274,7 @@ public final class Dispatcher {
       for (PartitionDispatcher partition : partitionsById.values()) {
         partition.addWorkflow(pool);
       }
-      hasNewPools = true;
+      needsUnstoredRuns = true;
       turns.requestTurn();
     }
     return pool;

@@ -42,6 +42,10 @@ final class PartitionDispatcher implements Leadership.Service {
     return leadership;
   }
 
+  ReclaimWindow getReclaimWindow() {
+    return reclaimWindow;
+  }
+
   AssignmentTable getAssignments() {
     return assignments;
   }

@@ -60,6 +60,10 @@ final class WorkflowQueue {
   private final DueQueue backlog;
   private final DueQueue parked;
   private @Nullable ParkedSweep sweep;
+
+  /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
+  private boolean isSweepNew;
+
   private int loadingCount;
 
   WorkflowQueue(TaskRouter router, AssignmentTable assignments, WorkerPool pool) {
@@ -77,6 +81,9 @@ final class WorkflowQueue {
     ArrayDeque<String> queue = priority == Priority.LIVE ? live : newTimeouts;
     if (index == Table.PARKED) {
       parked.add(run.getSlot(), run.getRunId(), dueTime);
+      if (sweep != null && isSweepNew) {
+        sweep.queue().retry(run.getRunId(), 0);
+      }
     } else if (priority != Priority.BACKLOG
         && queue.size() < capacity
         && dueTime <= leadership.getTime()) {
@@ -88,6 +95,7 @@ final class WorkflowQueue {
   }
 
   void retryParkedRuns(String buildId) {
+    isSweepNew = true;
     sweep =
         new ParkedSweep(
             new DueQueue(leadership, Table.PARKED, pool.workflow),
@@ -96,6 +104,7 @@ final class WorkflowQueue {
 
   /** Dispatches the runs of one turn. {@code holdsIndexes} omits all that a scan may yield. */
   void poll(boolean holdsIndexes) {
+    isSweepNew = false;
     int quota = leadership.getHandlerQuota();
     if (holdsIndexes) {
       dispatchListedRuns(live, LIVE_PER_TURN, false);

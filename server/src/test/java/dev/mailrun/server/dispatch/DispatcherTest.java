@@ -11,6 +11,7 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -29,6 +30,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DispatcherTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -76,7 +79,7 @@ class DispatcherTest {
     Task stale = worker.takeTasksAfter(50).getFirst();
 
     harness.reelect();
-    Task current = worker.takeTasksAfter(ReclaimWindow.DURATION_MILLIS + 50).getFirst();
+    Task current = worker.takeTasksAfter(ReclaimWindow.MAX_DURATION_MILLIS + 50).getFirst();
     var staleResult = worker.commit(createCompletion(stale));
     var currentResult = worker.commit(createCompletion(current));
     harness.advanceMillis(50);
@@ -137,7 +140,8 @@ class DispatcherTest {
 
     assertThat(holder.notices)
         .map(TaskNotice::getKind)
-        .containsExactly(TaskNotice.Kind.KIND_LEADER_CHANGED);
+        .containsExactly(
+            TaskNotice.Kind.KIND_LEADER_CHANGED, TaskNotice.Kind.KIND_LEADERSHIP_STARTED);
     assertThat(other.takeTasksAfter(1_000)).map(Task::getRunId).containsExactly("new");
     assertThat(reclaim(holder, task.toBuilder().setHistoryLength(1).build()).hasTaskToken())
         .isFalse();
@@ -147,6 +151,25 @@ class DispatcherTest {
     holder.commit(createCompletion(task.toBuilder().setToken(token).build()));
     harness.advanceMillis(50);
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdEndsOnceTheWorkersHaveReported(boolean workersAttachEverywhere) {
+    var worker = new TestWorker(harness, "build", 0);
+    harness.submit(createStart("run"));
+    harness.advanceMillis(2_000);
+    harness.reelect();
+
+    var report =
+        ReclaimReport.newBuilder()
+            .setToken(worker.notices.getLast().getToken())
+            .setWorkersAttachEverywhere(workersAttachEverywhere);
+    worker.sendFrame(ClientFrame.newBuilder().setCredits(1).addReclaimReports(report));
+
+    assertThat(worker.takeTasksAfter(100)).hasSize(workersAttachEverywhere ? 1 : 0);
+    assertThat(worker.takeTasksAfter(ReclaimWindow.CONNECT_MILLIS))
+        .hasSize(workersAttachEverywhere ? 0 : 1);
   }
 
   @Test
@@ -260,9 +283,11 @@ class DispatcherTest {
     }
     harness.advanceMillis(1_000);
 
-    harness.setCommitDelayMillis(500);
     worker.addCredits(10);
-    worker.takeTasksAfter(50).forEach(task -> worker.commit(createCompletion(task)));
+    List<Task> tasks = worker.takeTasksAfter(50);
+
+    harness.setCommitDelayMillis(500);
+    tasks.forEach(task -> worker.commit(createCompletion(task)));
     runTurns(50);
 
     assertThat(harness.dispatcher.getDelayedRunCount()).isEqualTo(runCount - 10);

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.worker;
 
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
@@ -63,6 +64,7 @@ final class ActiveTask implements TaskOwner {
   private State state = State.QUEUED;
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
+  private int slot = -1;
   private volatile long reservedBytes;
 
   /** Written by the handler's thread, and published with its decision. */
@@ -121,6 +123,20 @@ final class ActiveTask implements TaskOwner {
     }
   }
 
+  /** Drops an assignment that {@code leadership} has superseded. Earlier leaders are not asked. */
+  void markSuperseded(TaskToken leadership) {
+    setAssignment(null);
+    lastToken = leadership;
+  }
+
+  int getSlot() {
+    if (slot < 0) {
+      slot = Slots.computeSlot(task.getRunId());
+    }
+    return slot;
+  }
+
+  /** Returns a token of the latest known leader of the run. */
   TaskToken getLastToken() {
     return lastToken;
   }

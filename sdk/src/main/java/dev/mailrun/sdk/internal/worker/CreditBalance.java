@@ -19,6 +19,14 @@ final class CreditBalance {
     balance -= amount;
   }
 
+  /** Returns the change to send to the node. */
+  long revokeAll() {
+    long change = -balance;
+    balance = 0;
+    lastTarget = 0;
+    return change;
+  }
+
   boolean isLow() {
     return 2 * balance < lastTarget;
   }

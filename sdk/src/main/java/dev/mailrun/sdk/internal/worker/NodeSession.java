@@ -30,8 +30,8 @@ final class NodeSession implements NodeConnection.Listener {
       MILLISECONDS.toNanos(2L * Limits.WORKER_TIMEOUT_MILLIS);
 
   private static final long LEASE_NANOS = MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS - 250);
-  private static final int PING_AFTER_TICKS = 2;
-  private static final int SILENT_AFTER_TICKS = 4;
+  private static final int PING_AFTER_TICKS = 1;
+  private static final int SILENT_AFTER_TICKS = 3;
   private static final long NEGLIGIBLE_CREDIT_BYTES = 64 << 10;
 
   /** Receives the events of all sessions. */
@@ -182,14 +182,25 @@ final class NodeSession implements NodeConnection.Listener {
     connection.flush();
   }
 
+  void reportReclaimed(TaskToken leadership, boolean workersAttachEverywhere) {
+    connection
+        .editNextFrame()
+        .addReclaimReportsBuilder()
+        .setToken(leadership)
+        .setWorkersAttachEverywhere(workersAttachEverywhere);
+  }
+
   void requestMap(long knownVersion) {
     connection.editNextFrame().setKnownMapVersion(knownVersion);
   }
 
   /** Runs in every turn. Credits travel with commits, and alone only when they run low. */
-  void prepareFrame(int freeTaskCount, long freeBytes) {
+  void prepareFrame(boolean takesTasks, int freeTaskCount, long freeBytes) {
     if (connection.isReady()) {
-      long taskChange = taskCredits.adjustTo(computeShare(freeTaskCount), hasNewRequests);
+      long taskChange =
+          takesTasks && !retiring
+              ? taskCredits.adjustTo(computeShare(freeTaskCount), hasNewRequests)
+              : taskCredits.revokeAll();
       long byteChange = byteCredits.adjustTo(computeShare(freeBytes), hasNewRequests);
       if (taskChange != 0 || byteChange != 0) {
         ClientFrame.Builder frame = connection.editNextFrame();
@@ -231,6 +242,6 @@ final class NodeSession implements NodeConnection.Listener {
   }
 
   private long computeShare(long freeAmount) {
-    return retiring || freeAmount <= 0 ? 0 : Math.max(1, Math.round(capacityShare * freeAmount));
+    return freeAmount <= 0 ? 0 : Math.max(1, Math.round(capacityShare * freeAmount));
   }
 }

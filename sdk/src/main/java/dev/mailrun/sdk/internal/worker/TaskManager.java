@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -119,7 +120,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     cache.clear();
   }
 
-  void onTick() {
+  void onTick(boolean workersAttachEverywhere) {
+    reclaimer.onTick(workersAttachEverywhere);
     scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
@@ -148,11 +150,12 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     }
     frame.getTasksList().forEach(task -> addTask(session, task));
     if (frame.getTaskNoticesCount() > 0) {
-      handleNotices(listTasksByToken(session), frame.getTaskNoticesList());
+      handleNotices(session, frame.getTaskNoticesList());
     }
     if (!tasksAwaitingLease.isEmpty()) {
       tasksAwaitingLease.stream().filter(ActiveTask::hasLease).toList().forEach(this::requeue);
     }
+    reclaimer.sendReports();
     startHandlers();
   }
 
@@ -173,22 +176,27 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     task.setAssignment(new TaskAssignment(session, delivered.getToken()));
     unfinishedTasks.add(task);
     scheduler.onTaskAdded(task);
+    reclaimer.onTaskAdded(task);
     scheduler.enqueue(task, loop.getNanoTime());
     if (session.isLowOnCredits()) {
       turns.requestTurn();
     }
   }
 
-  private void handleNotices(Map<TaskToken, ActiveTask> tasksByToken, List<TaskNotice> notices) {
+  private void handleNotices(NodeSession session, List<TaskNotice> notices) {
+    Map<TaskToken, ActiveTask> tasksByToken = listTasksByToken(session);
     for (TaskNotice notice : notices) {
-      ActiveTask task = tasksByToken.get(notice.getToken());
-      if (task != null && !task.isFinished()) {
-        switch (notice.getKind()) {
-          case KIND_LEADER_CHANGED -> beginReclaim(task);
-          case KIND_RUN_CLOSED -> end(task);
-          case KIND_CANCELLATION_REQUESTED -> task.handler.requestCancellation();
-          case KIND_UNSPECIFIED, UNRECOGNIZED -> {}
-        }
+      Optional<ActiveTask> task =
+          Optional.ofNullable(tasksByToken.get(notice.getToken()))
+              .filter(unfinishedTasks::contains);
+      switch (notice.getKind()) {
+        case KIND_LEADERSHIP_STARTED ->
+            reclaimer.onLeadershipStarted(session, notice, unfinishedTasks);
+        case KIND_LEADER_CHANGED -> task.ifPresent(this::beginReclaim);
+        case KIND_RUN_CLOSED -> task.ifPresent(this::end);
+        case KIND_CANCELLATION_REQUESTED ->
+            task.ifPresent(held -> held.handler.requestCancellation());
+        case KIND_UNSPECIFIED, UNRECOGNIZED -> {}
       }
     }
   }

@@ -11,12 +11,13 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
-import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TaskTokens;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.RoutingTable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the leader for tasks whose node has stopped leading, has disconnected or is silent. One
  * task of each partition probes its replicas, and the others follow to the node that answers as
- * leader. A new leader waits about 2 s for that.
+ * leader. A new leader to which this worker is attached announces itself, and waits for a report.
  */
 final class TaskReclaimer {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -48,6 +49,7 @@ final class TaskReclaimer {
   /** Each task, with the sessions that have yet to answer for it. */
   private final Map<ActiveTask, Set<NodeSession>> tasks = new LinkedHashMap<>();
 
+  private final LeaderAnnouncements announcements = new LeaderAnnouncements();
   private @Nullable RoutingTable table;
   private boolean probeScheduled;
 
@@ -93,6 +95,39 @@ final class TaskReclaimer {
                 group.forEach(task -> sendRequest(task, session));
               }
             });
+  }
+
+  /** Reclaims those of {@code heldTasks} that the leader of {@code notice} now serves. */
+  void onLeadershipStarted(
+      NodeSession session, TaskNotice notice, Collection<ActiveTask> heldTasks) {
+    var announcement = new LeaderAnnouncements.Announcement(session, notice, loop.getNanoTime());
+    announcements.add(announcement);
+    heldTasks.forEach(task -> reclaimIfSuperseded(task, announcement));
+    sendReports();
+  }
+
+  /** Reclaims a task that a deposed leader has just delivered. */
+  void onTaskAdded(ActiveTask task) {
+    for (LeaderAnnouncements.Announcement announcement : announcements.getRecent()) {
+      reclaimIfSuperseded(task, announcement);
+    }
+  }
+
+  void onTick(boolean workersAttachEverywhere) {
+    announcements.onTick(loop.getNanoTime(), workersAttachEverywhere);
+  }
+
+  /** Tells the new leaders whose tasks are all reclaimed. */
+  void sendReports() {
+    announcements.sendReports(tasks.keySet());
+  }
+
+  private void reclaimIfSuperseded(ActiveTask task, LeaderAnnouncements.Announcement announcement) {
+    if (announcement.supersedes(task)) {
+      task.markSuperseded(announcement.notice().getToken());
+      add(task);
+      sendRequest(task, announcement.session());
+    }
   }
 
   private void scheduleProbe(long delayNanos) {
@@ -189,8 +224,7 @@ final class TaskReclaimer {
   private Map<Integer, List<ActiveTask>> groupByPartition() {
     Map<Integer, List<ActiveTask>> groups = new LinkedHashMap<>();
     for (ActiveTask task : tasks.keySet()) {
-      int index =
-          table == null ? 0 : table.getPartitionIndex(Slots.computeSlot(task.getTask().getRunId()));
+      int index = table == null ? 0 : table.getPartitionIndex(task.getSlot());
       groups.computeIfAbsent(index, unused -> new ArrayList<>()).add(task);
     }
     return groups;

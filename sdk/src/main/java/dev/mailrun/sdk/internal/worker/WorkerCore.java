@@ -131,7 +131,7 @@ public final class WorkerCore {
   public void stop(long timeoutNanos, Runnable onStopped) {
     stopListeners.add(onStopped);
     tasks.beginStop();
-    reconcileSessions();
+    turns.requestTurn();
     loop.schedule(timeoutNanos, this::closeAllSessions);
   }
 
@@ -147,10 +147,10 @@ public final class WorkerCore {
 
   private void prepareFrames() {
     boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= MIN_STATE_MACHINE_VERSION;
-    int freeTaskCount = takesTasks ? tasks.getScheduler().countFreeTasks() : 0;
+    int freeTaskCount = tasks.getScheduler().countFreeTasks();
     long freeBytes = tasks.getScheduler().countFreeBytes();
     for (NodeSession session : List.copyOf(sessions.values())) {
-      session.prepareFrame(freeTaskCount, freeBytes);
+      session.prepareFrame(takesTasks, freeTaskCount, freeBytes);
     }
     if (hasStopped() && !stopListeners.isEmpty()) {
       closeAllSessions();
@@ -174,7 +174,7 @@ public final class WorkerCore {
       }
     }
     selector.adjustSubset(workerCounts);
-    tasks.onTick();
+    tasks.onTick(selector.isFullAttachment(workerCounts));
     if (tickCount % TICKS_PER_VERSION_WARNING == 0) {
       warnIfClusterIsOutdated();
     }
@@ -193,9 +193,8 @@ public final class WorkerCore {
         .forEach(session -> responsiveAddresses.remove(session.getAddress()));
     Set<String> reclaimAddresses = tasks.getReclaimer().listReplicaAddresses();
     Set<String> selected = new LinkedHashSet<>(reclaimAddresses);
-    if (!tasks.isStopping()) {
-      selected.addAll(selector.select(responsiveAddresses, loop.getNanoTime()));
-    }
+    // A stopping worker stays attached, so that a new leader waits for its tasks.
+    selected.addAll(selector.select(responsiveAddresses, loop.getNanoTime()));
     backoffs.keySet().retainAll(selected);
     for (String address : selected) {
       Backoff backoff = reclaimAddresses.contains(address) ? null : backoffs.get(address);
