@@ -58,9 +58,9 @@ public final class StrictJson {
         .withCoercionConfig(char.class, StrictJson::refuseIntegers);
   }
 
-  /** Returns false for an application's own deserializer, which the checks leave alone. */
-  static boolean isBuiltIn(JsonDeserializer<?> deserializer) {
-    return deserializer.getClass().getName().startsWith("com.fasterxml.jackson.");
+  /** Returns false for an application's own serializer or deserializer, which is left as it is. */
+  static boolean isBuiltIn(Object handler) {
+    return handler.getClass().getName().startsWith("com.fasterxml.jackson.");
   }
 
   private static void refuseBlankStrings(MutableCoercionConfig config) {
@@ -94,6 +94,7 @@ public final class StrictJson {
       context.addBeanDeserializerModifier(new RequiredFields());
       context.addBeanDeserializerModifier(new ExactNumbers());
       context.addBeanDeserializerModifier(new TextualTimes());
+      context.addBeanSerializerModifier(new TypeIds());
       context.addDeserializationProblemHandler(new UnknownNullFieldHandler());
     }
   }
