@@ -36,6 +36,12 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <published.skip>true</published.skip>
+    <published.directory>${project.build.directory}/published</published.directory>
+    <jackson.version>2.23.0</jackson.version>
+    <jspecify.version>1.0.0</jspecify.version>
+    <slf4j.version>2.0.20</slf4j.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.mailrun -XepOpt:NullAway:TreatGeneratedAsUnannotated=true</errorprone.options>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
@@ -53,7 +59,7 @@
       <dependency>
         <groupId>com.fasterxml.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
-        <version>2.23.0</version>
+        <version>${jackson.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -77,12 +83,12 @@
       <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>
-        <version>2.0.20</version>
+        <version>${slf4j.version}</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
-        <version>2.0.20</version>
+        <version>${slf4j.version}</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>
@@ -106,7 +112,7 @@
     <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
-      <version>1.0.0</version>
+      <version>${jspecify.version}</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -141,6 +147,54 @@
         <plugin>
           <artifactId>maven-install-plugin</artifactId>
           <version>3.2.0</version>
+        </plugin>
+        <plugin>
+          <!-- Builds the jar for applications, with private copies of Netty and protobuf. -->
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <configuration>
+            <outputFile>${published.directory}/${project.artifactId}.jar</outputFile>
+            <createDependencyReducedPom>false</createDependencyReducedPom>
+            <relocations>
+              <relocation>
+                <pattern>io.netty</pattern>
+                <shadedPattern>dev.mailrun.shaded.io.netty</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>META-INF/native/libnetty</pattern>
+                <shadedPattern>META-INF/native/libdev_mailrun_shaded_netty</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>com.google.protobuf</pattern>
+                <shadedPattern>dev.mailrun.shaded.com.google.protobuf</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.objenesis</pattern>
+                <shadedPattern>dev.mailrun.shaded.org.objenesis</shadedPattern>
+              </relocation>
+            </relocations>
+            <filters>
+              <filter>
+                <artifact>*:*</artifact>
+                <excludes>
+                  <exclude>**/module-info.class</exclude>
+                  <exclude>**/*.proto</exclude>
+                  <exclude>META-INF/MANIFEST.MF</exclude>
+                  <exclude>META-INF/io.netty.versions.properties</exclude>
+                  <exclude>META-INF/maven/dev.mailrun/**</exclude>
+                  <exclude>META-INF/native-image/**</exclude>
+                  <exclude>META-INF/services/**</exclude>
+                </excludes>
+              </filter>
+            </filters>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>
@@ -193,13 +247,16 @@
 
   <profiles>
     <profile>
-      <!-- Error Prone on all code, and NullAway on main sources. -Dquick skips both. -->
+      <!-- Error Prone, NullAway on main sources, and the Kotlin compiler. -Dquick skips them. -->
       <id>lint</id>
       <activation>
         <property>
           <name>!quick</name>
         </property>
       </activation>
+      <modules>
+        <module>value-tests</module>
+      </modules>
       <build>
         <plugins>
           <plugin>
@@ -251,7 +308,8 @@
       <id>sdk-artifacts</id>
       <properties>
         <maven.install.skip>true</maven.install.skip>
-        <altDeploymentRepository>dist::file://${maven.multiModuleProjectDirectory}/dist/maven</altDeploymentRepository>
+        <maven.deploy.file.skip>${published.skip}</maven.deploy.file.skip>
+        <maven.javadoc.skip>${published.skip}</maven.javadoc.skip>
       </properties>
       <build>
         <plugins>
@@ -284,8 +342,44 @@
             </executions>
           </plugin>
           <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>published-pom</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-resources</goal>
+                </goals>
+                <configuration>
+                  <outputDirectory>${published.directory}</outputDirectory>
+                  <resources>
+                    <resource>
+                      <directory>src/published</directory>
+                      <filtering>true</filtering>
+                    </resource>
+                  </resources>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <artifactId>maven-deploy-plugin</artifactId>
             <version>3.1.4</version>
+            <executions>
+              <execution>
+                <phase>deploy</phase>
+                <goals>
+                  <goal>deploy-file</goal>
+                </goals>
+                <configuration>
+                  <url>file://${maven.multiModuleProjectDirectory}/dist/maven</url>
+                  <file>${published.directory}/${project.artifactId}.jar</file>
+                  <pomFile>${published.directory}/pom.xml</pomFile>
+                  <sources>${project.build.directory}/${project.build.finalName}-sources.jar</sources>
+                  <javadoc>${project.build.directory}/${project.build.finalName}-javadoc.jar</javadoc>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
         </plugins>
       </build>

@@ -10,6 +10,7 @@
   <description>Java client and worker</description>
   <properties>
     <maven.compiler.release>21</maven.compiler.release>
+    <published.skip>false</published.skip>
   </properties>
   <dependencies>
     <dependency>
@@ -46,4 +47,22 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <!-- src/published/pom.xml lists the dependencies that are not included here. -->
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet>
+            <includes>
+              <include>dev.mailrun:*</include>
+              <include>io.netty:*</include>
+              <include>com.google.protobuf:*</include>
+              <include>org.objenesis:*</include>
+            </includes>
+          </artifactSet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -10,6 +10,7 @@
   <description>In-process engine with a manual clock, and a history replayer</description>
   <properties>
     <maven.compiler.release>21</maven.compiler.release>
+    <published.skip>false</published.skip>
   </properties>
   <dependencies>
     <dependency>
@@ -23,4 +24,19 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <!-- src/published/pom.xml lists the dependencies that are not included here. -->
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet>
+            <includes>
+              <include>dev.mailrun:mailrun-engine</include>
+            </includes>
+          </artifactSet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

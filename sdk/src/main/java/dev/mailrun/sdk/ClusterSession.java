@@ -6,6 +6,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.sdk.internal.client.ClientTls;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.client.FrameBatcher;
@@ -37,7 +38,7 @@ final class ClusterSession implements RequestSession {
   private boolean closed;
 
   ClusterSession(ConnectionOptions options) {
-    SslContext sslContext = options.createSslContext();
+    SslContext sslContext = ClientTls.createContext(options);
     loop =
         new NettyEventLoop(
             "mailrun-client", failure -> logger.error("Failure on the I/O thread", failure));

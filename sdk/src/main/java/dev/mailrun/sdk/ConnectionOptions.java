@@ -1,11 +1,8 @@
 package dev.mailrun.sdk;
 
 import dev.mailrun.transport.netty.Addresses;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.util.List;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,21 +50,6 @@ public record ConnectionOptions(List<String> addresses, String accessToken, @Nul
   /** Returns a copy that uses TLS and trusts only the PEM certificate in {@code file}. */
   public ConnectionOptions withCaFile(Path file) {
     return new ConnectionOptions(addresses, accessToken, file);
-  }
-
-  /** Returns a context that trusts only {@code caFile}, or null if there is none. */
-  public @Nullable SslContext createSslContext() {
-    if (caFile == null) {
-      return null;
-    }
-    try {
-      return SslContextBuilder.forClient()
-          .trustManager(caFile.toFile())
-          .endpointIdentificationAlgorithm("HTTPS")
-          .build();
-    } catch (SSLException e) {
-      throw new IllegalArgumentException("Cannot use caFile " + caFile, e);
-    }
   }
 
   /** Omits the access token. */

@@ -10,6 +10,7 @@ import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.SendResult;
+import dev.mailrun.sdk.internal.client.ClientTls;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -57,7 +58,7 @@ public final class HttpSender implements Sender, AutoCloseable {
   public HttpSender(ConnectionOptions options, int threadCount, int maxConnections, boolean json) {
     this.accessToken = options.accessToken();
     this.json = json;
-    SslContext sslContext = options.createSslContext();
+    SslContext sslContext = ClientTls.createContext(options);
     options.addresses().forEach(address -> nodes.add(new Node(address)));
     int poolSize = Math.max(1, maxConnections / (threadCount * nodes.size()));
     for (int index = 0; index < threadCount; index++) {

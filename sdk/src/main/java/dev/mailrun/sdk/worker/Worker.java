@@ -2,6 +2,7 @@ package dev.mailrun.sdk.worker;
 
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.Names;
+import dev.mailrun.sdk.internal.client.ClientTls;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.internal.worker.HandlerThreadPool;
@@ -41,7 +42,7 @@ public final class Worker implements AutoCloseable {
     core =
         new WorkerCore(
             loop,
-            new NettyNetwork(loop, builder.connection.createSslContext(), null),
+            new NettyNetwork(loop, ClientTls.createContext(builder.connection), null),
             // Separate pools, so that a parallel step never sees the ThreadLocal of a handler.
             HandlerEnvironment.createThreaded(new HandlerThreadPool("mailrun-step").createQueue()),
             new HandlerThreadPool("mailrun-handler")::createQueue,

@@ -70,7 +70,8 @@ final class TypeIds extends BeanSerializerModifier {
     @Override
     public void serialize(Object value, JsonGenerator json, SerializerProvider provider)
         throws IOException {
-      TypeSerializer typeIds = provider.findTypeSerializer(provider.constructType(value.getClass()));
+      TypeSerializer typeIds =
+          provider.findTypeSerializer(provider.constructType(value.getClass()));
       if (typeIds == null) {
         delegate.serialize(value, json, provider);
       } else {
