@@ -26,6 +26,7 @@ enum Scenario {
   FAILED_SYNCS(StaleDiskScenarios::losePowerAfterFailedSyncs),
   LOST_CONTROLLERS(LostControllersScenario::run, ClusterShape::drawMedium),
   DEPLOY(DeployScenario::run),
+  STEPS(StepScenario::run),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),

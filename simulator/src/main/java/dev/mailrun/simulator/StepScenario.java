@@ -1,0 +1,162 @@
+package dev.mailrun.simulator;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.simulator.cluster.ThreadedWorker;
+import dev.mailrun.simulator.fault.FaultKind;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.workload.SteppingWorkflow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Runs of {@link SteppingWorkflow} while nodes restart, fail and move, and workers are replaced. In
+ * half of the seeds no worker has a fault, so no step may repeat. In some, one run kills its
+ * workers, and must be the only one that is parked.
+ */
+final class StepScenario {
+  private static final Duration FAULT_PERIOD = Duration.ofSeconds(6);
+  private static final Duration MAX_NODE_FAULT = Duration.ofSeconds(4);
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Latency RESTART_DELAY = Latency.ofMillis(100, 1_000);
+  private static final Latency PAUSE_DURATION = Latency.ofMillis(0, 6_000);
+  private static final int RUN_COUNT = 12;
+
+  /** These cut no worker off from a leader. */
+  private static final List<FaultKind> NODE_FAULTS =
+      List.of(
+          FaultKind.GRACEFUL_RESTART,
+          FaultKind.KILL_NODE,
+          FaultKind.POWER_LOSS,
+          FaultKind.PAUSE_NODE,
+          FaultKind.SLOW_DISK,
+          FaultKind.ADD_NODE,
+          FaultKind.DRAIN_NODE);
+
+  private final Simulation simulation;
+  private final SteppingWorkflow workflow;
+  private final List<ThreadedWorker> workers = new ArrayList<>();
+  private final Map<String, RunStatus> statusByRunId = new HashMap<>();
+  private boolean finished;
+
+  private StepScenario(Simulation simulation) {
+    this.simulation = simulation;
+    this.workflow = new SteppingWorkflow(simulation.scheduler, simulation.random.split());
+  }
+
+  static void run(Simulation simulation) {
+    var scenario = new StepScenario(simulation);
+    try {
+      scenario.runSteps();
+    } finally {
+      scenario.finished = true;
+      scenario.workers.forEach(ThreadedWorker::kill);
+    }
+  }
+
+  private void runSteps() {
+    SplittableRandom random = simulation.random;
+    for (int index = 0, count = random.nextInt(1, 4); index < count; index++) {
+      workers.add(startWorker(simulation.cluster.getNetwork().addMachine("threaded" + index)));
+      superviseWorker(index);
+    }
+    for (int index = 0; index < RUN_COUNT; index++) {
+      pollRun("stepping-" + index, random.nextBoolean());
+    }
+    boolean hasWorkerFaults = random.nextBoolean();
+    for (int count = random.nextInt(4); count > 0; count--) {
+      simulation.scheduler.schedule(
+          new Latency(0, FAULT_PERIOD.toNanos()).draw(random), () -> stopWorker(hasWorkerFaults));
+    }
+    boolean hasLethalRun = hasWorkerFaults && random.nextInt(3) == 0;
+    if (hasLethalRun) {
+      pollRun(SteppingWorkflow.LETHAL_RUN_ID, false);
+    }
+    simulation.faults.planFaults(FAULT_PERIOD, NODE_FAULTS, MAX_NODE_FAULT);
+    simulation.faults.planFaults(FAULT_PERIOD, NODE_FAULTS, MAX_NODE_FAULT);
+    simulation.scheduler.runFor(FAULT_PERIOD);
+    simulation.heal();
+    if (hasLethalRun) {
+      repairLethalRun();
+    }
+    simulation.cluster.waitUntil(
+        "every run completes",
+        () -> statusByRunId.values().stream().allMatch(RunStatus.RUN_STATUS_COMPLETED::equals),
+        TIMEOUT);
+  }
+
+  private void repairLethalRun() {
+    simulation.cluster.waitUntil(
+        "the run that kills workers is parked",
+        () -> statusByRunId.get(SteppingWorkflow.LETHAL_RUN_ID) == RunStatus.RUN_STATUS_PARKED,
+        TIMEOUT);
+    workflow.fixLethalRun();
+  }
+
+  private ThreadedWorker startWorker(Machine machine) {
+    return new ThreadedWorker(machine, simulation.cluster.getShape(), workflow::createDefinition);
+  }
+
+  private void superviseWorker(int index) {
+    if (finished) {
+      return;
+    }
+    if (!workers.get(index).isAlive()) {
+      workers.set(index, startWorker(workers.get(index).getMachine()));
+    }
+    simulation.scheduler.schedule(
+        RESTART_DELAY.draw(simulation.random), () -> superviseWorker(index));
+  }
+
+  private void stopWorker(boolean mayBeFault) {
+    ThreadedWorker worker = workers.get(simulation.random.nextInt(workers.size()));
+    int kind = mayBeFault ? simulation.random.nextInt(3) : 0;
+    simulation.scheduler.trace(
+        "FAULT", List.of("shut down", "kill", "pause").get(kind), worker.getMachine());
+    if (kind == 0) {
+      worker.shutDown(TIMEOUT);
+    } else if (kind == 1) {
+      workflow.recordWorkerFault(worker, Duration.ZERO);
+      worker.kill();
+    } else {
+      Duration duration = PAUSE_DURATION.draw(simulation.random);
+      workflow.recordWorkerFault(worker, duration);
+      simulation.scheduler.schedule(duration, worker.pause());
+    }
+  }
+
+  /** Repeats the start of a run, whose answer has the run's status, until the run completes. */
+  private void pollRun(String runId, boolean isLong) {
+    RunStatus status = statusByRunId.computeIfAbsent(runId, _ -> RunStatus.RUN_STATUS_UNSPECIFIED);
+    if (status == RunStatus.RUN_STATUS_COMPLETED) {
+      return;
+    }
+    if (status == RunStatus.RUN_STATUS_PARKED && !runId.equals(SteppingWorkflow.LETHAL_RUN_ID)) {
+      throw new Violation("steps", runId + " is parked, but does not kill workers");
+    }
+    var start =
+        StartRun.newBuilder().setWorkflow(SteppingWorkflow.NAME).setInput(Payloads.encode(isLong));
+    Command command = Command.newBuilder().setRunId(runId).setStart(start).build();
+    Duration interval = Duration.ofMillis(500);
+    Consumer<CommandResult> onResult =
+        result -> {
+          statusByRunId.put(runId, result.getRunStatus());
+          simulation.scheduler.schedule(interval, () -> pollRun(runId, isLong));
+        };
+    simulation
+        .cluster
+        .getClients()
+        .getFirst()
+        .execute(client -> client.submit(command, interval.toNanos(), onResult));
+  }
+}
