@@ -309,9 +309,16 @@ public final class ClusterMember {
   }
 
   private final class KnownPeers implements PeerDirectory {
+    private boolean mapCurrent;
+
     @Override
     public @Nullable NodeInfo findNode(int nodeId) {
       return topology == null ? null : topology.findNode(nodeId);
+    }
+
+    @Override
+    public void setMapCurrent(boolean current) {
+      mapCurrent = current;
     }
 
     @Override
@@ -332,7 +339,7 @@ public final class ClusterMember {
     /** Without a controller, a node that joined later may be all that is left of a majority. */
     @Override
     public boolean mayBeAssigned(int nodeId) {
-      return nodeId <= store.getMap().getLastNodeId() || joined == null || !joined.isReady();
+      return nodeId <= store.getMap().getLastNodeId() || !mapCurrent;
     }
   }
 }

@@ -27,7 +27,7 @@ public record ControlContext(
     ReplicaManager replicas,
     Supplier<LoadSource> loadSource) {
 
-  PeerDirectory store() {
+  PeerDirectory getPeers() {
     return messenger.getDirectory();
   }
 

@@ -62,11 +62,6 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     return admin;
   }
 
-  /** Returns whether this node has the map that a leading controller had seconds ago. */
-  public boolean isMapCurrent() {
-    return route.isMapCurrent();
-  }
-
   public void requestJoin(Applicant applicant) {
     reporter.addApplicant(applicant);
   }
@@ -144,6 +139,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
 
   private void tick() {
     route.tick();
+    context.getPeers().setMapCurrent(route.isMapCurrent());
     publisher.tick();
     reconciler.checkUnlistedReplicas();
     if (!removed) {

@@ -61,7 +61,7 @@ final class ControllerRecovery extends GroupRecovery {
   static List<Integer> listSurvivorIds(ControlContext context, Collection<Integer> lostNodeIds) {
     return context.getTopology().getMap().getNodesList().stream()
         .map(NodeInfo::getId)
-        .filter(nodeId -> !lostNodeIds.contains(nodeId) && !context.store().isBanned(nodeId))
+        .filter(nodeId -> !lostNodeIds.contains(nodeId) && !context.getPeers().isBanned(nodeId))
         .sorted()
         .toList();
   }

@@ -60,7 +60,7 @@ final class PartitionRecovery extends GroupRecovery {
     if (obstacle != null) {
       refuse(FAILED_PRECONDITION, obstacle);
     } else if (execute) {
-      context.store().banNodes(listLostNodeIds(), this::rebuildGroup);
+      context.getPeers().banNodes(listLostNodeIds(), this::rebuildGroup);
     } else {
       sendReport();
     }

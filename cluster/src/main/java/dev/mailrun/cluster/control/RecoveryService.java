@@ -132,7 +132,7 @@ final class RecoveryService {
     if (request.getBannedNodeIdsCount() == 0) {
       sendReply.run();
     } else {
-      context.store().banNodes(request.getBannedNodeIdsList(), sendReply);
+      context.getPeers().banNodes(request.getBannedNodeIdsList(), sendReply);
     }
   }
 
@@ -140,7 +140,7 @@ final class RecoveryService {
     Survey.Builder survey =
         Survey.newBuilder()
             .setController(inspectGroup(Topology.CONTROLLER_GROUP_ID))
-            .addAllBannedNodeIds(context.store().listUnpublishedBans());
+            .addAllBannedNodeIds(context.getPeers().listUnpublishedBans());
     if (request.getMapVersion() < context.history().getVersion()) {
       survey.setMapUpdate(context.history().createUpdate(request.getMapVersion()));
     }

@@ -30,7 +30,7 @@ final class ReportCollector {
             .setNodeId(context.getNodeId())
             .setConnectionCount(context.messenger().getConnectionCount())
             .setCommitLatencyMicros(context.loadSource().get().pollCommitLatencyMicros())
-            .addAllBannedNodeIds(context.store().listUnpublishedBans())
+            .addAllBannedNodeIds(context.getPeers().listUnpublishedBans())
             .setFreeDiskBytes(freeDiskBytes)
             .setDiskNearlyFull(context.replicas().isDiskNearlyFull());
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());

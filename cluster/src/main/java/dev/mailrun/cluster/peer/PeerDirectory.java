@@ -16,7 +16,12 @@ public interface PeerDirectory {
   /** Returns false if the cluster is known not to have assigned {@code nodeId}. */
   boolean mayBeAssigned(int nodeId);
 
+  /** Records whether the map is one that a leading controller had seconds ago. */
+  void setMapCurrent(boolean current);
+
+  /** Bans {@code nodeIds} at once and permanently. */
   void banNodes(Collection<Integer> nodeIds, Runnable onDurable);
 
+  /** Returns the nodes that this node has banned, and the map has not. */
   List<Integer> listUnpublishedBans();
 }

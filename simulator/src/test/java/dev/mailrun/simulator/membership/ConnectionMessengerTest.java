@@ -203,6 +203,9 @@ class ConnectionMessengerTest {
     }
 
     @Override
+    public void setMapCurrent(boolean current) {}
+
+    @Override
     public void banNodes(Collection<Integer> nodeIds, Runnable onDurable) {}
 
     @Override
