@@ -1,6 +1,7 @@
 package dev.mailrun.cluster;
 
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.time.ClockMembers;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.List;
@@ -14,9 +15,9 @@ final class ClockPeers {
   private ClockPeers() {}
 
   /**
-   * Returns the nodes that share a partition with {@code nodeId}, plus successors if too few do.
+   * Chooses the nodes that share a partition with {@code nodeId}, plus successors if too few do.
    */
-  static List<Integer> choosePeers(Topology topology, int nodeId) {
+  static ClockMembers choosePeers(Topology topology, int nodeId) {
     SortedSet<Integer> peers = new TreeSet<>();
     for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
       List<Integer> nodeIds = Topology.listInvolvedNodeIds(partition);
@@ -33,6 +34,7 @@ final class ClockPeers {
         peers.add(candidate);
       }
     }
-    return List.copyOf(peers);
+    return new ClockMembers(
+        nodeIds.stream().filter(id -> id != nodeId).toList(), List.copyOf(peers));
   }
 }

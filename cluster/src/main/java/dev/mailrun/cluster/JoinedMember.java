@@ -8,8 +8,10 @@ import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.time.ClockMembers;
 import dev.mailrun.cluster.time.ClockSettings;
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.cluster.time.MajorityClock;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.NodeInfo;
@@ -46,7 +48,7 @@ final class JoinedMember {
   private final MajorityClock clock;
   private final ReplicaManager replicas;
   private final ControlPlane controlPlane;
-  private List<Integer> clockPeers;
+  private ClockMembers clockPeers;
   private boolean caughtUp;
 
   JoinedMember(
@@ -66,7 +68,8 @@ final class JoinedMember {
             nodeId,
             context.environment().loop(),
             context.messenger(),
-            context.environment().wallClockMillis(),
+            new MachineClocks(
+                context.environment().wallClockMillis(), context.environment().loop()::getNanoTime),
             () -> clockPeers,
             ClockSettings.DEFAULT);
     var controllerHost = new ControllerHost(context.environment(), context.timeouts(), history);

@@ -28,6 +28,11 @@ public record ClockSettings(
     }
   }
 
+  /** Returns the interval between two rounds beyond which the process counts as paused. */
+  long getPauseThresholdNanos() {
+    return 2 * sampleInterval.toNanos();
+  }
+
   long getSampleLifetimeNanos() {
     return SAMPLE_LIFETIME_INTERVALS * sampleInterval.toNanos();
   }

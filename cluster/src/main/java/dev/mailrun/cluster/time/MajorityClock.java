@@ -1,7 +1,7 @@
 package dev.mailrun.cluster.time;
 
 import static dev.mailrun.cluster.time.SteadyClock.NANOS_PER_MILLI;
-import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_INTERRUPTED;
+import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_SYNCHRONIZED;
 import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
 
 import com.google.protobuf.ByteString;
@@ -11,20 +11,23 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cluster time as the range that a majority of the sampled {@link SteadyClock}s agree on. Once one
- * of them has been synchronized, the majority is taken among those that answer, and needs only two:
- * a partition with two live replicas must have time whatever else is down. docs/time.md lists the
- * assumptions, and journal/cluster-time.md the alternatives.
+ * Cluster time as the range that the {@link SteadyClock}s of a majority of all members agree on.
+ *
+ * <p>Only such a majority establishes or moves time, so no minority of wrong clocks can. A node
+ * counts the votes itself if it samples all members, and otherwise gets the {@link Agreement} from
+ * a {@link ClockPoller}. Without a majority it holds its last agreement on the monotonic clock, or
+ * takes a peer's: a partition with two live replicas must have time whatever else is down.
+ * docs/time.md lists the assumptions.
  */
 public final class MajorityClock implements ClusterClock, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MajorityClock.class);
@@ -34,48 +37,63 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** A peer that gains this much between two messages shows that this node's clocks stopped. */
   private static final long PEER_JUMP_THRESHOLD_NANOS = 20 * NANOS_PER_MILLI;
 
+  /** How long a started node waits for silent members, one of which may hold the time. */
+  private static final long COLD_START_DELAY_NANOS = 1_000 * NANOS_PER_MILLI;
+
+  /** How long a node waits for a majority's votes before it relies on held time. */
+  private static final long VOTE_TIMEOUT_NANOS = 2_000 * NANOS_PER_MILLI;
+
+  private static final Comparator<PeerSample> TRUST_ORDER =
+      Comparator.comparing(PeerSample::status)
+          .thenComparingLong(sample -> sample.possibleOffsets().lower());
+
   private final EventLoop loop;
   private final PeerMessenger messenger;
+  private final Supplier<ClockMembers> members;
   private final ClockSettings settings;
   private final SteadyClock steadyClock;
   private final PeerSamples samples;
-  private final long pauseThresholdNanos;
+  private final ClockPoller poller;
   private EventLoop.@Nullable ScheduledTask nextRound;
   private long roundDelayNanos = RETRY_DELAY_NANOS;
   private long roundTime;
+  private long nextPollTickTime;
   private long session;
-  private @Nullable OffsetRange agreement;
-  private long agreementTime;
-  private long possibleLagNanos;
 
-  /** For how long a majority of wall clocks has been observed ahead of the agreement. */
-  private long wallMajorityAheadNanos;
+  /** Null from a discontinuity of this node's clocks until the next confirmation. */
+  private @Nullable Agreement agreement;
 
+  /** Whether there is an agreement, and a peer with time answers or none exists. */
+  private boolean confirmed;
+
+  private long availableUntilTime;
+
+  /** When the process started or last resumed from a pause. */
+  private long resumeTime;
+
+  private long voteExpiryTime;
+  private @Nullable Integer lastPollerId;
   private long nextWarningTime;
 
-  /**
-   * Creates a clock that is unconfirmed until started.
-   *
-   * @param peerIds the nodes that may be sampled, including all that share a partition with this
-   *     one; an empty list means that this node is the whole cluster
-   */
+  /** Creates a clock that is unconfirmed until started. */
   public MajorityClock(
       int selfNodeId,
       EventLoop loop,
       PeerMessenger messenger,
-      LongSupplier wallClockMillis,
-      Supplier<List<Integer>> peerIds,
+      MachineClocks clocks,
+      Supplier<ClockMembers> members,
       ClockSettings settings) {
     this.loop = loop;
     this.messenger = messenger;
+    this.members = members;
     this.settings = settings;
-    this.steadyClock = new SteadyClock(loop, wallClockMillis, settings);
-    this.samples = new PeerSamples(selfNodeId, peerIds, settings);
-    this.pauseThresholdNanos = 2 * settings.sampleInterval().toNanos();
-    this.session = 31 * wallClockMillis.getAsLong() + loop.getNanoTime();
+    this.steadyClock = new SteadyClock(clocks, settings);
+    this.samples = new PeerSamples(selfNodeId, settings);
+    this.poller = new ClockPoller(selfNodeId, messenger);
+    this.session = 31 * clocks.wallMillis().getAsLong() + loop.getNanoTime();
   }
 
-  /** Starts sampling. The peers must be known by now, or this node's clock is trusted alone. */
+  /** Starts sampling. The members must be known by now, or this node's clock is trusted alone. */
   public void start() {
     messenger.register(PeerChannel.CLOCK, this::onMessage);
     runRound();
@@ -87,26 +105,24 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       return null;
     }
     long now = checkContinuity();
-    if (agreement == null) {
+    if (agreement == null || !confirmed) {
       return null;
     }
-    long drift = OffsetRange.getMaxDrift(now - agreementTime);
+    OffsetRange range = agreement.getRange(now);
     return new Interval(
-        Math.floorDiv(now + agreement.lower() - drift, NANOS_PER_MILLI),
-        Math.ceilDiv(now + agreement.upper() + drift, NANOS_PER_MILLI),
-        Math.ceilDiv(possibleLagNanos, NANOS_PER_MILLI));
+        Math.floorDiv(now + range.lower(), NANOS_PER_MILLI),
+        Math.ceilDiv(now + range.upper(), NANOS_PER_MILLI),
+        Math.ceilDiv(agreement.possibleLag(), NANOS_PER_MILLI));
   }
 
   @Override
   public boolean isAvailable() {
-    return nextRound != null
-        && steadyClock.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED
-        && steadyClock.getTimeSinceAgreement() <= pauseThresholdNanos;
+    return nextRound != null && steadyClock.getMonotonicTime() < availableUntilTime;
   }
 
   /** Returns how far this node's wall clock is ahead of its estimate of cluster time. */
   public long getWallClockErrorMillis() {
-    return (steadyClock.getWallOffset().lower() - steadyClock.getOffset()) / NANOS_PER_MILLI;
+    return steadyClock.getWallError() / NANOS_PER_MILLI;
   }
 
   @Override
@@ -121,7 +137,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private long checkContinuity() {
     boolean stepped = steadyClock.hasWallStepped();
     long now = steadyClock.getMonotonicTime();
-    if (!stepped && now - roundTime <= pauseThresholdNanos) {
+    if (now - roundTime > settings.getPauseThresholdNanos()) {
+      resumeTime = now;
+    } else if (!stepped) {
       return now;
     }
     steadyClock.markInterrupted();
@@ -131,7 +149,10 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
 
   private void resample() {
     session++;
+    agreement = null;
+    voteExpiryTime = 0;
     samples.clear();
+    poller.discardPoll();
     runRound();
   }
 
@@ -147,17 +168,48 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     close();
     roundTime = steadyClock.getMonotonicTime();
     steadyClock.followWallClock();
-    List<Integer> targets = samples.selectTargets(roundTime);
-    updateAgreement();
+    List<Integer> targets = samples.selectTargets(members.get().peerIds(), roundTime);
+    if (roundTime >= voteExpiryTime && lastPollerId != null && !targets.contains(lastPollerId)) {
+      targets.add(lastPollerId);
+    }
+    if (!samplesAllMembers() && roundTime >= nextPollTickTime) {
+      runPollTick();
+    }
+    updateAgreement(null);
     // The first round trips are slow, so the delay grows gradually after a confirmation.
-    long delayNanos = agreement == null ? RETRY_DELAY_NANOS : 2 * roundDelayNanos;
+    long delayNanos = confirmed ? 2 * roundDelayNanos : RETRY_DELAY_NANOS;
     roundDelayNanos = Math.min(delayNanos, settings.sampleInterval().toNanos());
     nextRound = loop.schedule(roundDelayNanos, this::onRoundDue);
     for (int nodeId : targets) {
-      ClockMessage.Builder request = steadyClock.createReading().setSession(session);
-      request.setRequestTimeNanos(steadyClock.getMonotonicTime());
-      messenger.sendNow(nodeId, PeerChannel.CLOCK, request.build());
+      messenger.sendNow(nodeId, PeerChannel.CLOCK, createRequest().build());
     }
+  }
+
+  private boolean samplesAllMembers() {
+    return members.get().otherNodeIds().size() <= settings.maxSampledPeers();
+  }
+
+  private void runPollTick() {
+    // The loop's timers use another clock, so a round can be slightly early.
+    nextPollTickTime = roundTime + settings.sampleInterval().toNanos() - RETRY_DELAY_NANOS;
+    if (poller.canEnd(members.get())) {
+      endPoll();
+    }
+    poller.pollIfDue(members.get(), createRequest());
+  }
+
+  private void endPoll() {
+    Agreement counted = countVotes(addOwnSample(poller.listSamples()));
+    if (counted != null) {
+      acceptVote(counted);
+      poller.sendResults(counted);
+    }
+    poller.endPoll(members.get());
+  }
+
+  private ClockMessage.Builder createRequest() {
+    ClockMessage.Builder request = steadyClock.createReading().setSession(session);
+    return request.setRequestTimeNanos(request.getSenderTimeNanos());
   }
 
   private void onMessage(int nodeId, ByteString bytes) throws InvalidProtocolBufferException {
@@ -170,119 +222,128 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       resample();
     }
     if (!message.getReply()) {
-      sendReply(nodeId, message);
+      onRequest(nodeId, message);
     } else if (message.getSession() == session
         && now - message.getRequestTimeNanos() <= settings.getSampleLifetimeNanos()) {
-      PeerSample sample = PeerSample.fromReply(message, now);
-      steadyClock.catchUpIfConfirmedBy(sample);
-      samples.add(nodeId, sample);
-      updateAgreement();
+      if (message.getPoll()) {
+        onPollResult(message);
+      } else {
+        onReply(nodeId, message, PeerSample.fromReply(message, now));
+      }
     }
   }
 
   private boolean hasPeerJumpedAhead(int nodeId, ClockMessage message, long now) {
     PeerSample sample = samples.get(nodeId);
     return sample != null
+        && sample.hasSynchronized()
         && message.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED
         && message.getSteadyTimeNanos() - now
             > sample.getVote(now).upper() + PEER_JUMP_THRESHOLD_NANOS;
   }
 
-  private void sendReply(int nodeId, ClockMessage request) {
-    ClockMessage reply =
+  private void onRequest(int nodeId, ClockMessage request) {
+    if (request.getPoll()) {
+      poller.onPolledBy(nodeId);
+      if (request.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED) {
+        lastPollerId = nodeId;
+      }
+    }
+    ClockMessage.Builder reply =
         steadyClock
             .createReading()
             .setReply(true)
             .setSession(request.getSession())
             .setRequestTimeNanos(request.getRequestTimeNanos())
-            .build();
-    messenger.sendNow(nodeId, PeerChannel.CLOCK, reply);
+            .setSenderSession(session);
+    if (agreement != null) {
+      long now = reply.getSenderTimeNanos();
+      reply.setAgreement(agreement.toMessage(now, now));
+    }
+    messenger.sendNow(nodeId, PeerChannel.CLOCK, reply.build());
   }
 
-  private void updateAgreement() {
-    long now = steadyClock.getMonotonicTime();
-    if (steadyClock.getStatus() == CLOCK_STATUS_UNSYNCHRONIZED || findAgreement(now) == null) {
-      adoptMostTrustedPeer();
+  private void onPollResult(ClockMessage result) {
+    long replyTime = result.getRequestTimeNanos();
+    poller.onResult();
+    acceptVote(Agreement.fromMessage(result.getAgreement(), replyTime, replyTime));
+    updateAgreement(null);
+  }
+
+  private void onReply(int nodeId, ClockMessage reply, PeerSample sample) {
+    if (steadyClock.hasSynchronized()) {
+      steadyClock.catchUpIfConfirmedBy(sample);
+    } else if (sample.steadyOffset().getWidth() > settings.maxSkew().toNanos()) {
+      // A slow reply agrees with almost any clock, so it must not make a wrong one trusted.
+      return;
+    } else if (sample.hasSynchronized()) {
+      steadyClock.adopt(sample);
     }
-    long elapsedNanos = Math.min(now - agreementTime, pauseThresholdNanos);
-    agreement = findAgreement(now);
-    agreementTime = now;
-    if (agreement != null) {
-      WallClocks walls = new WallClocks(steadyClock, samples.getAll(), now);
-      possibleLagNanos = walls.getPossibleLag(agreement);
-      steadyClock.onAgreement(agreement, walls.hasMajorityAt(steadyClock.getOffset()));
-      if (!walls.mayAnyLag()) {
-        steadyClock.markVerified();
-      }
-      followWallMajority(agreement, elapsedNanos);
+    samples.add(nodeId, sample);
+    if (poller.addReply(nodeId, reply, sample, members.get())) {
+      endPoll();
+    }
+    updateAgreement(sample.agreement());
+  }
+
+  private void updateAgreement(@Nullable Agreement offered) {
+    List<PeerSample> clocks = addOwnSample(samples.getAll());
+    Agreement counted = samplesAllMembers() ? countVotes(clocks) : null;
+    boolean hasPeer = samples.getAll().stream().anyMatch(PeerSample::hasSynchronized);
+    long now = steadyClock.getMonotonicTime();
+    if (counted != null) {
+      acceptVote(counted);
+    } else if (now >= voteExpiryTime && (hasPeer || offered != null)) {
+      holdAgreement(offered, clocks, now);
+    }
+    confirmed = counted != null || (agreement != null && hasPeer);
+    if (confirmed) {
+      availableUntilTime = now + settings.getPauseThresholdNanos();
     }
     warnOfDisagreement(now);
   }
 
-  private @Nullable OffsetRange findAgreement(long now) {
-    List<OffsetRange> votes = collectVotes(steadyClock.getVote(), sample -> sample.getVote(now));
-    boolean anySynchronized =
-        steadyClock.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED
-            || samples.getAll().stream().anyMatch(PeerSample::hasSynchronized);
-    int voterCount = samples.getVoterCount();
-    int countedVoters = anySynchronized ? Math.max(votes.size(), 2) : voterCount;
-    OffsetRange range = combineMajority(votes, Math.min(countedVoters, voterCount));
-    // A slow reply agrees with almost any clock, so it must not make a wrong one trusted.
-    boolean tooWide =
-        range != null
-            && steadyClock.getStatus() == CLOCK_STATUS_UNSYNCHRONIZED
-            && range.upper() - range.lower() > settings.maxSkew().toNanos();
-    return tooWide ? null : range;
+  private List<PeerSample> addOwnSample(Collection<PeerSample> peerSamples) {
+    List<PeerSample> clocks = new ArrayList<>(peerSamples);
+    clocks.add(steadyClock.createSample());
+    return clocks;
   }
 
-  private @Nullable OffsetRange combineMajority(List<OffsetRange> votes, int voterCount) {
-    int quorum = voterCount / 2 + 1;
-    return OffsetRange.hasAgreement(votes, quorum, settings.maxSkew().toNanos())
-        ? OffsetRange.combine(votes, quorum)
-        : null;
+  private @Nullable Agreement countVotes(List<PeerSample> clocks) {
+    long now = steadyClock.getMonotonicTime();
+    ClockMembers voters = members.get();
+    boolean mayUseWallClocks =
+        clocks.size() == voters.getCount() || now - resumeTime >= COLD_START_DELAY_NANOS;
+    return Agreement.countVotes(
+        clocks, voters.getQuorum(), settings.maxSkew().toNanos(), mayUseWallClocks, now);
   }
 
-  private List<OffsetRange> collectVotes(
-      OffsetRange ownVote, Function<PeerSample, OffsetRange> getVote) {
-    List<OffsetRange> votes = new ArrayList<>(List.of(ownVote));
-    samples.getAll().forEach(sample -> votes.add(getVote.apply(sample)));
-    return votes;
-  }
-
-  /** The higher status wins, and then the later time: a suspended monotonic clock loses time. */
-  private void adoptMostTrustedPeer() {
-    samples.getAll().stream()
-        .filter(this::isMoreTrusted)
-        .max(
-            Comparator.comparing(PeerSample::status)
-                .thenComparingLong(sample -> sample.steadyOffset().lower()))
-        .ifPresent(steadyClock::adopt);
-  }
-
-  private boolean isMoreTrusted(PeerSample peer) {
-    if (!peer.hasSynchronized()) {
-      return steadyClock.getStatus() == CLOCK_STATUS_INTERRUPTED
-          && steadyClock.isLagConfirmedBy(peer);
-    }
-    int statusOrder = peer.status().compareTo(steadyClock.getStatus());
-    return statusOrder > 0
-        || (statusOrder == 0 && peer.steadyOffset().lower() > steadyClock.getOffset());
+  private void acceptVote(Agreement counted) {
+    agreement = counted;
+    voteExpiryTime = counted.time() + VOTE_TIMEOUT_NANOS;
+    steadyClock.onAgreement(counted);
+    steadyClock.followWallMajority(counted);
   }
 
   /**
-   * Steps forward once a majority of wall clocks has been ahead for the whole quarantine, as after
-   * a suspension of all nodes. A step backward would stop log time, so that direction only slews.
+   * Keeps time without a majority. After a discontinuity, the agreement of a peer that had none is
+   * preferred to the steady clocks, which may lag by what the wall clocks have gained.
    */
-  private void followWallMajority(OffsetRange agreed, long elapsedNanos) {
-    List<OffsetRange> wallVotes = collectVotes(steadyClock.getWallOffset(), PeerSample::wallOffset);
-    OffsetRange wall = combineMajority(wallVotes, samples.getVoterCount());
-    if (wall == null) {
-      return;
+  private void holdAgreement(@Nullable Agreement offered, List<PeerSample> clocks, long now) {
+    Agreement held = agreement;
+    if (offered != null && (held == null || offered.isBetterThan(held, now))) {
+      held = offered;
+    } else if (held == null) {
+      // Among clocks with one status the latest wins, because a suspension only loses time.
+      PeerSample trusted = Collections.max(clocks, TRUST_ORDER);
+      if (trusted.status() == CLOCK_STATUS_SYNCHRONIZED
+          || now > Math.max(resumeTime + VOTE_TIMEOUT_NANOS, availableUntilTime)) {
+        held = Agreement.fromClock(trusted, clocks, now);
+      }
     }
-    boolean ahead = wall.lower() > agreed.upper() + settings.maxSkew().toNanos();
-    wallMajorityAheadNanos = ahead ? wallMajorityAheadNanos + elapsedNanos : 0;
-    if (wallMajorityAheadNanos > settings.stepQuarantine().toNanos()) {
-      steadyClock.stepTo(wall.lower());
+    if (held != null) {
+      agreement = held.limitPossibleLag(clocks, now);
+      steadyClock.onAgreement(agreement);
     }
   }
 
@@ -294,8 +355,12 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     if (Math.abs(errorMillis) > settings.maxSkew().toMillis()) {
       logger.warn("The wall clock is {} ms ahead of cluster time and is ignored", errorMillis);
       nextWarningTime = now + WARNING_INTERVAL_NANOS;
-    } else if (agreement == null && samples.getAll().size() + 1 == samples.getVoterCount()) {
-      logger.warn("No cluster time: no majority of clocks is within {}", settings.maxSkew());
+    } else if (now - Math.max(availableUntilTime, resumeTime) > settings.getSampleLifetimeNanos()
+        && samples.isComplete()) {
+      logger.warn(
+          "No cluster time: it needs {} nodes with clocks within {}, or one peer that has it",
+          members.get().getQuorum(),
+          settings.maxSkew());
       nextWarningTime = now + WARNING_INTERVAL_NANOS;
     }
   }

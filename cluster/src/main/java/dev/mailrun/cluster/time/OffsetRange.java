@@ -1,6 +1,7 @@
 package dev.mailrun.cluster.time;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds, in nanoseconds, on a clock's time since the epoch minus this node's monotonic time.
@@ -31,16 +32,21 @@ record OffsetRange(long lower, long upper) {
   }
 
   /**
-   * Returns whether {@code quorum} of {@code clocks} may be within {@code maxSkew} of each other.
+   * Returns the combined range if {@code quorum} of {@code clocks} may be within {@code maxSkew} of
+   * each other, and otherwise null.
    */
-  static boolean hasAgreement(List<OffsetRange> clocks, int quorum, long maxSkew) {
+  static @Nullable OffsetRange findAgreement(List<OffsetRange> clocks, int quorum, long maxSkew) {
     for (OffsetRange slowest : clocks) {
       OffsetRange window = new OffsetRange(slowest.upper, slowest.upper + maxSkew);
       if (clocks.stream().filter(window::overlaps).count() >= quorum) {
-        return true;
+        return combine(clocks, quorum);
       }
     }
-    return false;
+    return null;
+  }
+
+  long getWidth() {
+    return upper - lower;
   }
 
   boolean contains(long offset) {
@@ -57,10 +63,6 @@ record OffsetRange(long lower, long upper) {
 
   OffsetRange widen(long margin) {
     return new OffsetRange(lower - margin, upper + margin);
-  }
-
-  OffsetRange extendUpper(long margin) {
-    return new OffsetRange(lower, upper + margin);
   }
 
   OffsetRange intersect(OffsetRange other) {

@@ -2,14 +2,14 @@ package dev.mailrun.cluster.time;
 
 import dev.mailrun.cluster.wire.ClockMessage;
 import dev.mailrun.cluster.wire.ClockStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a reply that arrived at the monotonic time {@code receiveTime} says of a peer's clocks.
  *
  * @param possibleOffsets where true time can be, as far as the peer knows
  * @param wallStepped whether the peer's wall clock differs from its steady clock
- * @param mayLag see {@link SteadyClock#mayLag}
- * @param verified see {@link SteadyClock#isVerified}
+ * @param agreement the peer's agreement, or null if it has none
  */
 record PeerSample(
     long receiveTime,
@@ -17,24 +17,31 @@ record PeerSample(
     OffsetRange wallOffset,
     OffsetRange possibleOffsets,
     boolean wallStepped,
-    boolean mayLag,
-    boolean verified,
-    ClockStatus status) {
+    ClockStatus status,
+    @Nullable Agreement agreement) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
     long requestTime = reply.getRequestTimeNanos();
     long margin = SteadyClock.READING_ERROR_NANOS + OffsetRange.getMaxDrift(now - requestTime);
     OffsetRange steadyOffset =
         OffsetRange.fromReading(reply.getSteadyTimeNanos(), requestTime, now).widen(margin);
+    OffsetRange possibleOffsets = steadyOffset.widen(reply.getUncertaintyNanos());
+    long wallError = reply.getWallTimeNanos() - reply.getSteadyTimeNanos();
+    Agreement agreement = null;
+    if (reply.hasAgreement()) {
+      agreement = Agreement.fromMessage(reply.getAgreement(), requestTime, now);
+    } else if (reply.getVersion() == 0
+        && reply.getStatus() == ClockStatus.CLOCK_STATUS_SYNCHRONIZED) {
+      agreement = new Agreement(now, possibleOffsets, Math.max(wallError, 0), null);
+    }
     return new PeerSample(
         now,
         steadyOffset,
         OffsetRange.fromReading(reply.getWallTimeNanos(), requestTime, now).widen(margin),
-        steadyOffset.widen(reply.getUncertaintyNanos()).extendUpper(reply.getPossibleLagNanos()),
-        SteadyClock.isStep(reply.getWallTimeNanos() - reply.getSteadyTimeNanos()),
-        reply.getMayLag(),
-        reply.getVerified(),
-        reply.getStatus());
+        possibleOffsets,
+        SteadyClock.isStep(wallError),
+        reply.getStatus(),
+        agreement);
   }
 
   OffsetRange getVote(long now) {
@@ -65,8 +72,7 @@ record PeerSample(
         sameWall ? wallOffset.intersect(previousWall) : wallOffset,
         possibleOffsets,
         wallStepped,
-        mayLag,
-        verified,
-        status);
+        status,
+        agreement);
   }
 }

@@ -5,29 +5,25 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The latest sample of each of a bounded number of peers, and the choice of those peers. */
 final class PeerSamples {
-  private final int selfNodeId;
-  private final Supplier<List<Integer>> peerIds;
   private final ClockSettings settings;
   private final Map<Integer, PeerSample> samplesByNodeId = new TreeMap<>();
+  private List<Integer> candidates = List.of();
   private List<Integer> lastResponders = List.of();
   private int nextCandidateIndex;
   private int targetCount;
 
-  PeerSamples(int selfNodeId, Supplier<List<Integer>> peerIds, ClockSettings settings) {
-    this.selfNodeId = selfNodeId;
-    this.peerIds = peerIds;
+  PeerSamples(int selfNodeId, ClockSettings settings) {
     this.settings = settings;
     this.nextCandidateIndex = selfNodeId;
   }
 
   /** Expires old samples, and returns the peers that answer, topped up with others in rotation. */
-  List<Integer> selectTargets(long now) {
-    List<Integer> candidates = peerIds.get().stream().filter(id -> id != selfNodeId).toList();
+  List<Integer> selectTargets(List<Integer> peerIds, long now) {
+    candidates = peerIds;
     samplesByNodeId.keySet().retainAll(candidates);
     samplesByNodeId
         .values()
@@ -43,9 +39,9 @@ final class PeerSamples {
     return targets;
   }
 
-  /** Returns how many clocks, including this node's, vote when every target answers. */
-  int getVoterCount() {
-    return targetCount + 1;
+  /** Returns whether every target has answered. */
+  boolean isComplete() {
+    return samplesByNodeId.size() >= targetCount;
   }
 
   Collection<PeerSample> getAll() {
@@ -57,7 +53,7 @@ final class PeerSamples {
   }
 
   void add(int nodeId, PeerSample sample) {
-    if (samplesByNodeId.containsKey(nodeId) || samplesByNodeId.size() < targetCount) {
+    if (samplesByNodeId.containsKey(nodeId) || (!isComplete() && candidates.contains(nodeId))) {
       samplesByNodeId.merge(nodeId, sample, (previous, latest) -> latest.narrow(previous));
     }
   }

@@ -6,8 +6,6 @@ import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
 
 import dev.mailrun.cluster.wire.ClockMessage;
 import dev.mailrun.cluster.wire.ClockStatus;
-import dev.mailrun.transport.EventLoop;
-import java.util.function.LongSupplier;
 
 /**
  * This node's vote on the time: its monotonic clock plus an offset. The offset follows the wall
@@ -17,6 +15,7 @@ import java.util.function.LongSupplier;
  */
 final class SteadyClock {
   static final long NANOS_PER_MILLI = 1_000_000;
+  static final int MESSAGE_VERSION = 1;
 
   /** The error of a correct steady clock: the wall clock's resolution, and drift between reads. */
   static final long READING_ERROR_NANOS = 1_500_000;
@@ -30,56 +29,42 @@ final class SteadyClock {
   /** The year 2096, which keeps sums of nanoseconds from overflowing. */
   private static final long MAX_WALL_MILLIS = 4_000_000_000_000L;
 
-  private static final long MAX_POSSIBLE_LAG_NANOS = Long.MAX_VALUE / 8;
   private static final int MAX_READ_ATTEMPTS = 3;
   private static final long MAX_READ_NANOS = 100_000;
 
-  private final EventLoop loop;
-  private final LongSupplier wallClockMillis;
+  private final MachineClocks clocks;
+  private final StepQuarantine quarantine;
   private final ClockSettings settings;
   private final long originNanos;
   private ClockStatus status = CLOCK_STATUS_UNSYNCHRONIZED;
   private OffsetRange wallOffset;
   private long offset;
   private long wallReadTime;
-  private long wallMatchTime;
+  private long quarantineStartTime;
   private long agreementTime;
   private long agreementUncertainty;
-  private long possibleLag;
 
-  /** Whether a peer has confirmed a suspension since this clock last matched the wall clock. */
-  private boolean wasSuspended;
-
-  private boolean verified;
-
-  SteadyClock(EventLoop loop, LongSupplier wallClockMillis, ClockSettings settings) {
-    this.loop = loop;
-    this.wallClockMillis = wallClockMillis;
+  SteadyClock(MachineClocks clocks, ClockSettings settings) {
+    this.clocks = clocks;
+    this.quarantine = new StepQuarantine(settings);
     this.settings = settings;
-    this.originNanos = loop.getNanoTime();
+    this.originNanos = clocks.monotonicNanos().getAsLong();
     this.wallOffset = measureWallOffset();
     this.offset = wallOffset.lower();
   }
 
   /** Returns the monotonic nanoseconds since construction, to which all offsets refer. */
   long getMonotonicTime() {
-    return loop.getNanoTime() - originNanos;
+    return clocks.monotonicNanos().getAsLong() - originNanos;
   }
 
-  ClockStatus getStatus() {
-    return status;
+  boolean hasSynchronized() {
+    return status != CLOCK_STATUS_UNSYNCHRONIZED;
   }
 
-  long getOffset() {
-    return offset;
-  }
-
-  long getTimeSinceAgreement() {
-    return getMonotonicTime() - agreementTime;
-  }
-
-  OffsetRange getVote() {
-    return new OffsetRange(offset, offset).widen(READING_ERROR_NANOS);
+  /** Returns how many nanoseconds the wall clock is ahead of this clock. */
+  long getWallError() {
+    return wallOffset.lower() - offset;
   }
 
   /** Returns whether a wall clock that differs by this much from its steady clock has stepped. */
@@ -87,23 +72,17 @@ final class SteadyClock {
     return Math.abs(differenceNanos) > STEP_THRESHOLD_NANOS;
   }
 
-  OffsetRange getWallOffset() {
-    return wallOffset;
-  }
-
-  /** Returns whether a suspension may explain why the wall clock is ahead of this clock. */
-  boolean mayLag() {
-    long difference = wallOffset.lower() - offset;
-    return (wasSuspended || possibleLag > 0) && difference > STEP_THRESHOLD_NANOS;
-  }
-
-  /** Returns whether this clock has been part of an agreement among clocks that could not lag. */
-  boolean isVerified() {
-    return verified;
-  }
-
-  void markVerified() {
-    verified = true;
+  /** Returns this node's clocks in the form of a peer's. */
+  PeerSample createSample() {
+    long now = getMonotonicTime();
+    return new PeerSample(
+        now,
+        toRange(offset),
+        toRange(wallOffset.lower()),
+        toRange(offset).widen(getUncertainty(now)),
+        isStep(getWallError()),
+        status,
+        null);
   }
 
   /** Returns a message with the current reading. */
@@ -112,10 +91,9 @@ final class SteadyClock {
     return ClockMessage.newBuilder()
         .setSteadyTimeNanos(now + offset)
         .setWallTimeNanos(now + wallOffset.lower())
-        .setUncertaintyNanos(Math.min(getUncertainty(now), settings.maxSkew().toNanos()))
-        .setPossibleLagNanos(possibleLag)
-        .setMayLag(mayLag())
-        .setVerified(verified)
+        .setUncertaintyNanos(getUncertainty(now))
+        .setVersion(MESSAGE_VERSION)
+        .setSenderTimeNanos(now)
         .setStatus(status);
   }
 
@@ -133,6 +111,7 @@ final class SteadyClock {
 
   /** Reads the wall clock and moves toward it, unless it is in quarantine. */
   void followWallClock() {
+    long previousWallOffset = wallOffset.lower();
     wallOffset = measureWallOffset();
     long now = getMonotonicTime();
     long difference = wallOffset.clamp(offset) - offset;
@@ -140,12 +119,13 @@ final class SteadyClock {
     wallReadTime = now;
     if (status == CLOCK_STATUS_UNSYNCHRONIZED) {
       offset += difference;
-      wallMatchTime = now;
+      quarantineStartTime = now;
     } else if (!isStep(difference)) {
       slewBy(Math.clamp(difference, -maxSlew, maxSlew));
-      wallMatchTime = now;
-      wasSuspended = false;
-    } else if (now - wallMatchTime > settings.stepQuarantine().toNanos()
+      quarantineStartTime = now;
+    } else if (isStep(wallOffset.lower() - previousWallOffset)) {
+      quarantineStartTime = now;
+    } else if (now - quarantineStartTime > settings.stepQuarantine().toNanos()
         && getUncertainty(now) < settings.maxSkew().toNanos() / 2) {
       // The limit keeps two survivors with different wall clocks within maxSkew of each other.
       slewBy(Math.clamp(difference, -maxSlew, maxSlew));
@@ -155,12 +135,6 @@ final class SteadyClock {
   void markInterrupted() {
     if (status != CLOCK_STATUS_UNSYNCHRONIZED) {
       status = CLOCK_STATUS_INTERRUPTED;
-      OffsetRange newWallOffset = measureWallOffset();
-      long gain = Math.max(newWallOffset.upper() - wallOffset.lower(), 0);
-      // A wall clock that returns to this clock was wrong, so its gains were no suspensions.
-      boolean corrected =
-          isStep(wallOffset.lower() - offset) && !isStep(newWallOffset.lower() - offset);
-      possibleLag = corrected ? 0 : Math.min(possibleLag + gain, MAX_POSSIBLE_LAG_NANOS);
     }
   }
 
@@ -168,27 +142,32 @@ final class SteadyClock {
    * Moves into the agreement, unless the clock is ahead of it and most wall clocks confirm it. The
    * other nodes were then suspended, and need this clock to catch up.
    */
-  void onAgreement(OffsetRange agreement, boolean confirmedByWallClocks) {
-    if (!confirmedByWallClocks
-        || offset < agreement.lower()
-        || status == CLOCK_STATUS_UNSYNCHRONIZED) {
-      offset = agreement.clamp(offset);
+  void onAgreement(Agreement agreement) {
+    OffsetRange range = agreement.getRange(getMonotonicTime());
+    OffsetRange wallRange = agreement.wallRange();
+    boolean othersLag =
+        hasSynchronized()
+            && offset > range.upper()
+            && wallRange != null
+            && wallRange.contains(offset);
+    if (!othersLag && !range.contains(offset)) {
+      offset = chooseOffsetIn(range);
     }
-    agreementUncertainty = Math.max(offset - agreement.lower(), agreement.upper() - offset);
-    agreementTime = getMonotonicTime();
-    possibleLag = 0;
+    setUncertainty(range);
     status = CLOCK_STATUS_SYNCHRONIZED;
   }
 
-  void stepTo(long newOffset) {
-    offset = newOffset;
-  }
-
-  /** Returns whether the peer's time confirms that the wall clock's gain was a suspension. */
-  boolean isLagConfirmedBy(PeerSample peer) {
-    OffsetRange ownRange = getVote().widen(getUncertainty(getMonotonicTime()));
-    return peer.steadyOffset().lower() > ownRange.upper()
-        && peer.steadyOffset().overlaps(ownRange.extendUpper(possibleLag));
+  /**
+   * Steps forward once a majority of wall clocks has been ahead for the whole quarantine, as after
+   * a suspension that the monotonic clocks missed. In the other direction the clock only slews.
+   */
+  void followWallMajority(Agreement agreement) {
+    OffsetRange wallRange = agreement.wallRange();
+    if (wallRange != null
+        && quarantine.recordVote(
+            wallRange.lower() - agreement.range().upper(), getMonotonicTime())) {
+      offset = wallRange.clamp(wallOffset.lower());
+    }
   }
 
   /**
@@ -198,7 +177,6 @@ final class SteadyClock {
    * a cold start.
    */
   void catchUpIfConfirmedBy(PeerSample peer) {
-    wasSuspended |= possibleLag > 0 && isLagConfirmedBy(peer);
     OffsetRange peerOffset = peer.steadyOffset();
     boolean trusted = peer.hasSynchronized() && !peer.wallStepped();
     if (trusted && peerOffset.lower() > offset && peerOffset.overlaps(wallOffset)) {
@@ -206,17 +184,31 @@ final class SteadyClock {
     }
   }
 
-  /** Takes the peer's time, unless the peer considers this clock's time possible. */
+  /** Starts from the peer's time, unless the peer considers the wall clock's time possible. */
   void adopt(PeerSample peer) {
     if (!peer.possibleOffsets().contains(offset)) {
       // Only the request can have waited for a connection, so the lower bound is the tight one.
-      long peerOffset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
-      // The peer's time may come from a fast wall clock. After a suspension this node's wall clock
-      // is a second opinion, and the earlier of the two is not ahead of true time.
-      long wall = wallOffset.lower();
-      boolean wallIsBound = wall > offset && peerOffset - wall < settings.maxSkew().toNanos();
-      offset = wallIsBound ? Math.min(peerOffset, wall) : peerOffset;
+      offset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
     }
+    setUncertainty(peer.possibleOffsets());
+    status = CLOCK_STATUS_INTERRUPTED;
+  }
+
+  private long chooseOffsetIn(OffsetRange range) {
+    if (range.contains(wallOffset.lower())) {
+      return wallOffset.lower();
+    }
+    long nearest = range.clamp(offset);
+    return isStep(nearest - offset) ? range.lower() + range.getWidth() / 2 : nearest;
+  }
+
+  private void setUncertainty(OffsetRange range) {
+    agreementUncertainty = Math.max(offset - range.lower(), range.upper() - offset);
+    agreementTime = getMonotonicTime();
+  }
+
+  private static OffsetRange toRange(long reading) {
+    return new OffsetRange(reading, reading).widen(READING_ERROR_NANOS);
   }
 
   private void slewBy(long change) {
@@ -240,6 +232,6 @@ final class SteadyClock {
   }
 
   private long readWallNanos() {
-    return Math.clamp(wallClockMillis.getAsLong(), 0, MAX_WALL_MILLIS) * NANOS_PER_MILLI;
+    return Math.clamp(clocks.wallMillis().getAsLong(), 0, MAX_WALL_MILLIS) * NANOS_PER_MILLI;
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 /** Nodes with faulty clocks on a seeded network, and the true time to judge them by. */
 final class ClockSimulation {
   private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final long MAX_TIGHT_WIDTH_MILLIS = 50;
   private static final long CHECK_COUNT = 200;
   private static final long START_NANOS = 1_800_000_000_000L * NANOS_PER_MILLI;
 
@@ -28,6 +29,11 @@ final class ClockSimulation {
   long maxLatencyNanos = 300_000;
   double lossProbability;
   long messageCount;
+
+  /** Whether time may lag once a restarted node could take it from a suspended one. */
+  boolean allowsLagAfterRestart;
+
+  private boolean mayLag;
 
   private final ManualEventLoop loop = new ManualEventLoop();
 
@@ -56,7 +62,18 @@ final class ClockSimulation {
     machines.forEach(node -> node.paused = true);
     advance(duration);
     machines.forEach(node -> node.stepMonotonicClock(duration.negated()));
+    machines.forEach(node -> node.suspendedSinceTightInterval = true);
     machines.forEach(Node::resume);
+    updateMayLag();
+  }
+
+  private void updateMayLag() {
+    List<Node> running = getRunningNodes();
+    mayLag |=
+        allowsLagAfterRestart
+            && running.stream()
+                .anyMatch(node -> node.hadInterval && node.suspendedSinceTightInterval)
+            && running.stream().anyMatch(node -> !node.hadInterval);
   }
 
   void assertLagCoveredFor(Duration duration) {
@@ -109,6 +126,8 @@ final class ClockSimulation {
     private long monotonicOrigin;
     private long wallErrorNanos;
     private boolean paused;
+    private boolean hadInterval;
+    private boolean suspendedSinceTightInterval;
 
     Node(int id) {
       this.id = id;
@@ -117,16 +136,21 @@ final class ClockSimulation {
     void start() {
       bootTrueNanos = getTrueNanos();
       monotonicOrigin = random.nextLong();
-      List<Integer> peerIds = IntStream.range(0, nodes.size()).boxed().toList();
+      List<Integer> peerIds =
+          IntStream.range(0, nodes.size()).filter(other -> other != id).boxed().toList();
+      var members = new ClockMembers(peerIds, peerIds);
       clock =
           new MajorityClock(
               id,
               this,
               this,
-              () -> (getTrueNanos() + wallErrorNanos) / NANOS_PER_MILLI,
-              () -> peerIds,
+              new MachineClocks(
+                  () -> (getTrueNanos() + wallErrorNanos) / NANOS_PER_MILLI, this::getNanoTime),
+              () -> members,
               ClockSettings.DEFAULT);
       clock.start();
+      hadInterval = false;
+      updateMayLag();
     }
 
     void kill() {
@@ -180,17 +204,27 @@ final class ClockSimulation {
 
     void assertSafe() {
       Interval interval = clock.getInterval();
-      if (interval != null
-          && (interval.earliest() * NANOS_PER_MILLI > getTrueNanos()
-              || interval.latest() * NANOS_PER_MILLI < getTrueNanos())) {
+      if (interval == null) {
+        return;
+      }
+      hadInterval = true;
+      suspendedSinceTightInterval &=
+          interval.latest() - interval.earliest() > MAX_TIGHT_WIDTH_MILLIS;
+      long upperBound = interval.latest() + (mayLag ? interval.possibleLagMillis() : 0);
+      if (interval.earliest() * NANOS_PER_MILLI > getTrueNanos()
+          || upperBound * NANOS_PER_MILLI < getTrueNanos()) {
         fail("node %d has %s at true time %d ns", id, interval, getTrueNanos());
       }
     }
 
+    void assertAvailable() {
+      assertThat(clock.getInterval()).as("interval of node %d", id).isNotNull();
+    }
+
     void assertAccurate(long maxWidthMillis) {
       assertSafe();
+      assertAvailable();
       Interval interval = clock.getInterval();
-      assertThat(interval).as("interval of node %d", id).isNotNull();
       assertThat(interval.latest() - interval.earliest()).isLessThanOrEqualTo(maxWidthMillis);
     }
 

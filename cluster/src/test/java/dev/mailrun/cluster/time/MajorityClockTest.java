@@ -145,13 +145,15 @@ class MajorityClockTest {
   }
 
   @Test
-  void suspendedSurvivorTakesTheTimeOfRestartedNode() {
+  void suspensionOfOnlySurvivorIsQuarantinedLikeStepOfMajority() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.getNode(1).kill();
     cluster.getNode(2).kill();
+
     cluster.getNode(0).suspend(ofMinutes(10));
     cluster.getNode(1).start();
-    cluster.assertSafeFor(CONFIRMATION_TIME);
+
+    cluster.assertLagCoveredFor(ofMinutes(15).plusSeconds(5));
     cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
   }
 
@@ -261,7 +263,8 @@ class MajorityClockTest {
     var cluster = new ClockSimulation(40, 1).startAll();
     cluster.nodes.stream().filter(n -> cluster.nodes.indexOf(n) % 20 != 0).forEach(Node::kill);
     cluster.assertSafeFor(ofMillis(4_500));
-    cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
+    // Without a majority, the interval widens by 1 ms a second.
+    cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS + 15);
   }
 
   @Test
@@ -269,7 +272,7 @@ class MajorityClockTest {
     var cluster = new ClockSimulation(300, 1).startAll();
     cluster.messageCount = 0;
     cluster.advance(ofSeconds(5));
-    assertThat(cluster.messageCount / 300 / 5).isBetween(15L, 17L);
+    assertThat(cluster.messageCount / 300 / 5).isBetween(17L, 19L);
     cluster.nodes.forEach(node -> node.assertAccurate(TIGHT_MILLIS));
   }
 
@@ -284,6 +287,7 @@ class MajorityClockTest {
   @MethodSource("provideSeeds")
   void randomFaultsWithOneWrongClockNeverGiveWrongTime(long seed) {
     var cluster = new ClockSimulation(seed % 2 == 0 ? 3 : 5, seed);
+    cluster.allowsLagAfterRestart = true;
     cluster.lossProbability = 0.05;
     cluster.maxLatencyNanos = cluster.random.nextLong(100_000, 20_000_000);
     cluster.nodes.forEach(node -> node.driftPartsPerMillion = cluster.random.nextInt(-400, 400));

@@ -31,6 +31,18 @@ class SuspensionTest {
     cluster.assertLagCoveredFor(ofMinutes(16));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 9})
+  void suspensionThatMonotonicClocksCountCausesNoLag(int nodeCount) {
+    var cluster = new ClockSimulation(nodeCount, 1).startAll();
+
+    cluster.suspend(cluster.nodes, ofHours(8));
+    cluster.nodes.forEach(node -> node.stepMonotonicClock(ofHours(8)));
+
+    cluster.assertSafeFor(ofMillis(150));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
+  }
+
   @Test
   void possibleLagEndsWhenWrongStepIsCorrected() {
     var cluster = new ClockSimulation(3, 1).startAll();

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Allows one wrong wall clock at a time, and any number of suspensions. It also bounds the lag of
- * cluster time, which is zero unless nodes cannot tell a suspension from a step of their wall
- * clocks. That needs a clock fault on another node at the same time, or else a wrong wall clock on
- * the suspended node and a peer that has restarted since.
+ * Allows wrong wall clocks on a minority of the nodes, and any number of suspensions. It also
+ * bounds the lag of cluster time, which is zero unless nodes cannot tell a suspension from a step
+ * of their wall clocks. That needs a clock fault on another node at the same time, or a peer that
+ * restarts before the suspended node has the right time again.
  */
 final class ClockBudget {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
   private record Suspension(SimulatedNode node, SimulatedProcess process, int peerStartCount) {}
 
   private final Scheduler scheduler;
@@ -36,8 +38,12 @@ final class ClockBudget {
 
   /** Returns whether the wall clock of {@code node} may become wrong, and if so records that. */
   boolean tryBreakWallClock(SimulatedNode node) {
-    if (!cluster.getNodes().stream()
-        .allMatch(other -> other.equals(node) || isWallCorrect(other))) {
+    long wrongCount =
+        cluster.getNodes().stream()
+            .filter(other -> other.equals(node) || !isWallCorrect(other))
+            .count();
+    // One node may be removed.
+    if (wrongCount > 1 && 2 * wrongCount >= cluster.getShape().nodeCount() - 1) {
       return false;
     }
     detectOverlap(node);
@@ -51,6 +57,7 @@ final class ClockBudget {
     detectOverlap(node);
     Suspension suspension = new Suspension(node, process, countPeerStarts(node));
     unconfirmedSuspensions.put(node, suspension);
+    scheduler.schedule(POLL_INTERVAL, () -> detectPeerWithoutTime(node));
     if (!isWallCorrect(node)) {
       suspensionsWithWrongWall.add(suspension);
     }
@@ -80,6 +87,21 @@ final class ClockBudget {
     for (SimulatedNode other : cluster.getNodes()) {
       faultsOverlapped |= !other.equals(node) && !(isWallCorrect(other) && hasConfirmedTime(other));
     }
+  }
+
+  /** A restarted peer takes the time of the suspended node, as it does after a majority's step. */
+  private void detectPeerWithoutTime(SimulatedNode node) {
+    if (hasConfirmedTime(node)) {
+      return;
+    }
+    for (SimulatedNode other : cluster.getNodes()) {
+      faultsOverlapped |=
+          !other.equals(node)
+              && other.getStartCount() > 1
+              && other.getProcess() != null
+              && !other.isReady();
+    }
+    scheduler.schedule(POLL_INTERVAL, () -> detectPeerWithoutTime(node));
   }
 
   private int countPeerStarts(SimulatedNode node) {

@@ -1,0 +1,120 @@
+package dev.mailrun.cluster.time;
+
+import dev.mailrun.cluster.wire.ClockAgreement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds on true time that a majority of all members' clocks established. Every majority contains a
+ * correct clock, so the bounds hold whichever minority is wrong. They stay valid when they are held
+ * or passed to another node, because they widen by the drift and the round trip.
+ *
+ * @param time the monotonic time at which the ranges were valid
+ * @param range the range of the steady clocks
+ * @param possibleLag how far true time is beyond {@code range} if the steady clocks were suspended
+ * @param wallRange the range of the wall clocks, or null if no majority of them is known to agree
+ */
+record Agreement(long time, OffsetRange range, long possibleLag, @Nullable OffsetRange wallRange) {
+
+  /**
+   * Returns the agreement among {@code quorum} of the samples, or null if there is none.
+   *
+   * @param mayUseWallClocks whether the wall clocks decide if no sample is synchronized
+   */
+  static @Nullable Agreement countVotes(
+      List<PeerSample> samples, int quorum, long maxSkew, boolean mayUseWallClocks, long now) {
+    List<OffsetRange> votes =
+        samples.stream()
+            .filter(PeerSample::hasSynchronized)
+            .map(sample -> sample.getVote(now))
+            .toList();
+    OffsetRange wallRange = OffsetRange.findAgreement(listWalls(samples, now), quorum, maxSkew);
+    OffsetRange range =
+        votes.isEmpty() && mayUseWallClocks
+            ? wallRange
+            : OffsetRange.findAgreement(votes, quorum, maxSkew);
+    return range == null
+        ? null
+        : new Agreement(now, range, 0, wallRange).coverWallClocks(samples, quorum);
+  }
+
+  /** Returns the bounds that one synchronized clock has held since its last agreement. */
+  static Agreement fromClock(PeerSample clock, List<PeerSample> samples, long now) {
+    long drift = OffsetRange.getMaxDrift(now - clock.receiveTime());
+    return new Agreement(now, clock.possibleOffsets().widen(drift), 0, null)
+        .coverWallClocks(samples, samples.size());
+  }
+
+  /** Returns the agreement that {@code message} stated between two monotonic times. */
+  static Agreement fromMessage(ClockAgreement message, long notBefore, long notAfter) {
+    return new Agreement(
+        notBefore,
+        new OffsetRange(
+            message.getEarliestNanos() - notAfter, message.getLatestNanos() - notBefore),
+        message.getPossibleLagNanos(),
+        message.getWallLatestNanos() == 0
+            ? null
+            : new OffsetRange(
+                message.getWallEarliestNanos() - notAfter,
+                message.getWallLatestNanos() - notBefore));
+  }
+
+  /** Returns the bounds of an instant between two monotonic times. */
+  ClockAgreement toMessage(long notBefore, long notAfter) {
+    long drift = OffsetRange.getMaxDrift(Math.max(notAfter - time, time - notBefore));
+    ClockAgreement.Builder message =
+        ClockAgreement.newBuilder()
+            .setEarliestNanos(notBefore + range.lower() - drift)
+            .setLatestNanos(notAfter + range.upper() + drift)
+            .setPossibleLagNanos(possibleLag);
+    if (wallRange != null) {
+      message
+          .setWallEarliestNanos(notBefore + wallRange.lower() - drift)
+          .setWallLatestNanos(notAfter + wallRange.upper() + drift);
+    }
+    return message.build();
+  }
+
+  OffsetRange getRange(long now) {
+    return range.widen(OffsetRange.getMaxDrift(now - time));
+  }
+
+  /** Returns whether this agreement is narrower than {@code other}, or shows that it lags. */
+  boolean isBetterThan(Agreement other, long now) {
+    OffsetRange ownRange = getRange(now);
+    OffsetRange otherRange = other.getRange(now);
+    return ownRange.overlaps(otherRange)
+        ? ownRange.getWidth() < otherRange.getWidth()
+        : ownRange.lower() > otherRange.upper();
+  }
+
+  /**
+   * Sets the possible lag to the time that {@code quorum} wall clocks have not passed. A suspension
+   * can make a steady clock lag, but leaves its wall clock right.
+   */
+  private Agreement coverWallClocks(List<PeerSample> samples, int quorum) {
+    long upperBound = OffsetRange.combine(listWalls(samples, time), quorum).upper();
+    return new Agreement(time, range, upperBound - range.upper(), wallRange)
+        .limitPossibleLag(samples, time);
+  }
+
+  /**
+   * A node whose two clocks both match the agreement was not suspended, so its wall clock is a
+   * bound by itself. That keeps the lag at 0 when one of two survivors has a wrong wall clock.
+   */
+  Agreement limitPossibleLag(List<PeerSample> samples, long now) {
+    OffsetRange current = getRange(now);
+    long lag = possibleLag;
+    for (PeerSample sample : samples) {
+      OffsetRange wall = sample.getWallOffset(now);
+      if (sample.hasSynchronized() && !sample.wallStepped() && wall.overlaps(current)) {
+        lag = Math.min(lag, wall.upper() - current.upper());
+      }
+    }
+    return new Agreement(time, range, Math.max(lag, 0), wallRange);
+  }
+
+  private static List<OffsetRange> listWalls(List<PeerSample> samples, long now) {
+    return samples.stream().map(sample -> sample.getWallOffset(now)).toList();
+  }
+}

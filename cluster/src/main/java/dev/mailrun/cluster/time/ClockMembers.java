@@ -1,0 +1,19 @@
+package dev.mailrun.cluster.time;
+
+import java.util.List;
+
+/**
+ * The nodes whose clocks a node uses. Neither list contains the node itself.
+ *
+ * @param otherNodeIds all other members of the cluster
+ * @param peerIds those that may be sampled, including all that share a partition with the node
+ */
+public record ClockMembers(List<Integer> otherNodeIds, List<Integer> peerIds) {
+  int getCount() {
+    return otherNodeIds.size() + 1;
+  }
+
+  int getQuorum() {
+    return getCount() / 2 + 1;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.mailrun.cluster.time;
+
+import dev.mailrun.cluster.wire.ClockMessage;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Collects the clocks of all members of a cluster that is too large for each node to sample them,
+ * and sends each member the agreement.
+ *
+ * <p>Any node's poll is valid, so the choice of the poller affects only the cost. A node that
+ * reached a majority keeps polling until one with a lower ID polls it. When no result arrives,
+ * about {@link #POLLERS_PER_TICK} nodes try in each tick. A result refers to the member's own
+ * monotonic clock, so a later fault of the poller's clocks does not affect it.
+ */
+final class ClockPoller {
+  private static final int POLLERS_PER_TICK = 5;
+
+  /** A poll of N members is repeated every N divided by this many ticks. */
+  private static final int MEMBERS_PER_TICK = 100;
+
+  private static final int MAX_POLL_TICKS = 3;
+
+  private record Reply(ClockMessage message, PeerSample sample) {}
+
+  private final int selfNodeId;
+  private final PeerMessenger messenger;
+  private final Map<Integer, Reply> repliesByNodeId = new TreeMap<>();
+  private boolean open;
+  private boolean regularPoller;
+  private long tickCount;
+  private long pollTick;
+  private long resultTick = Integer.MIN_VALUE;
+
+  ClockPoller(int selfNodeId, PeerMessenger messenger) {
+    this.selfNodeId = selfNodeId;
+    this.messenger = messenger;
+  }
+
+  /** Counts a tick, and sends {@code request} to all members if a poll is due. */
+  void pollIfDue(ClockMembers members, ClockMessage.Builder request) {
+    tickCount++;
+    int periodTicks = Math.ceilDiv(members.getCount(), MEMBERS_PER_TICK);
+    boolean due =
+        regularPoller
+            ? tickCount - pollTick >= periodTicks
+            : tickCount - resultTick > periodTicks + MAX_POLL_TICKS && isOwnTick(members);
+    if (due && !open) {
+      open = true;
+      regularPoller = true;
+      pollTick = tickCount;
+      ClockMessage message = request.setPoll(true).build();
+      members.otherNodeIds().forEach(id -> messenger.sendNow(id, PeerChannel.CLOCK, message));
+    }
+  }
+
+  private boolean isOwnTick(ClockMembers members) {
+    long rank = members.otherNodeIds().stream().filter(id -> id < selfNodeId).count();
+    return (rank + tickCount) % Math.ceilDiv(members.getCount(), POLLERS_PER_TICK) == 0;
+  }
+
+  void onPolledBy(int nodeId) {
+    regularPoller &= selfNodeId < nodeId;
+  }
+
+  void onResult() {
+    resultTick = tickCount;
+  }
+
+  /** Adds a reply to the open poll, if any, and returns whether all members have answered it. */
+  boolean addReply(int nodeId, ClockMessage message, PeerSample sample, ClockMembers members) {
+    if (open && members.otherNodeIds().contains(nodeId)) {
+      repliesByNodeId.put(nodeId, new Reply(message, sample));
+    }
+    return open && repliesByNodeId.size() + 1 >= members.getCount();
+  }
+
+  /** Returns whether a poll is open and has a majority or has timed out. */
+  boolean canEnd(ClockMembers members) {
+    return open && (hasMajority(members) || tickCount + 1 - pollTick >= MAX_POLL_TICKS);
+  }
+
+  List<PeerSample> listSamples() {
+    return repliesByNodeId.values().stream().map(Reply::sample).toList();
+  }
+
+  void sendResults(Agreement agreement) {
+    onResult();
+    repliesByNodeId.forEach(
+        (nodeId, reply) -> {
+          if (reply.message.getVersion() > 0) {
+            messenger.send(nodeId, PeerChannel.CLOCK, createResult(reply, agreement));
+          }
+        });
+  }
+
+  private static ClockMessage createResult(Reply reply, Agreement agreement) {
+    return ClockMessage.newBuilder()
+        .setVersion(SteadyClock.MESSAGE_VERSION)
+        .setReply(true)
+        .setPoll(true)
+        .setSession(reply.message.getSenderSession())
+        .setRequestTimeNanos(reply.message.getSenderTimeNanos())
+        .setAgreement(
+            agreement.toMessage(reply.message.getRequestTimeNanos(), reply.sample.receiveTime()))
+        .build();
+  }
+
+  void endPoll(ClockMembers members) {
+    regularPoller &= hasMajority(members);
+    closePoll();
+  }
+
+  /** A node whose clocks are interrupted during a poll leaves the next one to others. */
+  void discardPoll() {
+    regularPoller &= !open;
+    closePoll();
+  }
+
+  private void closePoll() {
+    open = false;
+    repliesByNodeId.clear();
+  }
+
+  private boolean hasMajority(ClockMembers members) {
+    return repliesByNodeId.size() + 1 >= members.getQuorum();
+  }
+}
