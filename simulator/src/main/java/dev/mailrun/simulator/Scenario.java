@@ -29,6 +29,8 @@ enum Scenario {
   STEPS(StepScenario::run),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
+  TIMEOUT_HOLD(TimeoutHoldScenario::run),
+  RESTORE(RestoreScenario::run),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),

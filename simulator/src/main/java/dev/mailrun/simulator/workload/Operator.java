@@ -1,0 +1,123 @@
+package dev.mailrun.simulator.workload;
+
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.SetTimeoutHold;
+import dev.mailrun.simulator.cluster.SimulatedCluster;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import dev.mailrun.simulator.history.Violation;
+/**
+ * The requests of an operator to one cluster, each repeated until it has a final answer. Methods
+ * without a callback run the simulation until then.
+ */
+public final class Operator {
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+  private final SplittableRandom random;
+
+  public Operator(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  public void submitCommand(Command command, Consumer<CommandResult> onResult) {
+    Consumer<CommandResult> callback = result -> {
+      if (Results.isRetryable(result)) {
+        scheduler.schedule(RETRY_DELAY, () -> submitCommand(command, onResult));
+      } else {
+        onResult.accept(result);
+      }
+    };
+    cluster.getClients().getFirst().execute(client -> client.submit(command, REQUEST_TIMEOUT.toNanos(), callback));
+  }
+
+  /** Submits {@code commands} at the same time, and checks that none is refused. */
+  public List<CommandResult> executeCommands(Stream<Command> commands) {
+    List<Command> submitted = commands.toList(); List<CommandResult> results = new ArrayList<>();
+    for (Command command : submitted) {
+      
+      submitCommand(command, result -> {
+        results.add(result);
+        if (result.getCodeValue() > ResultCode.RESULT_CODE_DUPLICATE_VALUE) {
+          throw new Violation("operator", command.getKindCase() + " of " + command.getRunId() + " was answered " + result);
+        }
+      });
+    }
+    cluster.waitUntil("the operator's commands are answered", () -> results.size() == submitted.size(), TIMEOUT);
+return results;
+  }
+
+  public RunDescription describeRun(String runId) {
+    return executeQuery(Query.newBuilder().setRunId(runId).setDescribe(DescribeRun.getDefaultInstance()).build()).getRun();
+  }
+
+  /** Returns the IDs in ascending order. */
+  public List<String> listOverdueRunIds() {
+    List<String> runIds = new ArrayList<>();
+    QueryResult page = QueryResult.getDefaultInstance();
+    do {
+      var filter = ListRuns.newBuilder().setOverdue(true).setLimit(3).setCursor(page.getNextCursor());
+      page = executeQuery(Query.newBuilder().setListRuns(filter).build());
+      page.getRunsList().forEach(run -> runIds.add(run.getRunId()));
+    } while (page.hasNextCursor());
+    return runIds.stream().sorted().toList();
+  }
+
+  public void setRunHolds(Collection<String> runIds, boolean held) {
+    var hold = SetTimeoutHold.newBuilder().setHeld(held).setRequestToken(random.nextLong() | 1);
+    executeCommands(runIds.stream().map(runId -> Command.newBuilder().setRunId(runId).setSetTimeoutHold(hold).build()));
+  }
+
+  /** Repeats the request only once its node has answered or stopped, so that none is left over. */
+  public void setClusterHold(boolean held) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().getChangesBuilder().setTimeoutsHeld(held);
+    cluster.waitUntil("timeoutsHeld is " + held, () -> attemptAdminRequest(request.build()), TIMEOUT);
+    scheduler.trace("timeoutsHeld is", held);
+  }
+
+  private boolean attemptAdminRequest(AdminRequest request) {
+    SimulatedNode node = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+    if (!node.isInMap()) {
+      return false;
+    }
+    int startCount = node.getStartCount();
+    List<AdminResponse> responses = new ArrayList<>();
+    cluster.executeAdminRequest(node, request, responses::add);
+    cluster.waitUntil(node + " answers or stops", () -> !responses.isEmpty() || node.getProcess() == null || node.getStartCount() != startCount, TIMEOUT);
+    return responses.stream().anyMatch(AdminResponse::hasStatus);
+  }
+
+  private QueryResult executeQuery(Query query) {
+    List<QueryResult> results = new ArrayList<>();
+    cluster.waitUntil("a query succeeds: " + query, () -> {
+      results.clear();
+      cluster.getClients().getFirst().execute(client -> client.query(query, REQUEST_TIMEOUT.toNanos(), results::add));
+      return scheduler.runUntil(() -> !results.isEmpty(), TIMEOUT) && results.getFirst().getCode() == ResultCode.RESULT_CODE_OK;
+    }, TIMEOUT);
+    return results.getFirst();
+  }
+}
