@@ -252,8 +252,55 @@ final class ConsoleTest {
   }
 
   @Test
-  void nodeWithoutCredentialsNeedsNoSignInAndItsFailureIsShown() throws Exception {
-    try (TestCluster open = TestCluster.start(directory.resolve("open"), 1, 0)) {
+  void sendingAgainAfterALostReplyAndAClosedDialogAddsNothing() throws Exception {
+    http.startRun("lost-reply", "idle", "{}");
+    signIn("#/run?id=lost-reply");
+    browser.clickLabel("main", "Send event");
+    browser.executeScript(
+        """
+        const original = window.fetch;
+        window.fetch = async (request) => {
+          window.fetch = original;
+          await original(request);
+          document.querySelector('dialog').close();
+          throw new TypeError('The reply is lost');
+        };""");
+    browser.typeText("dialog [name=eventName]", "payment", Keys.ENTER);
+    browser.waitForText("dialog .alert", "may or may not have taken effect");
+    browser.clickLabel("dialog", "Close");
+
+    browser.clickLabel("main", "Refresh");
+    browser.clickLabel("main", "Send event");
+    browser.clickLabel("dialog", "Send");
+    browser.waitForText("#notice", "duplicate as event #1");
+    browser.waitForText(".mailbox", "payment");
+    browser.clickLabel("main", "Send event");
+    browser.typeText("dialog [name=eventName]", "payment", Keys.ENTER);
+    browser.waitForText("#notice", "accepted as event #2");
+  }
+
+  @Test
+  void aHeldRunIsListedAsOverdueAndReleased() throws Exception {
+    http.startWaits("held", "{'name': 'a'}", "{'name': 'payment', 'timeoutMs': 1}");
+    signIn("#/run?id=held");
+    browser.clickLabel("main", "Hold timeouts");
+    browser.clickLabel("dialog", "Hold timeouts");
+    browser.waitForText("dd", "held for this run");
+    http.send("held", "a", "r1", "{}");
+    TestCluster.waitUntil(
+        "the run is overdue", () -> !http.readAllPages("/v1/runs?overdue=true", "runs").isEmpty());
+
+    browser.executeScript("location.hash = '#/runs?status=overdue'");
+    browser.clickLabel("tbody", "held");
+    browser.clickLabel("main", "Release timeouts");
+    browser.clickLabel("dialog", "Release timeouts");
+    assertThat(http.waitForClose("held").at("/result/outcomes/1/type").asText())
+        .isEqualTo("timeout");
+  }
+
+  @Test
+  void clusterWithoutCredentialsNeedsNoSignInAndEachFailureIsShown() throws Exception {
+    try (TestCluster open = TestCluster.start(directory.resolve("open"), 3, 0)) {
       open.getHttp(0).startRun("run", "idle", "{}");
       browser.openUrl(open.getLayout().getHttpUrl(0) + "/#/run?id=run");
       browser.clickLabel("main", "Send event");
@@ -261,6 +308,18 @@ final class ConsoleTest {
       browser.waitForText(".mailbox", "unread");
       browser.clickLabel("nav", "Cluster");
       browser.waitForText("tbody", "node1");
+      open.getNode(1).kill();
+      browser.waitForText(".alert", "node2 is down; all partitions serve with 2 of 3 copies");
+      browser.waitForText(".tile", "Serving partitions 12 / 12");
+
+      open.getNode(2).kill();
+      browser.waitForText("h1", "unavailable");
+      browser.waitForText(".tile", "Live nodes 1 / 3");
+
+      TestCluster.pause(open.getNode(0));
+      browser.waitForText("h1", "unknown");
+      browser.waitForText(".alert", "s old");
+      browser.waitForText(".alert a", "node2");
       open.getNode(0).kill();
       browser.waitForText(".alert", "The node did not answer");
     }

@@ -14,7 +14,9 @@ import dev.mailrun.simulator.cluster.SimulatedBackup;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.FaultSchedule;
+import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Clients;
@@ -27,8 +29,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.mailrun.simulator.history.Violation;
-import dev.mailrun.simulator.fault.FaultKind;
+
 /**
  * Backs up a cluster while orders are paid, children and follow-ups start, and dead letters are
  * re-sent. After every deadline has passed, the backup is restored into a cluster of another shape,
@@ -43,7 +44,16 @@ final class RestoreScenario {
   private static final int TIMEOUT_MILLIS = 4_000;
   private static final Duration LOAD_PERIOD = Duration.ofMillis(400);
   private static final Duration RESTORE_PERIOD = Duration.ofSeconds(2);
-  private static final List<FaultKind> FAULT_KINDS = List.of(FaultKind.KILL_NODE, FaultKind.POWER_LOSS, FaultKind.CLUSTER_POWER_LOSS, FaultKind.ISOLATE_NODE, FaultKind.PAUSE_NODE, FaultKind.SLOW_NETWORK, FaultKind.SLOW_DISK, FaultKind.ADD_NODE);
+  private static final List<FaultKind> FAULT_KINDS =
+      List.of(
+          FaultKind.KILL_NODE,
+          FaultKind.POWER_LOSS,
+          FaultKind.CLUSTER_POWER_LOSS,
+          FaultKind.ISOLATE_NODE,
+          FaultKind.PAUSE_NODE,
+          FaultKind.SLOW_NETWORK,
+          FaultKind.SLOW_DISK,
+          FaultKind.ADD_NODE);
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
@@ -66,49 +76,81 @@ final class RestoreScenario {
     createRuns(operator);
 
     var delay = new Latency(0, LOAD_PERIOD.toNanos());
-    createLoad(ORDER_IDS).forEach(command -> scheduler.schedule(delay.draw(random), () -> operator.submitCommand(command, _ -> {})));
+    createLoad(ORDER_IDS)
+        .forEach(
+            command ->
+                scheduler.schedule(
+                    delay.draw(random), () -> operator.submitCommand(command, _ -> {})));
     simulation.faults.planFaults(LOAD_PERIOD, FAULT_KINDS, LOAD_PERIOD);
     scheduler.runFor(delay.draw(random));
     List<RunRow> rows = new ArrayList<>();
-    source.waitUntil("a backup is complete", () -> rows.addAll(new SimulatedBackup(scheduler, random).readRows(source)), Operator.TIMEOUT);
+    source.waitUntil(
+        "a backup is complete",
+        () -> rows.addAll(new SimulatedBackup(scheduler, random).readRows(source)),
+        Operator.TIMEOUT);
 
     scheduler.runFor(Duration.ofMillis(TIMEOUT_MILLIS));
     simulation.heal();
-    source.waitUntil("every order is paid or cancelled", () -> orders.getPaidRunIds().size() + orders.getCancelledRunIds().size() == ORDER_IDS.size(), Operator.TIMEOUT);
+    source.waitUntil(
+        "every order is paid or cancelled",
+        () ->
+            orders.getPaidRunIds().size() + orders.getCancelledRunIds().size() == ORDER_IDS.size(),
+        Operator.TIMEOUT);
     operator.executeCommands(Stream.of(createTermination(LEDGER_ID)));
     return rows;
   }
 
   /** Every run but the ledger gets an unread event with the same reference ID. */
   private static void createRuns(Operator operator) {
-    operator.executeCommands(Stream.concat(DEAD_LETTER_RUN_IDS.stream(), Stream.of(LEDGER_ID)).map(runId -> Command.newBuilder().setRunId(runId).setStart(StartRun.newBuilder().setWorkflow("without-worker")).build()));
-    operator.executeCommands(ORDER_IDS.stream().map(runId -> OrderWorkflows.createStart(runId, TIMEOUT_MILLIS)));
-    operator.executeCommands(Stream.concat(DEAD_LETTER_RUN_IDS.stream(), ORDER_IDS.stream()).map(runId -> OrderWorkflows.createSend(runId, UNREAD_EVENT)));
+    operator.executeCommands(
+        Stream.concat(DEAD_LETTER_RUN_IDS.stream(), Stream.of(LEDGER_ID))
+            .map(
+                runId ->
+                    Command.newBuilder()
+                        .setRunId(runId)
+                        .setStart(StartRun.newBuilder().setWorkflow("without-worker"))
+                        .build()));
+    operator.executeCommands(
+        ORDER_IDS.stream().map(runId -> OrderWorkflows.createStart(runId, TIMEOUT_MILLIS)));
+    operator.executeCommands(
+        Stream.concat(DEAD_LETTER_RUN_IDS.stream(), ORDER_IDS.stream())
+            .map(runId -> OrderWorkflows.createSend(runId, UNREAD_EVENT)));
     operator.executeCommands(DEAD_LETTER_RUN_IDS.stream().map(RestoreScenario::createTermination));
   }
 
   private static Command createTermination(String runId) {
-    return Command.newBuilder().setRunId(runId).setTerminate(TerminateRun.getDefaultInstance()).build();
+    return Command.newBuilder()
+        .setRunId(runId)
+        .setTerminate(TerminateRun.getDefaultInstance())
+        .build();
   }
 
   private static Stream<Command> createLoad(List<String> orderIds) {
-    var resend = ResendDeadLetter.newBuilder().setSequence(1).setTargetRunId(LEDGER_ID).setRequestToken(1);
+    var resend =
+        ResendDeadLetter.newBuilder().setSequence(1).setTargetRunId(LEDGER_ID).setRequestToken(1);
     return Stream.concat(
         orderIds.stream().map(runId -> OrderWorkflows.createSend(runId, OrderWorkflows.PAYMENT)),
-        DEAD_LETTER_RUN_IDS.stream().map(runId -> Command.newBuilder().setRunId(runId).setResendDeadLetter(resend).build()));
+        DEAD_LETTER_RUN_IDS.stream()
+            .map(
+                runId -> Command.newBuilder().setRunId(runId).setResendDeadLetter(resend).build()));
   }
 
   private void restoreAndRepeat(List<RunRow> rows) {
     List<String> paidIds = List.copyOf(orders.getPaidRunIds());
-    var target = new SimulatedCluster(scheduler, ClusterShape.draw(random), orders.createDefinitions(), random.split());
-    var faults = new FaultSchedule(scheduler, target, new Clients(scheduler, target, random.split()), random.split());
+    var target =
+        new SimulatedCluster(
+            scheduler, ClusterShape.draw(random), orders.createDefinitions(), random.split());
+    var faults =
+        new FaultSchedule(
+            scheduler, target, new Clients(scheduler, target, random.split()), random.split());
     var operator = new Operator(scheduler, target, random);
     target.initialize();
     target.startWorkers();
 
     faults.planFaults(RESTORE_PERIOD, FAULT_KINDS, RESTORE_PERIOD);
     changePartitions(operator, RestoreAction.RESTORE_ACTION_BEGIN);
-    operator.executeCommands(rows.stream().map(row -> createStep(RestoreAction.RESTORE_ACTION_LOAD_ROW, row)));
+    operator.executeCommands(
+        rows.stream().map(row -> createStep(RestoreAction.RESTORE_ACTION_LOAD_ROW, row)));
     changePartitions(operator, RestoreAction.RESTORE_ACTION_FINISH);
     scheduler.runFor(RESTORE_PERIOD);
     faults.heal(false);
@@ -121,10 +163,16 @@ final class RestoreScenario {
     }
     long ledgerEventCount = operator.describeRun(LEDGER_ID).getEventCount();
     if (ledgerEventCount != DEAD_LETTER_RUN_IDS.size()) {
-      throw new Violation("restore", DEAD_LETTER_RUN_IDS.size() + " dead letters were re-sent, and " + ledgerEventCount + " arrived");
+      throw new Violation(
+          "restore",
+          DEAD_LETTER_RUN_IDS.size()
+              + " dead letters were re-sent, and "
+              + ledgerEventCount
+              + " arrived");
     }
     if (!Collections.disjoint(paidIds, orders.getCancelledRunIds())) {
-      throw new Violation("restore", "paid orders are among the cancelled " + orders.getCancelledRunIds());
+      throw new Violation(
+          "restore", "paid orders are among the cancelled " + orders.getCancelledRunIds());
     }
     target.getNodes().forEach(SimulatedNode::kill);
     target.getWorkers().forEach(SimulatedWorker::kill);
@@ -132,19 +180,26 @@ final class RestoreScenario {
 
   private static boolean isRefunded(Operator operator, String runId) {
     String followUpRunId = operator.describeRun(runId).getFollowUpRunId();
-    RunDescription followUp = followUpRunId.isEmpty() ? RunDescription.getDefaultInstance() : operator.describeRun(followUpRunId);
+    RunDescription followUp =
+        followUpRunId.isEmpty()
+            ? RunDescription.getDefaultInstance()
+            : operator.describeRun(followUpRunId);
     return followUp.getClosedAt() != 0 && followUp.getEventCount() == 1;
   }
 
   private static void changePartitions(Operator operator, RestoreAction action) {
     for (int slot = 0; slot < Slots.COUNT; ) {
       RunRow address = RunRow.newBuilder().setRunId(Slots.findRunId(slot)).build();
-      slot = operator.executeCommands(Stream.of(createStep(action, address))).getFirst().getEndSlot();
+      slot =
+          operator.executeCommands(Stream.of(createStep(action, address))).getFirst().getEndSlot();
     }
   }
 
   private static Command createStep(RestoreAction action, RunRow row) {
-    return Command.newBuilder().setRunId(row.getRunId()).setRestore(RestoreStep.newBuilder().setBackupId("backup").setAction(action).setRow(row)).build();
+    return Command.newBuilder()
+        .setRunId(row.getRunId())
+        .setRestore(RestoreStep.newBuilder().setBackupId("backup").setAction(action).setRow(row))
+        .build();
   }
 
   private static List<String> createRunIds(String prefix) {

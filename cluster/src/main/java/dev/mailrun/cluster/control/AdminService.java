@@ -6,15 +6,24 @@ import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
 
 import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Executes operators' commands on a member, and serves the calls that other members make. */
 final class AdminService implements ClusterAdmin {
+  private static final int MAX_PROBED_NODES = 64;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
   private final ControlContext context;
   private final ControlChannel channel;
   private final ReportRoute route;
@@ -79,10 +88,35 @@ final class AdminService implements ClusterAdmin {
           if (reply.hasAdmin()) {
             onResponse.accept(reply.getAdmin());
           } else if (request.hasStatus()) {
-            onResponse.accept(StatusBuilder.describeMap(context.getTopology()));
+            describeWithoutController(onResponse);
           } else {
             onResponse.accept(createError(UNAVAILABLE, "No controller answered"));
           }
+        });
+  }
+
+  /** Only a controller marks nodes as dead in the map, so this node probes them itself. */
+  private void describeWithoutController(Consumer<AdminResponse> onResponse) {
+    ClusterMap.Builder map = context.getTopology().getMap().toBuilder();
+    List<Integer> nodeIds =
+        Stream.concat(
+                map.getControllerNodeIdsList().stream(),
+                map.getNodesList().stream().map(NodeInfo::getId))
+            .distinct()
+            .limit(MAX_PROBED_NODES)
+            .toList();
+    calls.sendToAll(
+        nodeIds,
+        _ -> Call.newBuilder().setInspectGroupId(Topology.CONTROLLER_GROUP_ID),
+        PROBE_TIMEOUT,
+        replies -> {
+          for (NodeInfo.Builder node : map.getNodesBuilderList()) {
+            if (nodeIds.contains(node.getId())) {
+              node.setState(
+                  MapEdits.deriveState(!replies.containsKey(node.getId()), node.getIntent()));
+            }
+          }
+          onResponse.accept(StatusBuilder.describeMap(new Topology(map.build())));
         });
   }
 }

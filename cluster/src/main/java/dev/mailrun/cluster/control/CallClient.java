@@ -47,12 +47,21 @@ final class CallClient {
       Collection<Integer> nodeIds,
       IntFunction<Call.Builder> createCall,
       Consumer<Map<Integer, Reply>> onReplies) {
+    sendToAll(nodeIds, createCall, DEFAULT_TIMEOUT, onReplies);
+  }
+
+  void sendToAll(
+      Collection<Integer> nodeIds,
+      IntFunction<Call.Builder> createCall,
+      Duration timeout,
+      Consumer<Map<Integer, Reply>> onReplies) {
     Map<Integer, Reply> replies = new TreeMap<>();
     int nodeCount = nodeIds.size();
     for (int nodeId : nodeIds) {
       send(
           () -> nodeId,
           createCall.apply(nodeId),
+          timeout,
           reply -> {
             replies.put(nodeId, reply);
             if (replies.size() == nodeCount) {

@@ -146,7 +146,7 @@ final class MapEdits {
         .build();
   }
 
-  private static NodeState deriveState(boolean dead, NodeIntent intent) {
+  static NodeState deriveState(boolean dead, NodeIntent intent) {
     if (dead) {
       return NodeState.NODE_STATE_DEAD;
     }

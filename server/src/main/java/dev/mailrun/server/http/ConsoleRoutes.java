@@ -19,6 +19,7 @@ final class ConsoleRoutes {
           "dead-letters",
           "dom",
           "format",
+          "health",
           "main",
           "metrics",
           "paged-table",

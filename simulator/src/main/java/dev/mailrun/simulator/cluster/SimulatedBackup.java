@@ -1,23 +1,25 @@
 package dev.mailrun.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.partition.BackupSession;
+import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import static java.util.Objects.requireNonNull;
-import dev.mailrun.simulator.history.Violation;
-import java.util.BitSet;
+
 /** One attempt of {@code mailrun backup}, which calls the nodes' sessions without HTTP. */
 public final class SimulatedBackup {
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(3);
@@ -48,47 +50,63 @@ public final class SimulatedBackup {
             && executeStep(BackupSession::confirmSnapshot)
             && executeStep((session, onDone) -> readChunks(session, 0, onDone));
     ended = true;
-    participants.forEach(participant -> participant.process().execute(participant.session()::close));
+    participants.forEach(
+        participant -> participant.process().execute(participant.session()::close));
     return complete ? rows : List.of();
   }
 
   private void openSession(SimulatedNode node) {
     if (!node.isPaused()) {
-      node.execute(target -> {
-        if (!ended) {
-          participants.add(new Participant(requireNonNull(node.getProcess()), target.openBackupSession("backup")));
-        }
-      });
+      node.execute(
+          target -> {
+            if (!ended) {
+              participants.add(
+                  new Participant(
+                      requireNonNull(node.getProcess()), target.openBackupSession("backup")));
+            }
+          });
     }
   }
 
   private boolean coversEachSlotOnce() {
     var covered = new BitSet();
-    List<SlotRange> ranges = participants.stream().flatMap(participant -> participant.session().getSlotRanges().stream()).toList();
+    List<SlotRange> ranges =
+        participants.stream()
+            .flatMap(participant -> participant.session().getSlotRanges().stream())
+            .toList();
     ranges.forEach(range -> covered.set(range.firstSlot(), range.endSlot()));
-    return covered.cardinality() == Slots.COUNT && ranges.stream().mapToInt(SlotRange::size).sum() == Slots.COUNT;
+    return covered.cardinality() == Slots.COUNT
+        && ranges.stream().mapToInt(SlotRange::size).sum() == Slots.COUNT;
   }
 
   private boolean executeStep(BiConsumer<BackupSession, Consumer<Boolean>> step) {
     List<Boolean> results = new ArrayList<>();
     for (Participant participant : participants) {
-      scheduler.schedule(REQUEST_LATENCY.draw(random), () -> participant.process().execute(() -> step.accept(participant.session(), results::add)));
+      scheduler.schedule(
+          REQUEST_LATENCY.draw(random),
+          () ->
+              participant
+                  .process()
+                  .execute(() -> step.accept(participant.session(), results::add)));
     }
-    return scheduler.runUntil(() -> results.size() == participants.size(), STEP_TIMEOUT) && !results.contains(false);
+    return scheduler.runUntil(() -> results.size() == participants.size(), STEP_TIMEOUT)
+        && !results.contains(false);
   }
 
   private void readChunks(BackupSession session, long index, Consumer<Boolean> onDone) {
-    session.readChunk(index, chunk -> {
-      if (chunk == null || chunk.length == 0) {
-        onDone.accept(chunk != null);
-        return;
-      }
-      try {
-        rows.addAll(BackupChunk.parseFrom(chunk).getRowsList());
-      } catch (InvalidProtocolBufferException e) {
-        throw new Violation("backup", "chunk " + index + " is malformed", e);
-      }
-      readChunks(session, index + 1, onDone);
-    });
+    session.readChunk(
+        index,
+        chunk -> {
+          if (chunk == null || chunk.length == 0) {
+            onDone.accept(chunk != null);
+            return;
+          }
+          try {
+            rows.addAll(BackupChunk.parseFrom(chunk).getRowsList());
+          } catch (InvalidProtocolBufferException e) {
+            throw new Violation("backup", "chunk " + index + " is malformed", e);
+          }
+          readChunks(session, index + 1, onDone);
+        });
   }
 }

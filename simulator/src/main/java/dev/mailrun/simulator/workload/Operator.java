@@ -14,6 +14,7 @@ import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.mailrun.simulator.history.Violation;
+
 /**
  * The requests of an operator to one cluster, each repeated until it has a final answer. Methods
  * without a callback run the simulation until then.
@@ -44,34 +45,49 @@ public final class Operator {
   }
 
   public void submitCommand(Command command, Consumer<CommandResult> onResult) {
-    Consumer<CommandResult> callback = result -> {
-      if (Results.isRetryable(result)) {
-        scheduler.schedule(RETRY_DELAY, () -> submitCommand(command, onResult));
-      } else {
-        onResult.accept(result);
-      }
-    };
-    cluster.getClients().getFirst().execute(client -> client.submit(command, REQUEST_TIMEOUT.toNanos(), callback));
+    Consumer<CommandResult> callback =
+        result -> {
+          if (Results.isRetryable(result)) {
+            scheduler.schedule(RETRY_DELAY, () -> submitCommand(command, onResult));
+          } else {
+            onResult.accept(result);
+          }
+        };
+    cluster
+        .getClients()
+        .getFirst()
+        .execute(client -> client.submit(command, REQUEST_TIMEOUT.toNanos(), callback));
   }
 
   /** Submits {@code commands} at the same time, and checks that none is refused. */
   public List<CommandResult> executeCommands(Stream<Command> commands) {
-    List<Command> submitted = commands.toList(); List<CommandResult> results = new ArrayList<>();
+    List<Command> submitted = commands.toList();
+    List<CommandResult> results = new ArrayList<>();
     for (Command command : submitted) {
-      
-      submitCommand(command, result -> {
-        results.add(result);
-        if (result.getCodeValue() > ResultCode.RESULT_CODE_DUPLICATE_VALUE) {
-          throw new Violation("operator", command.getKindCase() + " of " + command.getRunId() + " was answered " + result);
-        }
-      });
+
+      submitCommand(
+          command,
+          result -> {
+            results.add(result);
+            if (result.getCodeValue() > ResultCode.RESULT_CODE_DUPLICATE_VALUE) {
+              throw new Violation(
+                  "operator",
+                  command.getKindCase() + " of " + command.getRunId() + " was answered " + result);
+            }
+          });
     }
-    cluster.waitUntil("the operator's commands are answered", () -> results.size() == submitted.size(), TIMEOUT);
-return results;
+    cluster.waitUntil(
+        "the operator's commands are answered", () -> results.size() == submitted.size(), TIMEOUT);
+    return results;
   }
 
   public RunDescription describeRun(String runId) {
-    return executeQuery(Query.newBuilder().setRunId(runId).setDescribe(DescribeRun.getDefaultInstance()).build()).getRun();
+    return executeQuery(
+            Query.newBuilder()
+                .setRunId(runId)
+                .setDescribe(DescribeRun.getDefaultInstance())
+                .build())
+        .getRun();
   }
 
   /** Returns the IDs in ascending order. */
@@ -79,7 +95,8 @@ return results;
     List<String> runIds = new ArrayList<>();
     QueryResult page = QueryResult.getDefaultInstance();
     do {
-      var filter = ListRuns.newBuilder().setOverdue(true).setLimit(3).setCursor(page.getNextCursor());
+      var filter =
+          ListRuns.newBuilder().setOverdue(true).setLimit(3).setCursor(page.getNextCursor());
       page = executeQuery(Query.newBuilder().setListRuns(filter).build());
       page.getRunsList().forEach(run -> runIds.add(run.getRunId()));
     } while (page.hasNextCursor());
@@ -88,14 +105,17 @@ return results;
 
   public void setRunHolds(Collection<String> runIds, boolean held) {
     var hold = SetTimeoutHold.newBuilder().setHeld(held).setRequestToken(random.nextLong() | 1);
-    executeCommands(runIds.stream().map(runId -> Command.newBuilder().setRunId(runId).setSetTimeoutHold(hold).build()));
+    executeCommands(
+        runIds.stream()
+            .map(runId -> Command.newBuilder().setRunId(runId).setSetTimeoutHold(hold).build()));
   }
 
   /** Repeats the request only once its node has answered or stopped, so that none is left over. */
   public void setClusterHold(boolean held) {
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getChangeSettingsBuilder().getChangesBuilder().setTimeoutsHeld(held);
-    cluster.waitUntil("timeoutsHeld is " + held, () -> attemptAdminRequest(request.build()), TIMEOUT);
+    cluster.waitUntil(
+        "timeoutsHeld is " + held, () -> attemptAdminRequest(request.build()), TIMEOUT);
     scheduler.trace("timeoutsHeld is", held);
   }
 
@@ -107,17 +127,28 @@ return results;
     int startCount = node.getStartCount();
     List<AdminResponse> responses = new ArrayList<>();
     cluster.executeAdminRequest(node, request, responses::add);
-    cluster.waitUntil(node + " answers or stops", () -> !responses.isEmpty() || node.getProcess() == null || node.getStartCount() != startCount, TIMEOUT);
+    cluster.waitUntil(
+        node + " answers or stops",
+        () ->
+            !responses.isEmpty() || node.getProcess() == null || node.getStartCount() != startCount,
+        TIMEOUT);
     return responses.stream().anyMatch(AdminResponse::hasStatus);
   }
 
   private QueryResult executeQuery(Query query) {
     List<QueryResult> results = new ArrayList<>();
-    cluster.waitUntil("a query succeeds: " + query, () -> {
-      results.clear();
-      cluster.getClients().getFirst().execute(client -> client.query(query, REQUEST_TIMEOUT.toNanos(), results::add));
-      return scheduler.runUntil(() -> !results.isEmpty(), TIMEOUT) && results.getFirst().getCode() == ResultCode.RESULT_CODE_OK;
-    }, TIMEOUT);
+    cluster.waitUntil(
+        "a query succeeds: " + query,
+        () -> {
+          results.clear();
+          cluster
+              .getClients()
+              .getFirst()
+              .execute(client -> client.query(query, REQUEST_TIMEOUT.toNanos(), results::add));
+          return scheduler.runUntil(() -> !results.isEmpty(), TIMEOUT)
+              && results.getFirst().getCode() == ResultCode.RESULT_CODE_OK;
+        },
+        TIMEOUT);
     return results.getFirst();
   }
 }

@@ -3,18 +3,19 @@ package dev.mailrun.simulator.workload;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.workflow.TimedOut;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.history.Violation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import dev.mailrun.sdk.internal.codec.Payloads;
-import dev.mailrun.simulator.history.Violation;
+
 /**
  * An order that is cancelled if it is not paid in time, with a child for its payout and a follow-up
  * that refunds its unread events. The handlers record what they observe, in every cluster.
@@ -36,19 +37,30 @@ public final class OrderWorkflows {
   public List<WorkflowDefinition<?>> createDefinitions() {
     return List.of(
         WorkflowDefinition.of(ORDER, Order.class, this::runOrder).forwardUnreadTo(REFUND),
-        WorkflowDefinition.of(PAYOUT, Order.class, (context, order) -> runStep(context, PAYOUT, order)),
-        WorkflowDefinition.of(REFUND, Order.class, (context, order) -> !context.closeMailbox().isEmpty() && runStep(context, REFUND, order)));
+        WorkflowDefinition.of(
+            PAYOUT, Order.class, (context, order) -> runStep(context, PAYOUT, order)),
+        WorkflowDefinition.of(
+            REFUND,
+            Order.class,
+            (context, order) ->
+                !context.closeMailbox().isEmpty() && runStep(context, REFUND, order)));
   }
 
   public static Command createStart(String runId, int timeoutMillis) {
     Command.Builder command = Command.newBuilder().setRunId(runId);
-    command.getStartBuilder().setWorkflow(ORDER).setInput(Payloads.encode(new Order(runId, timeoutMillis)));
+    command
+        .getStartBuilder()
+        .setWorkflow(ORDER)
+        .setInput(Payloads.encode(new Order(runId, timeoutMillis)));
     return command.build();
   }
 
   /** Returns a send whose reference ID is its event name. */
   public static Command createSend(String runId, String name) {
-    return Command.newBuilder().setRunId(runId).setSend(SendEvent.newBuilder().setName(name).setReferenceId(name)).build();
+    return Command.newBuilder()
+        .setRunId(runId)
+        .setSend(SendEvent.newBuilder().setName(name).setReferenceId(name))
+        .build();
   }
 
   public Set<String> getPaidRunIds() {
@@ -64,13 +76,15 @@ public final class OrderWorkflows {
     for (String step : List.of(PAYOUT, REFUND)) {
       Set<String> keys = idempotencyKeysByStep.getOrDefault(step + " " + runId, Set.of());
       if (keys.size() != 1) {
-        throw new Violation("idempotency", "the " + step + " of " + runId + " ran with the keys " + keys);
+        throw new Violation(
+            "idempotency", "the " + step + " of " + runId + " ran with the keys " + keys);
       }
     }
   }
 
   private boolean runOrder(WorkflowContext context, Order order) {
-    WaitOptions options = WaitOptions.timeout(Duration.ofMillis(order.timeoutMillis())).closeOnTimeout();
+    WaitOptions options =
+        WaitOptions.timeout(Duration.ofMillis(order.timeoutMillis())).closeOnTimeout();
     if (context.waitFor(EventKey.of(PAYMENT, byte[].class), options) instanceof TimedOut) {
       cancelledRunIds.add(order.runId());
       return false;
@@ -82,7 +96,12 @@ public final class OrderWorkflows {
   }
 
   private boolean runStep(WorkflowContext context, String name, Order order) {
-    context.step(name, step -> idempotencyKeysByStep.computeIfAbsent(name + " " + order.runId(), _ -> new TreeSet<>()).add(step.idempotencyKey()));
+    context.step(
+        name,
+        step ->
+            idempotencyKeysByStep
+                .computeIfAbsent(name + " " + order.runId(), _ -> new TreeSet<>())
+                .add(step.idempotencyKey()));
     return true;
   }
 }

@@ -42,6 +42,7 @@ export function createRunActions(run, reload) {
     : [
         createButton('Send event', () => openSendDialog(run, reload), 'primary'),
         run.status === 'parked' && createButton('Resume', () => openDialog(resumeDialog, reload)),
+        createHoldButton(path, createName(run.runId), run.timeoutsHeld, reload),
         createStopButton(
           'cancel',
           'Cancel',
@@ -53,6 +54,23 @@ export function createRunActions(run, reload) {
           'The run closes without running its handler again.',
         ),
       ];
+}
+
+/** Holds or releases the timeouts of the run or cluster at `path`. */
+export function createHoldButton(path, subject, isHeld, reload) {
+  const label = isHeld ? 'Release timeouts' : 'Hold timeouts';
+  const dialog = {
+    title: [`${label} of `, subject],
+    explanation: isHeld
+      ? 'Overdue waits time out at once, unless another hold applies to them.'
+      : 'Waits for events and children stay open after their deadlines, until you release them.',
+    submitLabel: label,
+    submit: () =>
+      postJson([...path, 'timeouts', isHeld ? 'release' : 'hold']).then(() =>
+        describeOutcome({outcome: isHeld ? 'released' : 'held'}),
+      ),
+  };
+  return createButton(label, () => openDialog(dialog, reload));
 }
 
 export function createDeadLetterActions(runId, event, reload) {
@@ -106,27 +124,47 @@ export function createDeadLetterActions(runId, event, reload) {
   );
 }
 
-/** The reference ID is chosen before the first attempt, so that submitting again adds nothing. */
+/**
+ * The reference ID is chosen before the first attempt, and the tab keeps it until a send to the run
+ * succeeds. Sending again thus adds nothing, also from a new dialog or after a reload.
+ */
 function openSendDialog(run, reload) {
+  const storageKey = `mailrun.unconfirmed-send.${run.runId}`;
+  const unconfirmed = JSON.parse(sessionStorage.getItem(storageKey));
   const random = crypto.getRandomValues(new Uint8Array(REFERENCE_ID_BYTES));
   const suffix = Array.from(random, (byte) => byte.toString(16).padStart(2, '0')).join('');
   openDialog(
     {
       title: ['Send an event to ', createName(run.runId)],
+      explanation:
+        unconfirmed &&
+        'This send was not confirmed. Repeating it is safe; for another event, change the reference ID.',
       fields: [
         createInput('Event name', 'eventName', {
           required: true,
-          value: run.openWait?.names[0] ?? '',
+          value: unconfirmed?.eventName ?? run.openWait?.names[0] ?? '',
         }),
-        createInput('Reference ID', 'referenceId', {required: true, value: `console-${suffix}`}),
-        createInput('Content type', 'contentType', {required: true, value: 'application/json'}),
+        createInput('Reference ID', 'referenceId', {
+          required: true,
+          value: unconfirmed?.referenceId ?? `console-${suffix}`,
+        }),
+        createInput('Content type', 'contentType', {
+          required: true,
+          value: unconfirmed?.contentType ?? 'application/json',
+        }),
         createField(
           'Payload',
-          createElement('textarea', {name: 'payload', rows: 6, value: '{}', spellcheck: false}),
+          createElement('textarea', {
+            name: 'payload',
+            rows: 6,
+            value: unconfirmed?.payload ?? '{}',
+            spellcheck: false,
+          }),
         ),
       ],
       submitLabel: 'Send',
-      submit: ({eventName, referenceId, contentType, payload}) => {
+      submit: async (values) => {
+        const {eventName, referenceId, contentType, payload} = values;
         if (contentType === 'application/json') {
           // An accepted event cannot be taken back, so a syntax error is reported first.
           JSON.parse(payload);
@@ -135,11 +173,14 @@ function openSendDialog(run, reload) {
           'Idempotency-Key': encodeHeaderValue(referenceId),
           'Content-Type': contentType,
         };
-        return requestJson(['v1', 'runs', run.runId, 'events', eventName], {
+        sessionStorage.setItem(storageKey, JSON.stringify(values));
+        const result = await requestJson(['v1', 'runs', run.runId, 'events', eventName], {
           method: 'POST',
           headers,
           body: payload,
-        }).then(describeOutcome);
+        });
+        sessionStorage.removeItem(storageKey);
+        return describeOutcome(result);
       },
     },
     reload,
@@ -156,7 +197,7 @@ function createInput(label, name, properties = {}) {
   return createField(label, createElement('input', {name, autocomplete: 'off', ...properties}));
 }
 
-/** `submit` receives the fields' values and returns a notice. A failure keeps the dialog open. */
+/** `submit` receives the fields' values and returns a notice. A failure reopens the dialog. */
 function openDialog({title, explanation, fields = [], submitLabel, submit}, reload) {
   const status = createElement('div');
   const submitButton = createElement('button.primary', {}, submitLabel);
@@ -165,15 +206,17 @@ function openDialog({title, explanation, fields = [], submitLabel, submit}, relo
     submitButton.disabled = true;
     try {
       showNotice(await submit(Object.fromEntries(new FormData(event.target))));
+      dialog.close();
       reload();
     } catch (error) {
       status.replaceChildren(createAlert(error.message));
       submitButton.disabled = false;
+      showDialog();
     }
   };
   const dialog = createElement(
     'dialog',
-    {onclose: () => dialog.remove()},
+    {onclose: () => dialog.open || dialog.remove()},
     createElement(
       'form',
       {onsubmit},
@@ -189,6 +232,11 @@ function openDialog({title, explanation, fields = [], submitLabel, submit}, relo
       ),
     ),
   );
-  document.body.append(dialog);
-  dialog.showModal();
+  const showDialog = () => {
+    if (!dialog.open) {
+      document.body.append(dialog);
+      dialog.showModal();
+    }
+  };
+  showDialog();
 }

@@ -19,7 +19,10 @@ export function clearToken() {
  * Returns the successful response for the path of `segments`, or throws an error with the node's
  * explanation. A 401 also raises the window event "unauthenticated".
  */
-export async function sendRequest(segments, {method = 'GET', query = {}, headers = {}, body} = {}) {
+export async function sendRequest(
+  segments,
+  {method = 'GET', query = {}, headers = {}, body, timeoutMs = REQUEST_TIMEOUT_MS} = {},
+) {
   const parameters = Object.entries(query)
     .filter(([, value]) => value != null && value !== '')
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
@@ -33,7 +36,7 @@ export async function sendRequest(segments, {method = 'GET', query = {}, headers
     body,
     headers: {...headers, ...authorization},
     cache: 'no-store',
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   });
   const response = await fetch(request).catch(() => {
     const doubt = method === 'GET' ? '' : ' The request may or may not have taken effect.';

@@ -1,5 +1,6 @@
 // The cluster view: health, charts, partitions and nodes, refreshed while it is shown.
 
+import {createHoldButton} from './actions.js';
 import {requestJson} from './api.js';
 import {createChart} from './chart.js';
 import {
@@ -14,10 +15,14 @@ import {
   getTone,
 } from './dom.js';
 import {formatDuration, formatNumber, formatSize} from './format.js';
+import {describeFaults, getHealth, isServing} from './health.js';
 import {computeQuantile, computeRate, scrapeMetrics} from './metrics.js';
 
 const REFRESH_INTERVAL_MS = 2000;
 const SAMPLE_RETENTION_MS = 300_000;
+/** A node that reaches no controller takes 6 s to answer. */
+const STATUS_TIMEOUT_MS = 8000;
+const MAX_NODE_LINKS = 5;
 const MAX_NODE_ROWS = 100;
 const SLOT_COUNT = 16_384;
 
@@ -56,33 +61,75 @@ const NODE_COLUMNS = {
 
 let samples = [];
 
-export async function createClusterView({signal}) {
-  const status = createElement('div');
+export async function createClusterView({signal, reload}) {
+  const summary = createElement('div');
   const body = createElement('div.stack');
-  let previousMetrics;
+  let previous;
+
   async function refresh() {
     if (signal.aborted) {
       return;
     }
     try {
       const [cluster, metrics] = await Promise.all([
-        requestJson(['v1', 'cluster']),
+        requestJson(['v1', 'cluster'], {timeoutMs: STATUS_TIMEOUT_MS}),
         scrapeMetrics(),
       ]);
-      if (previousMetrics) {
-        addSample(cluster, previousMetrics, metrics);
+      if (previous) {
+        addSample(cluster, previous.metrics, metrics);
       }
-      previousMetrics = metrics;
+      previous = {cluster, metrics};
+      summary.replaceChildren(createSummary(cluster, reload));
       body.replaceChildren(...createSections(cluster, metrics.values));
-      status.replaceChildren();
+      body.classList.remove('stale');
     } catch (error) {
-      status.replaceChildren(createAlert(error.message));
+      summary.replaceChildren(
+        previous ? createStaleSummary(previous, error) : createAlert(error.message),
+      );
+      body.classList.add('stale');
     }
-    body.classList.toggle('stale', status.hasChildNodes());
     setTimeout(refresh, REFRESH_INTERVAL_MS);
   }
+
   await refresh();
-  return [status, body];
+  return [summary, body];
+}
+
+function createSummary(cluster, reload) {
+  const faults = describeFaults(cluster);
+  return createElement(
+    'div',
+    {},
+    createHeading(
+      ['Cluster', createBadge(getHealth(cluster))],
+      createElement('span.muted', {}, createName(cluster.clusterId)),
+      createHoldButton(['v1', 'cluster'], 'the cluster', cluster.timeoutsHeld, reload),
+    ),
+    faults && createAlert(faults),
+    cluster.timeoutsHeld &&
+      createAlert([
+        'Timeouts are held: no wait for an event or a child times out. ',
+        createElement('a', {href: '#/runs?status=overdue'}, 'Show overdue runs'),
+      ]),
+  );
+}
+
+function createStaleSummary({cluster, metrics}, error) {
+  const age = formatDuration(performance.now() - metrics.time);
+  const links = cluster.nodes
+    .filter(({httpAddress}) => httpAddress !== location.host)
+    .toSorted((first, second) => (first.state === 'dead') - (second.state === 'dead'))
+    .slice(0, MAX_NODE_LINKS)
+    .flatMap(({name, httpAddress}, index) => [
+      index === 0 ? ' Try another node: ' : ', ',
+      createElement('a', {href: `//${httpAddress}/`}, createName(name)),
+    ]);
+  return createElement(
+    'div',
+    {},
+    createHeading(['Cluster', createBadge('unknown')]),
+    createAlert([`${error.message} The figures below are ${age} old.`, ...links]),
+  );
 }
 
 function addSample(cluster, previous, current) {
@@ -107,19 +154,15 @@ function addSample(cluster, previous, current) {
 function createSections(cluster, gauges) {
   const {nodes, partitions} = cluster;
   const liveNodeCount = nodes.filter((node) => node.state !== 'dead').length;
-  const healthyCount = partitions.filter((partition) => partition.health === 'healthy').length;
+  const servingCount = cluster.controllerAvailable ? partitions.filter(isServing).length : '?';
   const createGauge = (label, name) =>
     createTile(label, formatNumber(gauges.get(name) ?? 0), 'this node');
   return [
-    createHeading(
-      ['Cluster', createBadge(getHealth(cluster))],
-      createElement('span.muted', {}, createName(cluster.clusterId)),
-    ),
     createElement(
       'div.tiles',
       {},
       createTile('Live nodes', `${liveNodeCount} / ${nodes.length}`, 'cluster'),
-      createTile('Healthy partitions', `${healthyCount} / ${partitions.length}`, 'cluster'),
+      createTile('Serving partitions', `${servingCount} / ${partitions.length}`, 'cluster'),
       createGauge('Workers', 'mailrun_workers'),
       createGauge('Backlog', 'mailrun_backlog'),
       createGauge('Parked runs', 'mailrun_parked_runs'),
@@ -136,20 +179,6 @@ function createSections(cluster, gauges) {
     ),
     createNodeCard(nodes),
   ];
-}
-
-function getHealth({nodes, partitions, controllerAvailable, settled}) {
-  if (partitions.some(({health}) => health === 'unavailable')) {
-    return 'unavailable';
-  }
-  if (
-    !controllerAvailable ||
-    nodes.some(({state}) => state === 'dead') ||
-    partitions.some(({health}) => health !== 'healthy')
-  ) {
-    return 'degraded';
-  }
-  return settled ? 'healthy' : 'rebalancing';
 }
 
 function createTile(label, value, scope) {

@@ -2,9 +2,12 @@
 
 import {sendRequest} from './api.js';
 
+/** A scrape needs no other node, so a timeout means that the serving node is unresponsive. */
+const SCRAPE_TIMEOUT_MS = 3000;
+
 /** Returns the time of the scrape, and a map from each series, with its labels, to its value. */
 export async function scrapeMetrics() {
-  const text = await (await sendRequest(['metrics'])).text();
+  const text = await (await sendRequest(['metrics'], {timeoutMs: SCRAPE_TIMEOUT_MS})).text();
   const values = new Map();
   for (const [, series, value] of text.matchAll(/^(mailrun_.*) (\S+)$/gm)) {
     values.set(series, Number(value));

@@ -44,6 +44,9 @@ export async function createRunView({parameters, reload}) {
 }
 
 function createDetails(run) {
+  const holds = [run.timeoutsHeld && 'this run', run.clusterTimeoutsHeld && 'the cluster'].filter(
+    Boolean,
+  );
   const details = [
     ['Workflow', createName(run.workflow)],
     ['Started', formatTime(run.startedAt)],
@@ -51,6 +54,7 @@ function createDetails(run) {
     ['Waiting', run.openWait && describeWait(run.openWait)],
     ['Retrying step', run.openWait?.retriedStep && createName(run.openWait.retriedStep)],
     ['Cancellation', run.cancelRequested && 'Requested'],
+    ['Timeouts', holds.length > 0 && `held for ${holds.join(' and ')}`],
     ['Events', formatNumber(run.eventCount)],
     ['Unread', formatNumber(run.unreadCount)],
     ['Dead letters', formatNumber(run.deadLetterCount)],

@@ -32,7 +32,11 @@ const COLUMNS = {
 };
 
 export async function createRunListView({parameters, reload}) {
-  const query = {status: parameters.get('status'), workflow: parameters.get('workflow')};
+  const status = parameters.get('status');
+  const query = {
+    ...(status === 'overdue' ? {overdue: true} : {status}),
+    workflow: parameters.get('workflow'),
+  };
   const ageMs = AGES_MS.get(parameters.get('started'));
   if (ageMs) {
     query[ageMs < 0 ? 'startedAfter' : 'startedBefore'] = Date.now() - Math.abs(ageMs);
@@ -72,7 +76,7 @@ function createFilter(parameters, reload) {
         placeholder: 'any',
       }),
     ),
-    createField('Status', createSelect('status', STATUSES)),
+    createField('Status', createSelect('status', [...STATUSES, 'overdue'])),
     createField('Started', createSelect('started', [...AGES_MS.keys()])),
     createElement('button.primary', {}, 'Search'),
   );

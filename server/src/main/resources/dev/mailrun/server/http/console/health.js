@@ -1,0 +1,54 @@
+// Summarizes the status of the cluster in one word and in one sentence.
+
+const MAX_NAMED_NODES = 5;
+
+export function isServing({health}) {
+  return health === 'healthy' || health === 'degraded';
+}
+
+export function getHealth(cluster) {
+  if (cluster.partitions.some(({health}) => health === 'unavailable')) {
+    return 'unavailable';
+  }
+  if (describeFaults(cluster)) {
+    return 'degraded';
+  }
+  return cluster.settled ? 'healthy' : 'rebalancing';
+}
+
+/** Returns the empty string if no node or partition has a fault. */
+export function describeFaults({nodes, partitions, controllerAvailable}) {
+  return [
+    describeDeadNodes(nodes, controllerAvailable ? 'down' : 'unreachable from this node'),
+    describePartitions(partitions),
+    !controllerAvailable && 'no controller answers',
+  ]
+    .filter(Boolean)
+    .join('; ');
+}
+
+function describeDeadNodes(nodes, condition) {
+  const names = nodes.filter(({state}) => state === 'dead').map(({name}) => name);
+  const subject = names.length > MAX_NAMED_NODES ? `${names.length} nodes` : names.join(', ');
+  return names.length > 0 && `${subject} ${names.length === 1 ? 'is' : 'are'} ${condition}`;
+}
+
+function describePartitions(partitions) {
+  const {unavailable, unknown, degraded} = Object.groupBy(partitions, ({health}) => health);
+  const formatShare = (group) => `${group.length} of ${partitions.length} partitions`;
+  if (unavailable) {
+    return `${formatShare(unavailable)} have no majority and refuse requests`;
+  }
+  if (unknown) {
+    return `${formatShare(unknown)} have no known leader`;
+  }
+  if (!degraded) {
+    return '';
+  }
+  const countCopies = (partition) => partition.inSyncNodeIds.length;
+  const [worst] = degraded.toSorted((first, second) => countCopies(first) - countCopies(second));
+  const copies = `${countCopies(worst)} of ${worst.replicaNodeIds.length} copies`;
+  return degraded.length === partitions.length
+    ? `all partitions serve with ${copies}`
+    : `all partitions serve, ${degraded.length} of them with as few as ${copies}`;
+}
