@@ -1,0 +1,45 @@
+package dev.mailrun.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.BuildRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BuildLedgerTest {
+  private final BuildLedger ledger = new BuildLedger(List.of(), 0);
+  private final BuildRecord current = createBuild("current", 500).build();
+
+  @Test
+  void onlyLaterLossesOfOtherBuildsOfTheWorkflowConcernARun() {
+    ledger.update(current);
+    ledger.update(createBuild("other", 500).setWorkflow("other").build());
+    ledger.update(createBuild("first", 100).addChangeIds("a").setProtocolVersion(0).build());
+    ledger.update(createBuild("second", 200).addChangeIds("a").addChangeIds("b").build());
+
+    assertThat(ledger.findEarlierBuilds(current, 201)).isNull();
+    assertThat(ledger.findEarlierBuilds(current, 200).getChangeIdsList()).containsExactly("a", "b");
+    assertThat(ledger.findEarlierBuilds(current, 200).getPositionKeys()).isFalse();
+    assertThat(ledger.findEarlierBuilds(current, 100).getChangeIdsList()).containsExactly("a");
+    assertThat(ledger.findEarlierBuilds(current, 100).getPositionKeys()).isTrue();
+  }
+
+  @Test
+  void lossOfAnEvictedBuildStillCounts() {
+    for (int time = 1; time <= BuildLedger.MAX_INACTIVE_BUILDS + 1; time++) {
+      ledger.update(createBuild("build-" + time, time).addChangeIds("a").build());
+    }
+
+    assertThat(ledger.listRecords()).hasSize(BuildLedger.MAX_INACTIVE_BUILDS);
+    assertThat(ledger.findEarlierBuilds(current, 1).getChangeIdsList()).isEmpty();
+    assertThat(ledger.findEarlierBuilds(current, 2).getChangeIdsList()).containsExactly("a");
+  }
+
+  private static BuildRecord.Builder createBuild(String buildId, long taskLostAt) {
+    return BuildRecord.newBuilder()
+        .setWorkflow("order")
+        .setBuildId(buildId)
+        .setProtocolVersion(2)
+        .setTaskLostAt(taskLostAt);
+  }
+}
