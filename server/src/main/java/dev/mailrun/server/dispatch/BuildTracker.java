@@ -15,7 +15,7 @@ import dev.mailrun.server.partition.Leadership;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 
 /**
  * Tells each task of one leadership which other builds may have started a step of its run and
@@ -36,7 +36,7 @@ final class BuildTracker {
 
   private final Leadership leadership;
   private final PartitionEngine engine;
-  private final Function<String, WorkerPool> poolsByWorkflow;
+  private final BiPredicate<String, String> isAttached;
 
   /** The engine's ledger, plus the losses that are not in the log. */
   private final BuildLedger ledger;
@@ -49,10 +49,11 @@ final class BuildTracker {
   private long proposedUpdateCount;
   private long lastDeactivationNanos;
 
-  BuildTracker(Leadership leadership, Function<String, WorkerPool> poolsByWorkflow) {
+  /** {@code isAttached} tells whether the node has a worker of a workflow and a build ID. */
+  BuildTracker(Leadership leadership, BiPredicate<String, String> isAttached) {
     this.leadership = leadership;
     this.engine = leadership.getEngine();
-    this.poolsByWorkflow = poolsByWorkflow;
+    this.isAttached = isAttached;
     BuildLedger logged = engine.getBuilds();
     this.ledger = new BuildLedger(logged.listRecords(), logged.getUnknownUntil());
     this.proposedUpdateCount = logged.getUpdateCount();
@@ -151,10 +152,7 @@ final class BuildTracker {
 
     /** Waits for a whole period without a worker, by which time all its tasks have ended. */
     private boolean deactivateIfDetached() {
-      boolean isDetached =
-          !poolsByWorkflow
-              .apply(record.getWorkflow())
-              .hasWorker(worker -> worker.hello.getBuildId().equals(record.getBuildId()));
+      boolean isDetached = !isAttached.test(record.getWorkflow(), record.getBuildId());
       boolean deactivates = isDetached && wasDetached;
       wasDetached = isDetached;
       if (deactivates && record.getActive()) {

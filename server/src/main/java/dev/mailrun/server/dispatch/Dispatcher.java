@@ -114,7 +114,10 @@ public final class Dispatcher {
     int partitionId = leadership.getReplica().getGroupId();
     var partition =
         new PartitionDispatcher(
-            leadership, this::activatePool, () -> partitionsById.remove(partitionId));
+            leadership,
+            this::activatePool,
+            this::isBuildAttached,
+            () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
       // The previous leader may not have finished its pass over the parked runs.
@@ -140,7 +143,7 @@ public final class Dispatcher {
     }
     for (String workflow : session.getWorkflows()) {
       WorkerPool pool = requireNonNull(getOrCreatePool(workflow));
-      if (!pool.hasWorker(other -> other.hello.getBuildId().equals(hello.getBuildId()))) {
+      if (!isBuildAttached(pool.workflow, hello.getBuildId())) {
         partitionsById.values().forEach(p -> p.retryParkedRuns(workflow, hello.getBuildId()));
         needsUnstoredRuns = true;
       }
@@ -292,6 +295,11 @@ public final class Dispatcher {
 
   private WorkerPool getPool(String workflow) {
     return requireNonNull(poolsByWorkflow.get(workflow));
+  }
+
+  private boolean isBuildAttached(String workflow, String buildId) {
+    WorkerPool pool = poolsByWorkflow.get(workflow);
+    return pool != null && pool.hasWorker(worker -> worker.hello.getBuildId().equals(buildId));
   }
 
   private WorkerPool activatePool(String workflow) {

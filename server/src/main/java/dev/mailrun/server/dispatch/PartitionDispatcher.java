@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,14 @@ final class PartitionDispatcher implements Leadership.Service {
   private final Set<WorkflowQueue> activeQueues = new LinkedHashSet<>();
 
   PartitionDispatcher(
-      Leadership leadership, Function<String, WorkerPool> poolsByWorkflow, Runnable onEnd) {
+      Leadership leadership,
+      Function<String, WorkerPool> poolsByWorkflow,
+      BiPredicate<String, String> isBuildAttached,
+      Runnable onEnd) {
     this.leadership = leadership;
     this.router = new TaskRouter(leadership, new RunHints());
     this.reclaimWindow = new ReclaimWindow(leadership);
-    this.builds = new BuildTracker(leadership, poolsByWorkflow);
+    this.builds = new BuildTracker(leadership, isBuildAttached);
     this.assignments =
         new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
     this.onEnd = onEnd;
