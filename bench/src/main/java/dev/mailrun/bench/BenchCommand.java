@@ -5,15 +5,17 @@ import dev.mailrun.bench.load.HttpSender;
 import dev.mailrun.bench.load.Sender;
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.model.SavedState;
-import dev.mailrun.bench.report.CpuMeter;
+import dev.mailrun.bench.model.WorkloadKind;
 import dev.mailrun.bench.report.Report;
 import dev.mailrun.bench.report.Summary;
+import dev.mailrun.bench.report.UsageMeter;
 import dev.mailrun.sdk.MailrunClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,9 @@ public final class BenchCommand implements Callable<Integer> {
     load.validate();
     LoadOptions.requireRange("--http-threads", cluster.httpThreadCount, 1, 256);
     LoadOptions.requireRange("--http-connections", cluster.httpConnectionCount, 1, 100_000);
+    if (load.kind == WorkloadKind.WEBHOOK && cluster.access.getCaFile() == null) {
+      throw new IllegalArgumentException("--workload webhook uses TLS, and requires --ca-file");
+    }
     if (verifyOnly && stateFile == null) {
       throw new IllegalArgumentException("--verify-only requires --state-file");
     }
@@ -121,17 +126,20 @@ public final class BenchCommand implements Callable<Integer> {
             cluster.createHttpOptions(),
             cluster.httpThreadCount,
             cluster.httpConnectionCount,
-            load.jsonPayloads)) {
+            load.jsonPayloads || load.kind != WorkloadKind.SHORT)) {
       Sender sender =
           cluster.sendInterface == ClusterOptions.Interface.http
+                  || load.kind == WorkloadKind.WEBHOOK
               ? http
               : Sender.usingSdk(context.client());
-      CpuMeter serverCpu =
+      UsageMeter serverCpu =
           cluster.serverPids.isEmpty()
-              ? CpuMeter.ofMetrics(() -> http.fetchFromAllNodes("/metrics"))
-              : CpuMeter.ofProcesses(cluster.serverPids);
-      new Benchmark(context, load, sender)
-          .run(serverCpu, CpuMeter.ofProcesses(cluster.workerPids), stateFile);
+              ? UsageMeter.ofMetrics(() -> http.fetchFromAllNodes("/metrics"))
+              : UsageMeter.ofProcesses(cluster.serverPids);
+      var meters = new HashMap<>(UsageMeter.ofDisks(cluster.diskStatFiles));
+      meters.put("cpu.servers", serverCpu);
+      meters.put("cpu.workers", UsageMeter.ofProcesses(cluster.workerPids));
+      new Benchmark(context, load, sender).run(meters, stateFile);
     }
   }
 }

@@ -6,21 +6,25 @@ import dev.mailrun.bench.check.RunSample;
 import dev.mailrun.bench.check.Verifier;
 import dev.mailrun.bench.load.BenchException;
 import dev.mailrun.bench.load.Dispatcher;
+import dev.mailrun.bench.load.JourneyPopulation;
 import dev.mailrun.bench.load.LoadGenerator;
 import dev.mailrun.bench.load.LoadPlan;
+import dev.mailrun.bench.load.Population;
 import dev.mailrun.bench.load.Sender;
 import dev.mailrun.bench.load.ShipmentPopulation;
 import dev.mailrun.bench.load.TrackingPopulation;
 import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.JourneyTotals;
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.SavedState;
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.TrackingLedger;
 import dev.mailrun.bench.model.Workload;
-import dev.mailrun.bench.report.CpuMeter;
+import dev.mailrun.bench.model.WorkloadKind;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.bench.report.Timeline;
+import dev.mailrun.bench.report.UsageMeter;
 import dev.mailrun.sdk.MailrunClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,6 +33,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +66,7 @@ final class Benchmark {
   private final Sender sender;
   private final Dispatcher dispatcher;
   private final ShipmentPopulation shipments;
+  private final JourneyPopulation journeys;
   private final TrackingPopulation trackingRuns;
   private final Timeline timeline;
   private final Timeline hotTimeline;
@@ -79,6 +87,8 @@ final class Benchmark {
     dispatcher = new Dispatcher(context.client, sender, context.findings);
     shipments =
         new ShipmentPopulation(workload, ledger, liveRunCount, dispatcher, context.findings);
+    journeys =
+        new JourneyPopulation(workload, options.kind.getWorkflow(), dispatcher, context.findings);
     int busyRunCount =
         plan.skew() > 0 ? Math.max(1, options.computeShare(options.busyRunCount)) : 0;
     trackingRuns =
@@ -88,7 +98,7 @@ final class Benchmark {
     hotTimeline = new Timeline(plan.getTotalSeconds());
   }
 
-  void run(CpuMeter serverCpu, CpuMeter workerCpu, @Nullable Path stateFile) throws IOException {
+  void run(Map<String, UsageMeter> clusterMeters, @Nullable Path stateFile) throws IOException {
     PhaseClock clock = prepareRuns();
     var expiry = new RunExpiry(options.runRetention, clock, InstantSource.system());
     var verifier =
@@ -98,17 +108,25 @@ final class Benchmark {
             context.findings,
             new OutcomeRecorder(ledger, clock, plan.warmupSeconds(), timeline, context.summary),
             context.timeout);
-    if (options.checkDelay == null) {
-      generateLoad(clock, serverCpu, workerCpu);
+    if (options.kind != WorkloadKind.SHORT) {
+      try (ExecutorService checks = Executors.newVirtualThreadPerTaskExecutor()) {
+        journeys.beginLoad(
+            clock, totals -> checks.execute(() -> verifier.checkJourneyAfterDelay(totals)));
+        generateLoad(clock, clusterMeters);
+      }
+    } else if (options.checkDelay == null) {
+      generateLoad(clock, clusterMeters);
     } else {
       try (var earlyChecker = new EarlyChecker(verifier, ledger, options.checkDelay)) {
         shipments.setFinishListener(earlyChecker::scheduleCheck);
-        generateLoad(clock, serverCpu, workerCpu);
+        generateLoad(clock, clusterMeters);
       }
     }
+    List<JourneyTotals> lastJourneys = journeys.finishRuns(context.timeout);
     if (stateFile != null) {
-      saveState(stateFile);
+      saveState(stateFile, lastJourneys);
     }
+    verifier.checkJourneys(lastJourneys);
     verifier.finishTrackingRuns(trackingRuns.getLedgers());
     verifier.checkShipments(createProgress("Checking runs", ledger.getRunCount()));
     summarizeTimelines();
@@ -142,9 +160,15 @@ final class Benchmark {
   /** Returns the time per start or send, in milliseconds, until the runs were waiting. */
   private double startLiveRuns() {
     long beginNanos = System.nanoTime();
-    shipments.startLiveRuns(
-        options.steadyState, context.timeout, createProgress("Starting runs", liveRunCount));
-    new RunSample(context.client, workload, 0, liveRunCount).awaitHandlers(context.timeout);
+    IntConsumer progress = createProgress("Starting runs", liveRunCount);
+    if (options.kind == WorkloadKind.SHORT) {
+      shipments.startLiveRuns(options.steadyState, context.timeout, progress);
+      new RunSample(context.client, workload, 0, liveRunCount).awaitHandlers(context.timeout);
+    } else {
+      journeys.startAgedRuns(liveRunCount, context.timeout, progress);
+      createUntimedVerifier(context, new Verifier.Expectations(workload, ledger, RunExpiry.NEVER))
+          .awaitIdleJourneys(journeys.listRunIds());
+    }
     double millisPerRun = (System.nanoTime() - beginNanos) / 1e6 / liveRunCount;
     context.summary.addCount("setup.liveRuns", liveRunCount);
     context.summary.addCount("setup.startsPerSecond", (long) (1_000 / millisPerRun));
@@ -169,28 +193,29 @@ final class Benchmark {
     stormMeters.add(meter);
   }
 
-  private void generateLoad(PhaseClock clock, CpuMeter serverCpu, CpuMeter workerCpu) {
-    CpuMeter generatorCpu = CpuMeter.ofProcesses(List.of(ProcessHandle.current().pid()));
-    List<CpuMeter> meters = List.of(serverCpu, workerCpu, generatorCpu);
+  private void generateLoad(PhaseClock clock, Map<String, UsageMeter> clusterMeters) {
+    UsageMeter generatorCpu = UsageMeter.ofProcesses(List.of(ProcessHandle.current().pid()));
+    List<UsageMeter> meters = new ArrayList<>(clusterMeters.values());
+    meters.add(generatorCpu);
+    Population population = options.kind == WorkloadKind.SHORT ? shipments : journeys;
     var generator =
-        new LoadGenerator(plan, clock, dispatcher, shipments, trackingRuns, workload.seed());
+        new LoadGenerator(plan, clock, dispatcher, population, trackingRuns, workload.seed());
     int cpuEndSecond = options.listPartEndSeconds().getFirst();
     generator.generateLoad(
         timeline,
         hotTimeline,
         second -> {
           if (second == plan.warmupSeconds()) {
-            meters.forEach(CpuMeter::start);
+            meters.forEach(UsageMeter::start);
             warmupQueuedCount = sender.getQueuedCount();
           } else if (second == cpuEndSecond) {
-            meters.forEach(CpuMeter::stop);
+            meters.forEach(UsageMeter::stop);
           }
           printLoadProgress(second, generator.getOpenCount());
         });
     generator.drainRequests(context.timeout);
-    context.summary.addMaximum("cpu.servers", serverCpu.getUsedMicros());
-    context.summary.addMaximum("cpu.workers", workerCpu.getUsedMicros());
-    context.summary.addCount("cpu.generator", generatorCpu.getUsedMicros());
+    clusterMeters.forEach((name, meter) -> context.summary.addMaximum(name, meter.getUsage()));
+    context.summary.addCount("cpu.generator", generatorCpu.getUsage());
     context.summary.addCount("unknownAttempts", dispatcher.getUnknownCount());
     context.summary.addCount("queuedForConnection", sender.getQueuedCount() - warmupQueuedCount);
   }
@@ -208,10 +233,16 @@ final class Benchmark {
     }
   }
 
-  private void saveState(Path stateFile) throws IOException {
+  private void saveState(Path stateFile, List<JourneyTotals> lastJourneys) throws IOException {
     List<TrackingLedger.Totals> totals =
         trackingRuns.getLedgers().stream().map(TrackingLedger::getTotals).toList();
-    new SavedState(SavedState.VERSION, workload, ledger.getStorms(), ledger.exportStates(), totals)
+    new SavedState(
+            SavedState.VERSION,
+            workload,
+            ledger.getStorms(),
+            ledger.exportStates(),
+            totals,
+            lastJourneys)
         .write(stateFile);
   }
 
@@ -233,12 +264,18 @@ final class Benchmark {
   /** Checks the runs of an earlier benchmark again. */
   static void verifyState(Context context, SavedState state) {
     var expectations = Verifier.Expectations.of(state);
-    ShipmentLedger ledger = expectations.ledger();
-    var recorder =
-        new OutcomeRecorder(ledger, new PhaseClock(0, 0), 0, new Timeline(0), context.summary);
-    var verifier =
-        new Verifier(context.client, expectations, context.findings, recorder, context.timeout);
+    Verifier verifier = createUntimedVerifier(context, expectations);
+    verifier.checkJourneys(state.journeys());
     verifier.recheckTrackingRuns(state.trackingRuns());
-    verifier.checkShipments(new Progress(context.log, "Checking runs", ledger.getRunCount()));
+    verifier.checkShipments(
+        new Progress(context.log, "Checking runs", expectations.ledger().getRunCount()));
+  }
+
+  private static Verifier createUntimedVerifier(
+      Context context, Verifier.Expectations expectations) {
+    var recorder =
+        new OutcomeRecorder(
+            expectations.ledger(), new PhaseClock(0, 0), 0, new Timeline(0), context.summary);
+    return new Verifier(context.client, expectations, context.findings, recorder, context.timeout);
   }
 }

@@ -4,6 +4,7 @@ import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.transport.netty.Addresses;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -65,6 +66,13 @@ final class ClusterOptions {
       paramLabel = "PID",
       description = "Local workers whose CPU time is reported.")
   List<Long> workerPids = new ArrayList<>();
+
+  @Option(
+      names = "--disk-stats",
+      split = ",",
+      paramLabel = "FILE",
+      description = "Report the I/O of local disks, from files such as /sys/block/vda/stat.")
+  List<Path> diskStatFiles = new ArrayList<>();
 
   MailrunClient createClient() throws IOException {
     return MailrunClient.builder(

@@ -3,6 +3,7 @@ package dev.mailrun.bench;
 import dev.mailrun.bench.load.LoadPlan;
 import dev.mailrun.bench.model.PayloadSpec;
 import dev.mailrun.bench.model.Workload;
+import dev.mailrun.bench.model.WorkloadKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,15 @@ final class LoadOptions {
   private static final int MAX_RATE = 10_000_000;
 
   @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+  WorkloadKind kind = WorkloadKind.SHORT;
+
+  @Option(
       names = "--runs",
       paramLabel = "N",
-      description = "Live shipment runs (default: ${DEFAULT-VALUE}).")
+      description = "Live runs (default: ${DEFAULT-VALUE}).")
   int liveRunCount = 100_000;
 
   @Option(
@@ -61,8 +68,8 @@ final class LoadOptions {
   @Option(
       names = "--payload-size",
       paramLabel = "BYTES",
-      description = "The mean payload size (default: ${DEFAULT-VALUE}).")
-  int payloadSize = 256;
+      description = "The mean payload size (default: that of the workload).")
+  @Nullable Integer payloadSize;
 
   @Option(
       names = "--payload-spread",
@@ -252,7 +259,7 @@ final class LoadOptions {
 
   /** Returns the runs of this process, with room for the replacements that it may start. */
   long estimateRunCount() {
-    double sendCount = createPlan().estimateSendCount();
+    double sendCount = kind == WorkloadKind.SHORT ? createPlan().estimateSendCount() : 0;
     // A run finishes after three events, or after one refusal if its waits can time out.
     double replacementCount =
         waitTimeout.compareTo(warmup.plus(duration).multipliedBy(2)) > 0
@@ -267,7 +274,11 @@ final class LoadOptions {
     return new Workload(
         prefix + "-" + shardIndex,
         seed + shardIndex,
-        new PayloadSpec(payloadSize, payloadSpread, compressibility, jsonPayloads),
+        new PayloadSpec(
+            payloadSize == null ? kind.getPayloadBytes() : payloadSize,
+            payloadSpread,
+            compressibility,
+            jsonPayloads),
         waitTimeout.toMillis());
   }
 
@@ -279,7 +290,7 @@ final class LoadOptions {
         (int) warmup.toSeconds(),
         (int) duration.toSeconds(),
         duplicateFraction,
-        skew,
+        kind == WorkloadKind.SHORT ? skew : 0,
         shardIndex == 0 ? hotRunRate : 0,
         new LoadPlan.Surge(surgeRate / shardCount, (int) surgeOffset.toSeconds(), surgeSeconds),
         maxInFlight);

@@ -8,6 +8,7 @@ import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.TrackingLedger;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.bench.report.Timeline;
+import dev.mailrun.examples.Journey;
 import dev.mailrun.examples.Milestone;
 import dev.mailrun.examples.TrackingWorkflow;
 import java.util.List;
@@ -43,10 +44,7 @@ final class OutcomeRecorder implements Verifier.Listener {
       if (!milestones.get(index).timedOut() && sendTick != PhaseClock.UNTIMED) {
         long scheduledMicros = PhaseClock.toElapsedMicros(sendTick);
         long handledMicros = milestones.get(index).handledAtMicros() - clock.originEpochMicros();
-        timeline.recordHandling(scheduledMicros, handledMicros);
-        if (handledMicros < scheduledMicros) {
-          summary.addMaximum("clocks.workerBehindMicros", scheduledMicros - handledMicros);
-        }
+        recordHandling(scheduledMicros, handledMicros);
       }
     }
     ShipmentChecker.Timeout timeout = outcome.timeout();
@@ -78,5 +76,28 @@ final class OutcomeRecorder implements Verifier.Listener {
   public void onTrackingRun(TrackingLedger.Totals totals) {
     summary.addCount("check.runs", 1);
     summary.addCount("check.events", totals.scanCount());
+  }
+
+  @Override
+  public void onJourney(Journey journey) {
+    summary.addCount("check.runs", 1);
+    summary.addCount("check.events", journey.scanCount());
+    long originMicros = clock.originEpochMicros();
+    if (originMicros != 0) {
+      journey
+          .timings()
+          .forEach(
+              timing ->
+                  recordHandling(
+                      timing.sentAtMicros() - originMicros,
+                      timing.handledAtMicros() - originMicros));
+    }
+  }
+
+  private void recordHandling(long scheduledMicros, long handledMicros) {
+    timeline.recordHandling(scheduledMicros, handledMicros);
+    if (handledMicros < scheduledMicros) {
+      summary.addMaximum("clocks.workerBehindMicros", scheduledMicros - handledMicros);
+    }
   }
 }

@@ -140,4 +140,13 @@ class BenchTest {
       assertThatThrownBy(() -> client.describe("run")).hasMessageStartingWith("UNAVAILABLE");
     }
   }
+
+  @Test
+  void checksTheTotalsOfLongRuns() throws Exception {
+    var result = runBench("--workload=long-plain");
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(result.json().at("/check/runs").asLong()).isGreaterThanOrEqualTo(100);
+    assertThat(result.json().at("/check/events").asLong()).isGreaterThan(2_000);
+  }
 }

@@ -17,7 +17,14 @@ public final class ExampleWorkflows {
       WorkflowDefinition.of(TrackingWorkflow.NAME, TrackingResult.class, new TrackingWorkflow())
           .discardUnread(TrackingWorkflow.SCAN);
 
-  public static final List<WorkflowDefinition<?>> ALL = List.of(SHIPMENT, WAIT_SEQUENCE, TRACKING);
+  public static final WorkflowDefinition<Void> PLAIN_JOURNEY =
+      WorkflowDefinition.of(
+          JourneyWorkflow.PLAIN_NAME,
+          Void.class,
+          (context, input) -> JourneyWorkflow.runPlainLoop(context));
+
+  public static final List<WorkflowDefinition<?>> ALL =
+      List.of(SHIPMENT, WAIT_SEQUENCE, TRACKING, PLAIN_JOURNEY);
 
   private ExampleWorkflows() {}
 }

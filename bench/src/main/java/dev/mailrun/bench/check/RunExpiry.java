@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param runRetention the cluster's setting, or null if no run may be missing
  */
 public record RunExpiry(@Nullable Duration runRetention, PhaseClock clock, InstantSource time) {
-  static final RunExpiry NEVER = new RunExpiry(null, new PhaseClock(0, 0), InstantSource.system());
+  public static final RunExpiry NEVER =
+      new RunExpiry(null, new PhaseClock(0, 0), InstantSource.system());
 
   boolean mayHaveExpired(ShipmentLedger ledger, int runIndex) {
     Storm storm = ledger.findStorm(runIndex);

@@ -1,11 +1,13 @@
 package dev.mailrun.bench.check;
 
 import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.JourneyTotals;
 import dev.mailrun.bench.model.SavedState;
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.ShipmentLedger.Flag;
 import dev.mailrun.bench.model.TrackingLedger;
 import dev.mailrun.bench.model.Workload;
+import dev.mailrun.examples.Journey;
 import dev.mailrun.examples.TrackingWorkflow;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.OutcomeUnknownException;
@@ -32,6 +34,8 @@ public final class Verifier {
     void onBatch(TrackingLedger ledger, TrackingWorkflow.Batch batch);
 
     void onTrackingRun(TrackingLedger.Totals totals);
+
+    void onJourney(Journey journey);
   }
 
   private interface Check {
@@ -100,6 +104,34 @@ public final class Verifier {
     }
     repeatUntilSettled(
         runId, () -> listener.onShipment(runIndex, shipmentChecker.checkRun(runIndex)));
+  }
+
+  /** Waits until the handlers of long runs have read every event. */
+  public void awaitIdleJourneys(List<String> runIds) {
+    runConcurrently(
+        runIds.size(),
+        index ->
+            repeatUntilSettled(
+                runIds.get(index),
+                () -> JourneyChecker.checkIdle(client.describe(runIds.get(index)))));
+  }
+
+  public void checkJourneys(List<JourneyTotals> runs) {
+    runConcurrently(runs.size(), index -> checkJourney(runs.get(index)));
+  }
+
+  /** Checks a long run whose last event was just stored, usually with one read. */
+  public void checkJourneyAfterDelay(JourneyTotals totals) {
+    LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    checkJourney(totals);
+  }
+
+  private void checkJourney(JourneyTotals totals) {
+    repeatUntilSettled(
+        totals.runId(),
+        () ->
+            listener.onJourney(
+                JourneyChecker.checkResult(client.describe(totals.runId()), totals)));
   }
 
   /** Completes the tracking runs with their last event, and checks their results and batches. */

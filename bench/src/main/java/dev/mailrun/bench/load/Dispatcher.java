@@ -59,10 +59,17 @@ public final class Dispatcher {
   void send(Event event, AnswerListener listener) {
     openCount++;
     event.beginSend();
-    attemptSend(event, listener);
+    attemptSend(event, listener, false);
   }
 
-  private void attemptSend(Event event, AnswerListener listener) {
+  /** Does the same as {@link #send}, but also repeats the send after a retryable refusal. */
+  void sendUntilAdmitted(Event event, AnswerListener listener) {
+    openCount++;
+    event.beginSend();
+    attemptSend(event, listener, true);
+  }
+
+  private void attemptSend(Event event, AnswerListener listener, boolean repeatsRefused) {
     boolean storedBefore = event.isStored();
     sender
         .send(event.content)
@@ -72,11 +79,15 @@ public final class Dispatcher {
               answers.add(
                   () -> {
                     noteFailure(answer, failure);
-                    if (event.recordAnswer(answer, storedBefore)) {
+                    boolean isRetryable =
+                        answer instanceof SendResult.Refused refused
+                            && refused.code().isRetryable();
+                    if (!(repeatsRefused && isRetryable)
+                        && event.recordAnswer(answer, storedBefore)) {
                       openCount--;
                       listener.onAnswer(answer, nanoTime);
                     } else {
-                      scheduleRetry(() -> attemptSend(event, listener));
+                      scheduleRetry(() -> attemptSend(event, listener, repeatsRefused));
                     }
                   });
             });

@@ -26,7 +26,7 @@ public final class LoadGenerator {
   private final LoadPlan plan;
   private final PhaseClock clock;
   private final Dispatcher dispatcher;
-  private final ShipmentPopulation shipments;
+  private final Population population;
   private final TrackingPopulation trackingRuns;
   private final SplittableRandom random;
   private long lastSendNanos;
@@ -35,13 +35,13 @@ public final class LoadGenerator {
       LoadPlan plan,
       PhaseClock clock,
       Dispatcher dispatcher,
-      ShipmentPopulation shipments,
+      Population population,
       TrackingPopulation trackingRuns,
       long seed) {
     this.plan = plan;
     this.clock = clock;
     this.dispatcher = dispatcher;
-    this.shipments = shipments;
+    this.population = population;
     this.trackingRuns = trackingRuns;
     this.random = new SplittableRandom(seed);
   }
@@ -158,7 +158,7 @@ public final class LoadGenerator {
       }
       return random.nextDouble() < plan.skew()
           ? trackingRuns.createBusyEvent(random, sendTick)
-          : shipments.createRandomEvent(random, sendTick);
+          : population.createRandomEvent(random, sendTick);
     }
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The live shipment runs. Each gets its three events in order, one at a time, and is then replaced
  * by a new run as long as the ledger has room.
  */
-public final class ShipmentPopulation {
+public final class ShipmentPopulation implements Population {
   private static final int PREPARATION_WINDOW = 16_384;
   private static final int MAX_SELECTION_ATTEMPTS = 256;
   private static final int NO_RUN = -1;
@@ -99,8 +99,8 @@ public final class ShipmentPopulation {
     dispatcher.requireOpenCount(0, timeout);
   }
 
-  /** Returns the next event of a random run, or null if it finds no run that can take one. */
-  @Nullable Event createRandomEvent(RandomGenerator random, int sendTick) {
+  @Override
+  public @Nullable Event createRandomEvent(RandomGenerator random, int sendTick) {
     for (int attempt = 0; attempt < MAX_SELECTION_ATTEMPTS; attempt++) {
       int liveIndex = random.nextInt(liveRunIndexes.length);
       if (isAvailable(liveIndex)) {

@@ -46,12 +46,13 @@ public final class TrackingPopulation {
     dispatcher.requireOpenCount(0, timeout);
   }
 
-  /**
-   * Returns a scan for a busy run. The run of rank n gets a share of about 1/n, as in Zipf's law.
-   */
+  /** Returns an index below {@code count}. Rank n has a share of about 1/n, as in Zipf's law. */
+  static int drawZipfIndex(RandomGenerator random, int count) {
+    return Math.min((int) Math.pow(count + 1, random.nextDouble()), count) - 1;
+  }
+
   Event createBusyEvent(RandomGenerator random, int sendTick) {
-    int rank = (int) Math.pow(busyRunCount + 1, random.nextDouble());
-    return createEvent(ledgers.get(Math.min(rank, busyRunCount) - 1), sendTick);
+    return createEvent(ledgers.get(drawZipfIndex(random, busyRunCount)), sendTick);
   }
 
   Event createHotEvent(int sendTick) {

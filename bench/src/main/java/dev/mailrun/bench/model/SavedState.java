@@ -13,8 +13,9 @@ public record SavedState(
     Workload workload,
     List<Storm> storms,
     byte[] shipmentStates,
-    List<TrackingLedger.Totals> trackingRuns) {
-  public static final int VERSION = 2;
+    List<TrackingLedger.Totals> trackingRuns,
+    List<JourneyTotals> journeys) {
+  public static final int VERSION = 3;
 
   public static SavedState read(Path file) throws IOException {
     SavedState state = new ObjectMapper().readValue(Files.readAllBytes(file), SavedState.class);

@@ -31,7 +31,7 @@ public final class Report {
         addStream(Summary.formatPartName(index) + ".", Summary.formatPartName(index));
       }
       addBacklog();
-      addCpu();
+      addResourceUsage();
       addStream("hot.", "hotRun");
       addLatency("busyRuns.sendToHandlerMs", "busy.sendToHandler");
       for (int index = 0; countStormWaits(index) > 0; index++) {
@@ -133,7 +133,7 @@ public final class Report {
         .put("max", seconds.stream().mapToLong(Summary.Second::backlog).max().orElse(0));
   }
 
-  private void addCpu() {
+  private void addResourceUsage() {
     String prefix = hasPart(0) ? Summary.formatPartName(0) + "." : "";
     long seconds = summary.getMaximum(prefix + "seconds");
     long ackedCount =
@@ -148,6 +148,14 @@ public final class Report {
             .put("microsPerSend", round((double) micros / ackedCount))
             .put("cores", round(micros / 1e6 / (double) seconds));
       }
+    }
+    if (summary.getMaximum("disk.writes") > 0 && ackedCount > 0) {
+      figures
+          .putObject("disk")
+          .put("readsPer1000Sends", 1_000 * summary.getMaximum("disk.reads") / ackedCount)
+          .put("writesPer1000Sends", 1_000 * summary.getMaximum("disk.writes") / ackedCount)
+          .put("readBytesPerSend", 512 * summary.getMaximum("disk.readSectors") / ackedCount)
+          .put("writtenBytesPerSend", 512 * summary.getMaximum("disk.writtenSectors") / ackedCount);
     }
   }
 

@@ -35,6 +35,9 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "How many handlers execute at once.")
   private @Nullable Integer maxConcurrentTasks;
 
+  @Option(names = "--no-handler-cache", description = "Replay a run from its start in every task.")
+  private boolean noHandlerCache;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Worker.Builder builder =
@@ -42,6 +45,9 @@ public final class WorkerCommand implements Callable<Integer> {
             .registerAll(ExampleWorkflows.ALL);
     if (maxConcurrentTasks != null) {
       builder.maxConcurrentTasks(maxConcurrentTasks);
+    }
+    if (noHandlerCache) {
+      builder.maxCachedHandlers(0);
     }
     Worker worker = builder.start();
     ProcessLifetime.addShutdownHook(worker::close);

@@ -1,0 +1,196 @@
+package dev.mailrun.bench.load;
+
+import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.JourneyTotals;
+import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.ScanPayloads;
+import dev.mailrun.bench.model.Workload;
+import dev.mailrun.examples.JourneyWorkflow;
+import dev.mailrun.examples.Scan;
+import dev.mailrun.sdk.ErrorCode;
+import dev.mailrun.sdk.EventKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live long runs. Each event is its run's last with the same probability, so lifetimes are
+ * geometric, and so are the ages in steady state. A finished run is replaced.
+ */
+public final class JourneyPopulation implements Population {
+  private static final int MEAN_EVENT_COUNT = 50;
+  private static final double ZIPF_FRACTION = 0.1;
+
+  /** One event in this many has its latency reported in the handler's result. */
+  private static final int TIMING_INTERVAL = 64;
+
+  private static final int PREPARATION_WINDOW = 4_096;
+  private static final int MAX_SELECTION_ATTEMPTS = 256;
+  private static final EventKey<byte[]> ENCODED_SCAN =
+      EventKey.of(JourneyWorkflow.SCAN.name(), byte[].class);
+
+  private final Workload workload;
+  private final String workflow;
+  private final Dispatcher dispatcher;
+  private final Findings findings;
+  private final List<LiveRun> liveRuns = new ArrayList<>();
+  private Consumer<JourneyTotals> finishListener = _ -> {};
+  private long originEpochMicros;
+  private boolean replacesRuns = true;
+  private long startedCount;
+
+  public JourneyPopulation(
+      Workload workload, String workflow, Dispatcher dispatcher, Findings findings) {
+    this.workload = workload;
+    this.workflow = workflow;
+    this.dispatcher = dispatcher;
+    this.findings = findings;
+  }
+
+  /** Starts {@code runCount} runs, and sends each the events of its age. */
+  public void startAgedRuns(int runCount, Duration timeout, IntConsumer progress) {
+    var random = new SplittableRandom(~workload.seed());
+    for (int index = 0; index < runCount; index++) {
+      liveRuns.add(startRun(index));
+      dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
+    }
+    dispatcher.requireOpenCount(0, timeout);
+    for (LiveRun run : liveRuns) {
+      while (random.nextInt(MEAN_EVENT_COUNT) != 0) {
+        dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
+        dispatcher.sendUntilAdmitted(
+            run.createEvent(random, PhaseClock.UNTIMED, false), (_, _) -> {});
+      }
+      progress.accept(run.liveIndex);
+    }
+    dispatcher.requireOpenCount(0, timeout);
+  }
+
+  public List<String> listRunIds() {
+    return liveRuns.stream().map(run -> run.runId).toList();
+  }
+
+  /** {@code listener} receives each run whose last event is stored from now on. */
+  public void beginLoad(PhaseClock clock, Consumer<JourneyTotals> listener) {
+    originEpochMicros = clock.originEpochMicros();
+    finishListener = listener;
+  }
+
+  /** Sends every live run its last event, and returns what their handlers must report. */
+  public List<JourneyTotals> finishRuns(Duration timeout) {
+    List<JourneyTotals> totals = new ArrayList<>();
+    finishListener = totals::add;
+    replacesRuns = false;
+    var random = new SplittableRandom(~workload.seed() - 1);
+    for (LiveRun run : liveRuns) {
+      if (run.started && run.openEventCount == 0 && !run.finished) {
+        dispatcher.sendUntilAdmitted(
+            run.createEvent(random, PhaseClock.UNTIMED, true), (_, _) -> {});
+        dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
+      } else {
+        findings.addIncompleteCheck(run.runId, "a request never got a definite answer");
+      }
+    }
+    if (!liveRuns.isEmpty()) {
+      dispatcher.requireOpenCount(0, timeout);
+    }
+    return totals;
+  }
+
+  @Override
+  public @Nullable Event createRandomEvent(RandomGenerator random, int sendTick) {
+    boolean skewed = random.nextDouble() < ZIPF_FRACTION;
+    int runCount = liveRuns.size();
+    for (int attempt = 0; attempt < MAX_SELECTION_ATTEMPTS; attempt++) {
+      LiveRun run =
+          liveRuns.get(
+              skewed
+                  ? TrackingPopulation.drawZipfIndex(random, runCount)
+                  : random.nextInt(runCount));
+      if (!run.started) {
+        continue;
+      }
+      run.ending |= random.nextInt(MEAN_EVENT_COUNT) == 0;
+      // Requests over HTTP overtake each other, so the last event waits for the earlier ones.
+      if (!run.ending || run.openEventCount == 0) {
+        return run.createEvent(random, sendTick, run.ending);
+      }
+    }
+    return null;
+  }
+
+  private LiveRun startRun(int liveIndex) {
+    var run = new LiveRun(liveIndex, workload.prefix() + "-journey-" + startedCount++);
+    dispatcher.start(run.runId, workflow, null, () -> run.started = true);
+    return run;
+  }
+
+  private final class LiveRun {
+    final int liveIndex;
+    final String runId;
+    boolean started;
+    boolean ending;
+    boolean finished;
+    int openEventCount;
+    long scanCount;
+    long weightGrams;
+    long digest;
+
+    LiveRun(int liveIndex, String runId) {
+      this.liveIndex = liveIndex;
+      this.runId = runId;
+    }
+
+    Event createEvent(RandomGenerator random, int sendTick, boolean last) {
+      boolean timed = sendTick != PhaseClock.UNTIMED && random.nextInt(TIMING_INTERVAL) == 0;
+      long sentAtMicros = timed ? originEpochMicros + PhaseClock.toElapsedMicros(sendTick) : 0;
+      Scan scan =
+          ScanPayloads.generateScan(random, workload.payloads().meanSize(), sentAtMicros, last);
+      String referenceId = new UUID(random.nextLong(), random.nextLong()).toString();
+      openEventCount++;
+      var content =
+          new Event.Content(runId, ENCODED_SCAN, referenceId, ScanPayloads.encodeScan(scan));
+      return new Event(content, sendTick, new ScanOwner(this, scan), findings);
+    }
+  }
+
+  private final class ScanOwner implements Event.Owner {
+    private final LiveRun run;
+    private final Scan scan;
+
+    ScanOwner(LiveRun run, Scan scan) {
+      this.run = run;
+      this.scan = scan;
+    }
+
+    @Override
+    public void onStored(Event event, long sequence) {
+      run.openEventCount--;
+      run.scanCount++;
+      run.weightGrams += scan.sumWeightGrams();
+      run.digest += scan.computeDigest(sequence);
+      if (scan.delivered()) {
+        run.finished = true;
+        finishListener.accept(
+            new JourneyTotals(run.runId, run.scanCount, run.weightGrams, run.digest));
+        if (replacesRuns) {
+          liveRuns.set(run.liveIndex, startRun(run.liveIndex));
+        }
+      }
+    }
+
+    @Override
+    public void onRefused(Event event, ErrorCode code) {
+      run.openEventCount--;
+      if (!code.isRetryable()) {
+        event.reportWrongAnswer("was refused with " + code);
+      }
+    }
+  }
+}
