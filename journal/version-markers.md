@@ -44,3 +44,19 @@ on a generation's first step, so choosing a scheme costs a commit only if that i
 A step's backoff was an ordinary sleep, so a cancellation ended it and dropped a refund. It is now a
 shielded wait. A cancelled attempt of a cancellable step is recorded as one to retry, and its unshielded
 backoff delivers the cancellation. That needed no new kind of entry.
+
+## What the simulator detects
+
+Each bug was planted alone, and the `deploy` scenario ran 300 seeds.
+
+| Planted bug | Failed seeds |
+|---|---|
+| The worker ignores earlier builds | 40 |
+| A backoff is not shielded | 279 |
+| An announced at-most-once step is repeated | 177 |
+| An unknown marker parks the run at once | 131 |
+| A new leader assumes no lost task | 0; then 7, once a leader died together with a worker |
+| The leader expects a worker pool for each logged build | 105 |
+
+The last was a real bug, which stopped a node in `DeployTest`. The scenario had passed 2,200 seeds with
+it, and now restarts the nodes while no worker is up.

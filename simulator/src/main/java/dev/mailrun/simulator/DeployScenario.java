@@ -8,7 +8,9 @@ import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.BookingRecord;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
@@ -42,6 +44,9 @@ final class DeployScenario {
   private final Set<String> openRunIds = new LinkedHashSet<>();
   private int remainingKillCount;
 
+  /** Whether the run's leader dies with the next worker, and so cannot note the lost task. */
+  private boolean killsLeader;
+
   private DeployScenario(Simulation simulation) {
     this.simulation = simulation;
     this.random = simulation.random.split();
@@ -67,10 +72,14 @@ final class DeployScenario {
   }
 
   private void runWithNewBuild() {
-    workers.forEach(worker -> deploy(worker, true));
+    workers.forEach(SimulatedWorker::kill);
+    if (!hasRandomFaults) {
+      simulation.cluster.getNodes().forEach(SimulatedNode::losePower);
+    }
     simulation.waitUntilReplicasConverge();
     // Leaders record within 10 s that a build has no worker.
     simulation.scheduler.runFor(Duration.ofSeconds(15));
+    workers.forEach(worker -> deploy(worker, true));
     runPhase(true);
   }
 
@@ -81,7 +90,9 @@ final class DeployScenario {
     }
     if (hasRandomFaults) {
       simulation.faults.planRandomFaults(PHASE);
+      killsLeader = true;
       simulation.scheduler.runFor(PHASE);
+      killsLeader = false;
       simulation.heal();
     }
     for (int count = 0; !openRunIds.isEmpty() || !simulation.clients.isIdle(); count++) {
@@ -90,6 +101,7 @@ final class DeployScenario {
       }
       openRunIds.forEach(this::describeRun);
       simulation.scheduler.runFor(POLL_INTERVAL);
+      bookingsByRunId.values().forEach(BookingRecord::throwFirstViolation);
     }
   }
 
@@ -122,17 +134,25 @@ final class DeployScenario {
   }
 
   private void deploy(SimulatedWorker worker, boolean hasChange) {
-    var build = new BookingWorkflow.Build(hasChange, random.split(), () -> killAtRandom(worker));
+    var build =
+        new BookingWorkflow.Build(hasChange, random.split(), runId -> killAtRandom(worker, runId));
     worker.deploy(
         hasChange ? "new" : "old",
         List.of(BookingWorkflow.createDefinition(build, bookingsByRunId)));
   }
 
-  private void killAtRandom(SimulatedWorker worker) {
+  private void killAtRandom(SimulatedWorker worker, String runId) {
     boolean isProtectedCanary = !hasRandomFaults && worker.equals(workers.getFirst());
     if (!isProtectedCanary && random.nextInt(12) == 0 && remainingKillCount-- > 0) {
       worker.kill();
       planAfter(Duration.ofMillis(random.nextInt(200)), worker::start);
+      if (killsLeader) {
+        killsLeader = false;
+        simulation
+            .cluster
+            .findLeader(runId)
+            .ifPresent(leader -> simulation.faults.inject(FaultKind.POWER_LOSS, leader, PHASE));
+      }
     }
   }
 

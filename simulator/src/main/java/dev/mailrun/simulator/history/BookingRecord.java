@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The plan and the side effects of one run of the booking workflow, and the checks on them. */
 public final class BookingRecord {
@@ -20,6 +21,7 @@ public final class BookingRecord {
   private int remainingCrashCount;
   private boolean cancelRequested;
   private boolean expectsChange;
+  private @Nullable Violation firstViolation;
 
   /** The run fails if it is {@code rejected}, and its handler crashes {@code crashCount} times. */
   public BookingRecord(String runId, boolean rejected, int crashCount) {
@@ -82,13 +84,21 @@ public final class BookingRecord {
         "the run is " + status + ", and refunded is " + refunded);
   }
 
+  /** The other methods throw nothing, since the worker would catch it inside a step. */
+  public void throwFirstViolation() {
+    if (firstViolation != null) {
+      throw firstViolation;
+    }
+  }
+
   private boolean hasStarted(int generation, String name) {
     return keysByStep.containsKey(new StepId(generation, name));
   }
 
   private void check(boolean condition, String description) {
-    if (!condition) {
-      throw new Violation("steps", runId + ": " + description + "; it ran " + keysByStep.keySet());
+    if (!condition && firstViolation == null) {
+      firstViolation =
+          new Violation("steps", runId + ": " + description + "; it ran " + keysByStep.keySet());
     }
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,9 +29,9 @@ public final class BookingWorkflow {
    * The code on one worker.
    *
    * @param hasChange whether it replaces the carrier under a version marker
-   * @param onEffect runs between the side effect of a step and its return
+   * @param onEffect gets the run ID between the side effect of a step and its return
    */
-  public record Build(boolean hasChange, RandomGenerator random, Runnable onEffect) {}
+  public record Build(boolean hasChange, RandomGenerator random, Consumer<String> onEffect) {}
 
   private final Build build;
   private final BookingRecord booking;
@@ -104,7 +105,7 @@ public final class BookingWorkflow {
         step -> {
           boolean fails = step.attempt() <= MAX_FAILED_ATTEMPTS && build.random().nextInt(3) == 0;
           booking.recordAttempt(generation, name, step.idempotencyKey(), !fails);
-          build.onEffect().run();
+          build.onEffect().accept(context.runId());
           if (fails) {
             throw removeStackTrace(new IOException("503"));
           }
