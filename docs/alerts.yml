@@ -58,6 +58,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: See 'mailrun dead-letters list'}
+      - alert: MailrunClockStep
+        expr: max(mailrun_clock_step_seconds) > 1
+        labels: {severity: critical}
+        annotations: {summary: Most wall clocks stepped forward. Cluster time follows after 15 minutes}
       - alert: MailrunDiskFilling
         expr: mailrun_disk_free_bytes < 2 * 2^30
         for: 5m

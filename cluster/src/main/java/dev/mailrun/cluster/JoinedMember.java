@@ -11,7 +11,6 @@ import dev.mailrun.cluster.peer.ConnectionMessenger;
 import dev.mailrun.cluster.time.ClockMembers;
 import dev.mailrun.cluster.time.ClockSettings;
 import dev.mailrun.cluster.time.ClusterClock;
-import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.cluster.time.MajorityClock;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.NodeInfo;
@@ -68,8 +67,7 @@ final class JoinedMember {
             nodeId,
             context.environment().loop(),
             context.messenger(),
-            new MachineClocks(
-                context.environment().wallClockMillis(), context.environment().loop()::getNanoTime),
+            context.environment().clocks(),
             () -> clockPeers,
             ClockSettings.DEFAULT);
     var controllerHost = new ControllerHost(context.environment(), context.timeouts(), history);

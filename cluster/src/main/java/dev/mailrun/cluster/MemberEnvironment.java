@@ -1,12 +1,12 @@
 package dev.mailrun.cluster;
 
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Network;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -22,7 +22,7 @@ public record MemberEnvironment(
     TurnScheduler turns,
     Network network,
     RandomGenerator random,
-    LongSupplier wallClockMillis,
+    MachineClocks clocks,
     DataDirectory directory,
     Executor fileWriter,
     Consumer<Throwable> onFatalError) {

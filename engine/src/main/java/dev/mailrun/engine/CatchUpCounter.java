@@ -17,6 +17,9 @@ final class CatchUpCounter {
    */
   static final long TOLERANCE_MILLIS = 50;
 
+  /** While a lag is possible, a leader writes entries more often than this. */
+  private static final long MAX_ENTRY_INTERVAL_MILLIS = 1_000;
+
   private long gapMillis;
   private long totalMillis;
 
@@ -35,6 +38,13 @@ final class CatchUpCounter {
 
   boolean isLagPossible() {
     return gapMillis > 0;
+  }
+
+  /** Records an entry in rewound time, where an outage cannot be told from a forward correction. */
+  void recordRewoundEntry(long advanceMillis) {
+    if (advanceMillis > MAX_ENTRY_INTERVAL_MILLIS) {
+      totalMillis += advanceMillis;
+    }
   }
 
   /**

@@ -23,9 +23,9 @@ final class Deadlines {
     long marginMillis = Math.min(context.possibleLagMillis(), CatchUpCounter.TOLERANCE_MILLIS);
     long deadline = LogContext.addSaturated(context.latest() + marginMillis, wait.getTimeoutMs());
     wait.setDeadline(Math.min(deadline, maxDeadline));
-    if (context.possibleLagMillis() > marginMillis && deadline < maxDeadline) {
-      wait.setPossibleLagMs(
-              Math.min(context.possibleLagMillis() - marginMillis, maxDeadline - deadline))
+    long lagMillis = Math.max(context.possibleLagMillis(), context.getRewoundMillis());
+    if (lagMillis > marginMillis && deadline < maxDeadline) {
+      wait.setPossibleLagMs(Math.min(lagMillis - marginMillis, maxDeadline - deadline))
           .setTotalCatchUpMs(context.totalCatchUpMillis());
     }
   }

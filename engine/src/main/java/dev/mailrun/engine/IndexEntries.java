@@ -47,10 +47,10 @@ record IndexEntries(
         run.record.getStartedAt(),
         run.record.getDeadLetterCount(),
         DeadLetterIndex.encodeValue(run),
-        TimerEntry.getDueTime(run),
-        run.hasHandlerWork() ? run.record.getDispatchAt() : ABSENT,
-        Outbox.hasMessage(run) ? run.record.getOutboxSince() : ABSENT,
-        Retention.getPurgeTime(run));
+        Rewinds.toIndexTime(run, TimerEntry.getDueTime(run)),
+        run.hasHandlerWork() ? Rewinds.toIndexTime(run, run.record.getDispatchAt()) : ABSENT,
+        Outbox.hasMessage(run) ? Rewinds.toIndexTime(run, run.record.getOutboxSince()) : ABSENT,
+        Rewinds.toIndexTime(run, Retention.getPurgeTime(run)));
   }
 
   long getDueTime(Table index) {

@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.RewindState;
 import dev.mailrun.protocol.PartitionPolicy;
 
 /**
@@ -15,7 +16,13 @@ record LogContext(
     long latest,
     long possibleLagMillis,
     long totalCatchUpMillis,
+    RewindState rewinds,
     PartitionPolicy policy) {
+  /** Returns how far true time may be beyond {@code latest} if a rewind followed slow clocks. */
+  long getRewoundMillis() {
+    return Math.max(rewinds.getHighestLogTime() - latest, 0);
+  }
+
   /** Returns whether the behaviour that state machine {@code version} introduced is in effect. */
   boolean isVersionAtLeast(int version) {
     return policy.getStateMachineVersion() >= version;
@@ -24,7 +31,12 @@ record LogContext(
   /** Returns this context with a log time of at least {@code time}. */
   LogContext advanceTo(long time) {
     return new LogContext(
-        Math.max(now, time), Math.max(latest, time), possibleLagMillis, totalCatchUpMillis, policy);
+        Math.max(now, time),
+        Math.max(latest, time),
+        possibleLagMillis,
+        totalCatchUpMillis,
+        rewinds,
+        policy);
   }
 
   /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */

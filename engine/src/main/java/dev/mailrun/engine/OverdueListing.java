@@ -45,7 +45,7 @@ final class OverdueListing {
 
   private void addIfMatching(Run run) {
     RunDescription description = RunQueries.describeRun(run, false).build();
-    if (Waits.getDeadline(run) <= filter.getOverdueAt()
+    if (Rewinds.toIndexTime(run, Waits.getDeadline(run)) <= filter.getOverdueAt()
         && description.getOpenWait().getNamesCount() > 0
         && (filter.getStatusValue() == 0 || description.getStatus() == filter.getStatus())
         && (filter.getWorkflow().isEmpty()

@@ -10,6 +10,7 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.format.RewindState;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -94,7 +95,8 @@ public final class PartitionEngine {
     this.restore = new Restore(slots, cache, stored.getRestore());
     this.catchUp = new CatchUpCounter(stored.getCatchUp());
     long logTime = stored.getLogTime();
-    this.context = new LogContext(logTime, logTime, 0, catchUp.getTotalMillis(), policy);
+    this.context =
+        new LogContext(logTime, logTime, 0, catchUp.getTotalMillis(), stored.getRewinds(), policy);
     this.builds =
         new BuildLedger(
             stored.getBuildsList(),
@@ -115,6 +117,14 @@ public final class PartitionEngine {
   /** Advances log time and adopts the policy for the commands of {@code batch}. */
   public void beginBatch(CommandBatch batch) {
     long now = Math.max(context.now(), batch.getEarliest());
+    RewindState rewinds = context.rewinds();
+    long upperBound = Math.max(batch.getEarliest(), batch.getLatest()) + batch.getPossibleLagMs();
+    if (batch.getEarliest() > 0 && isRewindDue(upperBound)) {
+      now = batch.getEarliest();
+      rewinds = Rewinds.addRewind(context, now, upperBound);
+    } else if (context.getRewoundMillis() > 0) {
+      catchUp.recordRewoundEntry(now - context.now());
+    }
     // An absent policy has version 0. Any other older one is from a leader with an outdated map.
     PartitionPolicy policy =
         Policies.isOlder(batch.getPolicy(), context.policy())
@@ -123,7 +133,7 @@ public final class PartitionEngine {
     long latest = Math.max(now, batch.getLatest());
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
-    context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), policy);
+    context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy);
     if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
       builds.markUnknownUntil(now);
     }
@@ -142,7 +152,17 @@ public final class PartitionEngine {
 
   /** Returns whether log time may lag, so that an interval without entries delays timeouts. */
   public boolean isLagPossible() {
-    return catchUp.isLagPossible();
+    return catchUp.isLagPossible() || context.getRewoundMillis() > 0;
+  }
+
+  /** Returns whether an entry with {@code upperBound} on true time would set log time back. */
+  public boolean isRewindDue(long upperBound) {
+    return Rewinds.isDue(context, upperBound);
+  }
+
+  /** Returns how far the time of the due indexes is ahead of log time, which is normally 0. */
+  public long getTotalRewindMillis() {
+    return context.rewinds().getTotalMs();
   }
 
   public long getLogTime() {
@@ -265,16 +285,19 @@ public final class PartitionEngine {
   /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
   public ByteString drainWrites(WriteBatch batch) {
     cache.drainWrites(batch, context.now());
-    return PartitionMetadata.newBuilder()
-        .setLogTime(context.now())
-        .setPolicy(context.policy())
-        .setStartedRunCount(startedRunCount)
-        .setRestore(restore.getProgress())
-        .setCatchUp(catchUp.getState())
-        .addAllBuilds(builds.listRecords())
-        .setBuildsUnknownUntil(context.isVersionAtLeast(2) ? builds.getUnknownUntil() : 0)
-        .build()
-        .toByteString();
+    PartitionMetadata.Builder metadata =
+        PartitionMetadata.newBuilder()
+            .setLogTime(context.now())
+            .setPolicy(context.policy())
+            .setStartedRunCount(startedRunCount)
+            .setRestore(restore.getProgress())
+            .setCatchUp(catchUp.getState())
+            .addAllBuilds(builds.listRecords())
+            .setBuildsUnknownUntil(context.isVersionAtLeast(2) ? builds.getUnknownUntil() : 0);
+    if (getTotalRewindMillis() > 0) {
+      metadata.setRewinds(context.rewinds());
+    }
+    return metadata.build().toByteString();
   }
 
   /** Reports that the batch of the last {@link #drainWrites} is visible in the store. */
@@ -310,6 +333,7 @@ public final class PartitionEngine {
       return refusal;
     }
     Run run = cache.createRun(handle);
+    run.record.setTotalRewindMs(getTotalRewindMillis());
     long instanceId =
         Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
     Lifecycle.initializeRun(
@@ -326,6 +350,7 @@ public final class PartitionEngine {
   }
 
   private CommandResult applyToRun(RunHandle handle, Run run, Command command) {
+    boolean rewound = Rewinds.adjustRun(run, context);
     boolean deadlineMoved = Deadlines.applyCatchUp(run, context.totalCatchUpMillis());
     boolean timedOut = expireOpenWait(run);
     CommandResult result = executeCommand(run, command);
@@ -333,7 +358,7 @@ public final class PartitionEngine {
       expireOpenWait(run);
     }
     boolean entryExpired = command.hasExpire() && TimerEntry.isEarly(run);
-    if (modifiesRun(command, result) || deadlineMoved || entryExpired || timedOut) {
+    if (modifiesRun(command, result) || rewound || deadlineMoved || entryExpired || timedOut) {
       commitChange(handle, run);
     }
     return result;
@@ -383,6 +408,7 @@ public final class PartitionEngine {
 
   private void commitChange(RunHandle handle, @Nullable Run run) {
     if (run != null) {
+      Rewinds.adjustRun(run, context);
       TimerEntry.updateSchedule(run, context.now());
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);

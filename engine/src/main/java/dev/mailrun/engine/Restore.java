@@ -89,7 +89,7 @@ final class Restore {
     }
     if (step.getAction() == RestoreAction.RESTORE_ACTION_LOAD_ROW && isInProgress()) {
       phase = RESTORE_PHASE_LOADING;
-      loadRow(handle, step.getRow());
+      loadRow(handle, step.getRow(), context);
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
       if (isInProgress() && context.isVersionAtLeast(2) && !context.policy().getTimeoutsHeld()) {
         phase = RESTORE_PHASE_LOADING;
@@ -141,13 +141,14 @@ final class Restore {
     return null;
   }
 
-  private void loadRow(RunHandle handle, RunRow row) {
+  private void loadRow(RunHandle handle, RunRow row, LogContext context) {
     RunItems.Kind kind = RunItems.findKind(row.getItemKind());
     byte[] value = row.getValue().toByteArray();
     if (kind == null) {
       Run run = cache.decodeRun(handle, value);
       // The backup lacks the catch-up counter of its partition, so assume the largest catch-up.
       Deadlines.applyCatchUp(run, Long.MAX_VALUE);
+      run.record.setTotalRewindMs(context.rewinds().getTotalMs());
       handle.update(run);
     } else {
       cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);

@@ -20,7 +20,7 @@ final class Retention {
     long purgeAt =
         hasUnfinishedWork(run)
             ? Math.min(getPurgeTime(run), context.now())
-            : computeExpiryTime(run, context.policy());
+            : computeExpiryTime(run, context);
     if (purgeAt == Long.MAX_VALUE) {
       record.clearPurgeAt();
     } else {
@@ -37,7 +37,7 @@ final class Retention {
     RunRecord.Builder record = run.record;
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
-    if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context.policy())) {
+    if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context)) {
       run.history.discardAll();
       StartConflicts.retainInputDigest(run, context);
       run.payloads.release(record.getInput());
@@ -47,7 +47,7 @@ final class Retention {
     if (!record.getHistoryPurged() || run.history.hasDiscarded()) {
       return false;
     }
-    if (!record.getDeleting() && context.now() < computeExpiryTime(run, context.policy())) {
+    if (!record.getDeleting() && context.now() < computeExpiryTime(run, context)) {
       purgePayloads(run);
       return false;
     }
@@ -63,20 +63,21 @@ final class Retention {
   }
 
   /** Returns when the history expires or, if it is already purged, when the run does. */
-  private static long computeExpiryTime(Run run, PartitionPolicy policy) {
+  private static long computeExpiryTime(Run run, LogContext context) {
+    PartitionPolicy policy = context.policy();
+    long closedAt = Math.max(run.record.getClosedAt(), context.rewinds().getHighestLogTime());
     RunRecord.Builder record = run.record;
     if (!run.isClosed() || Outbox.hasMessage(run) || UnreadEvents.isSearchingForForward(run)) {
       return Long.MAX_VALUE;
     }
     if (!record.getHistoryPurged()) {
       return LogContext.addSaturated(
-          record.getClosedAt(),
-          Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
+          closedAt, Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
     }
     return record.getDeadLetterCount() > 0
         ? Long.MAX_VALUE
         : LogContext.addSaturated(
-            Math.max(record.getClosedAt(), record.getResentAt()), policy.getRunRetentionMs());
+            Math.max(closedAt, record.getResentAt()), policy.getRunRetentionMs());
   }
 
   private static boolean hasUnpurgedPayloads(Run run) {

@@ -51,7 +51,10 @@ final class Sends {
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
       return RunResults.RUN_NOT_FOUND;
     }
-    if (isRunToRun(send) && !send.hasStart() && run.record.getStartedAt() > send.getCommittedAt()) {
+    if (isRunToRun(send)
+        && !send.hasStart()
+        && !run.record.getPrecedesRewind()
+        && run.record.getStartedAt() > send.getCommittedAt()) {
       return RunResults.RUN_NOT_FOUND;
     }
     if (endsForwarding(send, context)) {

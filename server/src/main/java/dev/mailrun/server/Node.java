@@ -71,6 +71,12 @@ public final class Node {
     policy = config.policy().toBuilder().setStateMachineVersion(1).build();
     PartitionContext context = createPartitionContext();
     partitions = new Partitions(context, config.resources().runCacheBytes());
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.clock.step.seconds",
+            "How far a majority of wall clocks is ahead of cluster time",
+            () -> context.time().getPossibleLagMillis() / 1e3);
     context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
     context
         .metrics()
@@ -174,7 +180,7 @@ public final class Node {
             turns,
             environment.networks().peer(),
             environment.random(),
-            environment.wallClockMillis(),
+            environment.clocks(),
             environment.storage().directory(),
             environment.storage().fileWriter(),
             environment.onFatalError());

@@ -1,5 +1,6 @@
 package dev.mailrun.server;
 
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.server.rpc.Authorizer;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.StateStore;
@@ -8,7 +9,6 @@ import dev.mailrun.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  */
 public record NodeEnvironment(
     EventLoop loop,
-    LongSupplier wallClockMillis,
+    MachineClocks clocks,
     RandomGenerator random,
     Networks networks,
     Storage storage,

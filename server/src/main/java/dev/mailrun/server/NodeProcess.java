@@ -2,6 +2,7 @@ package dev.mailrun.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.server.http.HttpApi;
 import dev.mailrun.server.http.HttpSettings;
 import dev.mailrun.server.partition.PartitionContext;
@@ -123,7 +124,13 @@ public final class NodeProcess implements AutoCloseable {
         new Node(
             config,
             new NodeEnvironment(
-                loop, System::currentTimeMillis, random, networks, storage, registry, this::halt));
+                loop,
+                new MachineClocks(System::currentTimeMillis, SystemMonotonicClock.create()),
+                random,
+                networks,
+                storage,
+                registry,
+                this::halt));
     newNode.start(
         () -> {
           startHttpApi(newNode, settings, registry);

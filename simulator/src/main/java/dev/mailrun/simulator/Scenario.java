@@ -27,6 +27,8 @@ enum Scenario {
   LOST_CONTROLLERS(LostControllersScenario::run, ClusterShape::drawMedium),
   DEPLOY(DeployScenario::run),
   STEPS(StepScenario::run),
+  WRONG_CLOCKS(ClockScenarios::runWrongMinority, ClusterShape::drawAnySize),
+  CORRECTED_CLOCKS(ClockScenarios::runCorrectedClocks),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),

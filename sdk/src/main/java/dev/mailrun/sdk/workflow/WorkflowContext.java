@@ -193,7 +193,7 @@ public interface WorkflowContext {
         });
   }
 
-  /** Records the worker's wall-clock time, in milliseconds. */
+  /** Records cluster time, in milliseconds. */
   Instant currentTime();
 
   /** Records a seed and returns a generator for it. Not for cryptographic use. */

@@ -44,7 +44,7 @@ final class ReclaimWindow {
     PartitionEngine engine = leadership.getEngine();
     Replica replica = leadership.getReplica();
     context = leadership.getContext();
-    startLogTime = engine.getLogTime();
+    startLogTime = engine.getLogTime() + engine.getTotalRewindMillis();
     announcement =
         TaskNotice.newBuilder()
             .setKind(TaskNotice.Kind.KIND_LEADERSHIP_STARTED)

@@ -76,7 +76,7 @@ record TaskRouter(Leadership leadership, RunHints hints) {
     } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
       task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
     }
-    return task.setToken(token);
+    return task.setToken(token).setClusterTime(leadership.getClusterTime());
   }
 
   private static RunHints.CachedHandler restrictTo(

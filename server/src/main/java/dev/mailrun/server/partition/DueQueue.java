@@ -146,25 +146,24 @@ public final class DueQueue {
 
   /** Starts a scan if one is needed, and sets the alarm. It is called once per turn. */
   public void refill(long now) {
-    NodeTime time = leadership.getContext().time();
     requestCheckpointIfNeeded(now);
     long earliestStoredDueTime = needsFullScan ? 0 : stored.getEarliestDueTime();
     if (!scanInFlight && earliestStoredDueTime != NEVER) {
       if (earliestStoredDueTime - LOOKAHEAD_MILLIS > now) {
-        time.requestTurnAt(earliestStoredDueTime - LOOKAHEAD_MILLIS);
+        leadership.requestTurnAt(earliestStoredDueTime - LOOKAHEAD_MILLIS);
       } else if (heap.size() <= heapCapacity / 2) {
         long spanMillis =
             LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
         startScan(Math.min(now, NEVER - 1 - spanMillis) + spanMillis);
       } else if (earliestStoredDueTime > now) {
-        time.requestTurnAt(earliestStoredDueTime);
+        leadership.requestTurnAt(earliestStoredDueTime);
       } else if (!hasDueRun(now)) {
         // A heap that is full of future entries must not delay overdue ones.
         startScan(now);
       }
     }
     if (!hasDueRun(now)) {
-      time.requestTurnAt(getFirstDueTime());
+      leadership.requestTurnAt(getFirstDueTime());
     }
   }
 

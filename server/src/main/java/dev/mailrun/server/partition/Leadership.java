@@ -137,9 +137,28 @@ public final class Leadership {
     return active;
   }
 
-  /** Returns a time that the log has reached once an entry proposed from now on is applied. */
+  /**
+   * Returns a time of the due indexes that is reached once an entry proposed from now on is
+   * applied.
+   */
   public long getTime() {
-    return Math.max(engine.getLogTime(), getContext().time().getEarliest());
+    return Math.max(engine.getLogTime(), getContext().time().getEarliest())
+        + engine.getTotalRewindMillis();
+  }
+
+  /** Ensures that a turn starts when {@link #getTime} reaches {@code dueTime}. */
+  void requestTurnAt(long dueTime) {
+    if (dueTime != Long.MAX_VALUE) {
+      getContext().time().requestTurnAt(dueTime - engine.getTotalRewindMillis());
+    }
+  }
+
+  /** Returns a lower bound of true time that is not before any recorded outcome. */
+  public long getClusterTime() {
+    NodeTime time = getContext().time();
+    return proposer.isRewindDue()
+        ? time.getEarliest()
+        : Math.max(engine.getLogTime(), time.getEarliest());
   }
 
   /** Returns whether the command that was applied last came from the timer service. */

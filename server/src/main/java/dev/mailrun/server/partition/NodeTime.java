@@ -29,7 +29,10 @@ public final class NodeTime {
   void sample(ClusterClock clock) {
     interval = clock.getInterval();
     if (interval != null) {
-      earliest = Math.max(earliest, interval.earliest());
+      earliest =
+          Math.max(
+              Math.min(earliest, interval.latest() + interval.possibleLagMillis()),
+              interval.earliest());
     }
   }
 
@@ -38,7 +41,7 @@ public final class NodeTime {
     return interval != null;
   }
 
-  /** Returns a lower bound of true time that never decreases. */
+  /** Returns a lower bound of true time that decreases only if cluster time is corrected. */
   long getEarliest() {
     return earliest;
   }
@@ -48,7 +51,7 @@ public final class NodeTime {
   }
 
   /** Returns how far true time may be beyond {@link #getLatest}. */
-  long getPossibleLagMillis() {
+  public long getPossibleLagMillis() {
     return interval == null
         ? 0
         : Math.max(interval.latest() + interval.possibleLagMillis() - getLatest(), 0);
@@ -56,9 +59,7 @@ public final class NodeTime {
 
   /** Ensures that a turn starts no later than about {@code clusterTime}. */
   public void requestTurnAt(long clusterTime) {
-    if (clusterTime != Long.MAX_VALUE) {
-      requestTurnAfter(interval == null ? UNCONFIRMED_RETRY_MILLIS : clusterTime - earliest);
-    }
+    requestTurnAfter(interval == null ? UNCONFIRMED_RETRY_MILLIS : clusterTime - earliest);
   }
 
   public void requestTurnAfter(long delayMillis) {

@@ -98,12 +98,14 @@ final class Proposer {
    * catch-up, and adds it to timeouts. Entries without commands keep that time short.
    */
   private void proposeTimeIfLagPossible() {
-    if (!engine.isLagPossible()) {
+    if (!engine.isLagPossible() && !isRewindDue()) {
       return;
     }
     NodeTime time = context.time();
     long dueTime = engine.getLogTime() + LAG_ENTRY_INTERVAL_MILLIS;
-    if (proposalsByIndex.isEmpty() && time.isConfirmed() && time.getEarliest() >= dueTime) {
+    if (proposalsByIndex.isEmpty()
+        && time.isConfirmed()
+        && (time.getEarliest() >= dueTime || isRewindDue())) {
       proposeBatch();
     }
     time.requestTurnAfter(LAG_ENTRY_INTERVAL_MILLIS);
@@ -122,6 +124,11 @@ final class Proposer {
   private PartitionPolicy getNextPolicy() {
     PartitionPolicy policy = context.policy().get();
     return Policies.isOlder(policy, engine.getPolicy()) ? engine.getPolicy() : policy;
+  }
+
+  boolean isRewindDue() {
+    NodeTime time = context.time();
+    return time.isConfirmed() && engine.isRewindDue(time.getLatest() + time.getPossibleLagMillis());
   }
 
   private boolean proposeBatch() {

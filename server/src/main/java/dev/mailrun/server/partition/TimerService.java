@@ -59,7 +59,7 @@ final class TimerService extends DueIndexService {
   public void poll() {
     if (hasDroppedRuns && !leadership.getEngine().getPolicy().getTimeoutsHeld()) {
       hasDroppedRuns = false;
-      releaseTime = leadership.getTime();
+      releaseTime = leadership.getClusterTime();
       rescanIndex();
     }
     // A held run costs only a read, and sleeps may be queued behind many of them.
@@ -102,7 +102,7 @@ final class TimerService extends DueIndexService {
   void handle(RunHandle run, Completion onDone) {
     lastWorkflow = run.getWorkflow();
     long deadline = Math.max(run.getDeadline(), releaseTime);
-    boolean overdue = deadline <= leadership.getTime();
+    boolean overdue = deadline <= leadership.getClusterTime();
     leadership.submit(
         createExpiry(run.getRunId()),
         result -> {

@@ -82,6 +82,11 @@ public record ClusterShape(
         random, 3 * random.nextInt(3, 9), replicationFactor, PartitionEngine.DEFAULT_POLICY);
   }
 
+  /** Draws 3 to 25 nodes. */
+  public static ClusterShape drawAnySize(RandomGenerator random) {
+    return draw(random, random.nextInt(3, 26), 3, PartitionEngine.DEFAULT_POLICY);
+  }
+
   private static ClusterShape draw(
       RandomGenerator random, int nodeCount, int replicationFactor, PartitionPolicy policy) {
     boolean large = nodeCount > MAX_SMALL_NODE_COUNT;

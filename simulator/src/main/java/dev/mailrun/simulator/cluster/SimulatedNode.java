@@ -2,6 +2,7 @@ package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.peer.FencedException;
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
@@ -223,7 +224,7 @@ public final class SimulatedNode {
     var environment =
         new NodeEnvironment(
             loop,
-            machine.getClock()::getWallMillis,
+            new MachineClocks(machine.getClock()::getWallMillis, loop::getNanoTime),
             loop.createRandom(),
             new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
             new NodeEnvironment.Storage(

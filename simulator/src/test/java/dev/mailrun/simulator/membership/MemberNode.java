@@ -7,6 +7,7 @@ import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.ReplicaManagerFactory;
 import dev.mailrun.cluster.peer.FencedException;
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostExecutors;
 import dev.mailrun.replication.Replica;
@@ -72,7 +73,7 @@ final class MemberNode {
             new TurnScheduler(process),
             process,
             process.createRandom(),
-            machine.getClock()::getWallMillis,
+            new MachineClocks(machine.getClock()::getWallMillis, process::getNanoTime),
             DataDirectory.open(disk),
             createThread(),
             this::fail);

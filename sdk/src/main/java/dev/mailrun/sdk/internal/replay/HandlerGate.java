@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,14 @@ final class HandlerGate {
   /** Returns the task for which the handler is running, which changes when it is resumed. */
   Task getTask() {
     return Objects.requireNonNull(owner).getTask();
+  }
+
+  /** Returns cluster time, or {@code wallClockMillis} if the task does not state it. */
+  long getClusterTime(LongSupplier wallClockMillis) {
+    long deliveryTime = getTask().getClusterTime();
+    return deliveryTime == 0
+        ? wallClockMillis.getAsLong()
+        : deliveryTime + Objects.requireNonNull(owner).getTaskAgeMillis();
   }
 
   void exitStep() {

@@ -211,7 +211,8 @@ final class ReplayContext implements WorkflowContext {
   @Override
   public Instant currentTime() {
     return Instant.ofEpochMilli(
-        markers.recordValue(MarkerKind.MARKER_KIND_TIME, environment.wallClockMillis()));
+        markers.recordValue(
+            MarkerKind.MARKER_KIND_TIME, () -> gate.getClusterTime(environment.wallClockMillis())));
   }
 
   @Override

@@ -7,6 +7,11 @@ public interface TaskOwner {
   /** Returns the task as the node delivered it. */
   Task getTask();
 
+  /** Returns the milliseconds since the task was delivered. */
+  default long getTaskAgeMillis() {
+    return 0;
+  }
+
   /** Returns false once the worker is known to have lost the task. No step starts after that. */
   boolean isOwned();
 

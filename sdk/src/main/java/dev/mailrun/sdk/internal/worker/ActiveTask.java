@@ -5,6 +5,7 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.TaskOwner;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,8 @@ final class ActiveTask implements TaskOwner {
   final HistoryPager pager;
   private final Host host;
   private final Task task;
+  private final LongSupplier nanoClock;
+  private final long deliveryNanos;
   private State state = State.QUEUED;
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
@@ -74,6 +77,8 @@ final class ActiveTask implements TaskOwner {
       Host host, Task task, HostedWorkflow workflow, TaskHandler handler, HistoryPager pager) {
     this.host = host;
     this.task = task;
+    this.nanoClock = workflow.environment.nanoClock();
+    this.deliveryNanos = nanoClock.getAsLong();
     this.lastToken = task.getToken();
     this.workflow = workflow;
     this.handler = handler;
@@ -172,6 +177,11 @@ final class ActiveTask implements TaskOwner {
   @Override
   public Task getTask() {
     return task;
+  }
+
+  @Override
+  public long getTaskAgeMillis() {
+    return (nanoClock.getAsLong() - deliveryNanos) / 1_000_000;
   }
 
   /** A stopping worker still starts an announced step, since no other worker may. */

@@ -1,0 +1,79 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.format.RewindState;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.WaitEntry;
+
+/**
+ * Sets log time back after it has run ahead of cluster time, so that recorded times and deadlines
+ * are in cluster time again.
+ *
+ * <p>The due indexes use index time: log time plus the sum of all rewinds, which never decreases. A
+ * rewind therefore delays no index entry and rewrites no run. Each run is adjusted at its next
+ * command, and an entry that falls due too soon only causes that command.
+ *
+ * <p>The clocks may also be wrong now, not before. So relative timeouts treat the rewound time as a
+ * possible lag, and retention counts from the highest log time.
+ */
+final class Rewinds {
+  /** If log time is less far ahead, it pauses instead. */
+  private static final long THRESHOLD_MILLIS = 1_000;
+
+  private Rewinds() {}
+
+  /** Returns whether an entry with {@code upperBound} on true time sets log time back. */
+  static boolean isDue(LogContext context, long upperBound) {
+    return context.isVersionAtLeast(2) && upperBound < context.now() - THRESHOLD_MILLIS;
+  }
+
+  static RewindState addRewind(LogContext context, long earliest, long upperBound) {
+    RewindState previous = context.rewinds();
+    return RewindState.newBuilder()
+        .setTotalMs(previous.getTotalMs() + context.now() - earliest)
+        .setHighestLogTime(Math.max(previous.getHighestLogTime(), context.now()))
+        .setRewoundAt(upperBound)
+        .setTotalCatchUpMs(context.totalCatchUpMillis())
+        .build();
+  }
+
+  /** Converts a log time of {@code run} to index time. */
+  static long toIndexTime(Run run, long logTime) {
+    long totalMillis = run.record.getTotalRewindMs();
+    return totalMillis == 0 ? logTime : LogContext.addSaturated(Math.max(logTime, 0), totalMillis);
+  }
+
+  /**
+   * Adjusts {@code run} to the rewinds since its last change, and returns whether there was one.
+   */
+  static boolean adjustRun(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    long rewindMillis = context.rewinds().getTotalMs() - record.getTotalRewindMs();
+    if (rewindMillis == 0) {
+      return false;
+    }
+    long rewoundAt = context.rewinds().getRewoundAt();
+    record
+        .setTotalRewindMs(context.rewinds().getTotalMs())
+        .setPrecedesRewind(true)
+        .clearEarlyTimerAt()
+        .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
+        .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis))
+        .setQuotaRefusedUntil(Math.min(record.getQuotaRefusedUntil(), rewoundAt));
+    WaitEntry wait = record.getOpenWait();
+    // The wait opened before the rewind, but log time does not tell how long before.
+    long deadline = LogContext.addSaturated(rewoundAt, wait.getTimeoutMs());
+    if (wait.hasTimeoutMs() && deadline < wait.getDeadline()) {
+      record.setOpenWait(
+          wait.toBuilder()
+              .setDeadline(deadline)
+              .setPossibleLagMs(wait.getPossibleLagMs() + wait.getDeadline() - deadline)
+              .setTotalCatchUpMs(context.rewinds().getTotalCatchUpMs()));
+      Deadlines.applyCatchUp(run, context.totalCatchUpMillis());
+    }
+    return true;
+  }
+
+  private static long subtractIfSet(long time, long rewindMillis) {
+    return time == 0 || time == Long.MAX_VALUE ? time : Math.max(time - rewindMillis, 1);
+  }
+}

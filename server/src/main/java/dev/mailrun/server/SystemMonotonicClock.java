@@ -1,0 +1,79 @@
+package dev.mailrun.server;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
+
+/**
+ * Nanoseconds that include suspensions of the machine and that NTP does not slew, confined to one
+ * thread. {@link System#nanoTime} has neither property. Linux has no such clock, so this adds the
+ * suspended time, {@code CLOCK_BOOTTIME - CLOCK_MONOTONIC}, to {@code CLOCK_MONOTONIC_RAW}.
+ */
+final class SystemMonotonicClock implements LongSupplier {
+  static final int CLOCK_MONOTONIC = 1;
+  static final int CLOCK_MONOTONIC_RAW = 4;
+  static final int CLOCK_BOOTTIME = 7;
+
+  private final IntToLongFunction readClock;
+  private long suspendedNanos = Long.MIN_VALUE;
+
+  SystemMonotonicClock(IntToLongFunction readClock) {
+    this.readClock = readClock;
+    // The first native calls are slow, and underestimate the difference.
+    for (int count = 0; count < 10; count++) {
+      updateSuspendedTime();
+    }
+  }
+
+  /** Returns {@link System#nanoTime} on other systems than Linux. */
+  static LongSupplier create() {
+    return System.getProperty("os.name").equals("Linux")
+        ? new SystemMonotonicClock(new LinuxClocks())
+        : System::nanoTime;
+  }
+
+  @Override
+  public long getAsLong() {
+    updateSuspendedTime();
+    return readClock.applyAsLong(CLOCK_MONOTONIC_RAW) + suspendedNanos;
+  }
+
+  /** In this order of reads, a preemption only lowers the difference, so the maximum is exact. */
+  private void updateSuspendedTime() {
+    long bootNanos = readClock.applyAsLong(CLOCK_BOOTTIME);
+    suspendedNanos = Math.max(suspendedNanos, bootNanos - readClock.applyAsLong(CLOCK_MONOTONIC));
+  }
+
+  private static final class LinuxClocks implements IntToLongFunction {
+    @SuppressWarnings("restricted")
+    private static final MethodHandle CLOCK_GETTIME =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
+                Linker.Option.critical(true));
+
+    private final long[] timespec = new long[2];
+    private final MemorySegment segment = MemorySegment.ofArray(timespec);
+
+    @Override
+    public long applyAsLong(int clockId) {
+      int status;
+      try {
+        status = (int) CLOCK_GETTIME.invokeExact(clockId, segment);
+      } catch (Throwable e) {
+        throw new IllegalStateException("Cannot call clock_gettime", e);
+      }
+      if (status != 0) {
+        throw new IllegalStateException("clock_gettime failed for clockId " + clockId);
+      }
+      return timespec[0] * 1_000_000_000 + timespec[1];
+    }
+  }
+}
