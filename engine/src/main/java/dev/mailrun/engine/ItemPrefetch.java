@@ -48,10 +48,12 @@ public final class ItemPrefetch {
     try {
       operation.accept(
           Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
-    } catch (RunItems.MissingItemException e) {
-      // The store is at another checkpoint than the record. The values so far are still valid.
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
+    } catch (RuntimeException e) {
+      // The store is at another checkpoint than the record, so an item may be missing or belong to
+      // a later run with the same ID. The values so far are valid, and a real error recurs in the
+      // operation itself.
     }
   }
 

@@ -33,15 +33,6 @@ final class RunItems {
     }
   }
 
-  /** The store lacks an item that the record refers to. */
-  static final class MissingItemException extends IllegalStateException {
-    private static final long serialVersionUID = 1;
-
-    MissingItemException(String message) {
-      super(message);
-    }
-  }
-
   private final byte[] runKey;
   private final WriteBuffer buffer;
   private long loadedBytes;
@@ -60,7 +51,7 @@ final class RunItems {
   ByteString get(Kind kind, long number) {
     byte[] value = buffer.get(kind.table, encodeKey(kind, encodeNumber(number)));
     if (value == null) {
-      throw new MissingItemException(
+      throw new IllegalStateException(
           "The store lacks item "
               + kind
               + " "

@@ -1,7 +1,9 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createPayload;
 import static dev.mailrun.engine.Commands.createSend;
+import static dev.mailrun.engine.Commands.createStep;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +112,25 @@ class ItemPrefetchTest {
         .hasSize(EVENT_COUNT)
         .extracting(MailboxEvent::getState)
         .containsOnly(EVENT_STATE_READ);
+  }
+
+  @Test
+  void prefetchToleratesTheItemsOfALaterRunWithTheSameId() {
+    run.commit(createCommit(createStep("step", "x".repeat(20_000))));
+    RunHandle handle = evictAndPin();
+    ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 0);
+    run.complete();
+    partition.now += PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+    partition.runBackgroundWork();
+    partition
+        .startRun(run.runId())
+        .send(createSend("a", "r").setPayload(createPayload("w".repeat(20_000))));
+    partition.writeCheckpoint();
+
+    prefetch.readItems(partition.store, sizeBytes -> true);
+
+    Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 0).build());
+    assertThat(task.getHistoryLength()).isZero();
   }
 
   @Test
