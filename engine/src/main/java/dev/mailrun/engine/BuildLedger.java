@@ -20,7 +20,8 @@ public final class BuildLedger {
   /**
    * Creates a ledger.
    *
-   * @param unknownUntil a run that was runnable at this log time may have lost a task on any build
+   * @param unknownUntil a run that was runnable at this index time may have lost a task on any
+   *     build
    */
   public BuildLedger(List<BuildRecord> records, long unknownUntil) {
     records.forEach(record -> getRecords(record.getWorkflow()).add(record));
@@ -43,8 +44,8 @@ public final class BuildLedger {
     return unknownUntil;
   }
 
-  public void markUnknownUntil(long logTime) {
-    unknownUntil = Math.max(unknownUntil, logTime);
+  public void markUnknownUntil(long indexTime) {
+    unknownUntil = Math.max(unknownUntil, indexTime);
   }
 
   /** Returns the number of calls of {@link #update} on this object. */

@@ -135,7 +135,7 @@ public final class PartitionEngine {
     catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
     context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy);
     if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
-      builds.markUnknownUntil(now);
+      builds.markUnknownUntil(now + getTotalRewindMillis());
     }
     batch.getBuildsList().forEach(builds::update);
   }

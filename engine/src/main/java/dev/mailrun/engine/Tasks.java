@@ -79,7 +79,9 @@ final class Tasks {
   /** Returns a log time that is not after any dispatch since the run last suspended. */
   static long getRunnableSince(Run run) {
     long runnableSince = run.record.getRunnableSince();
-    return runnableSince == 0 ? run.record.getDispatchAt() : runnableSince;
+    return runnableSince == 0
+        ? Rewinds.toIndexTime(run, run.record.getDispatchAt())
+        : runnableSince;
   }
 
   static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {

@@ -144,8 +144,9 @@ final class BuildTracker {
 
     /** Reports a task that ended without a commit of all that its handler did. */
     void onTaskLost() {
-      if (record.getTaskLostAt() < engine.getLogTime()) {
-        record = record.toBuilder().setTaskLostAt(engine.getLogTime()).build();
+      long indexTime = engine.getLogTime() + engine.getTotalRewindMillis();
+      if (record.getTaskLostAt() < indexTime) {
+        record = record.toBuilder().setTaskLostAt(indexTime).build();
         ledger.update(record);
       }
     }

@@ -58,6 +58,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
   private final Map<String, CommitTask> cachedCommits = new HashMap<>();
   private Link link;
   private long taskCounter;
+  long taskClusterTime;
 
   EngineNode(EventLoop loop) {
     this.loop = loop;
@@ -141,6 +142,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
     link.credits--;
     link.runIdsByToken.put(token, run.getRunId());
     return task.setToken(token)
+        .setClusterTime(taskClusterTime)
         .setWorkerLossCount(suspectRunIds.contains(run.getRunId()) ? 10 : 0)
         .build();
   }

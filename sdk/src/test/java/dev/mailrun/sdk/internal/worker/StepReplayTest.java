@@ -153,6 +153,21 @@ final class StepReplayTest {
   }
 
   @Test
+  void currentTimeIsClusterTimeOfTheLastTask() {
+    long dayMillis = 86_400_000;
+    harness.update(node -> node.taskClusterTime = dayMillis);
+    harness.run(
+        (context, unused) -> {
+          long firstDay = context.currentTime().toEpochMilli() / dayMillis;
+          context.waitFor(FIRST);
+          return List.of(firstDay, context.currentTime().toEpochMilli() / dayMillis);
+        });
+    harness.update(node -> node.taskClusterTime = 3 * dayMillis);
+    harness.send(FIRST, "a");
+    assertThat(harness.getResultJson()).isEqualTo("[1,3]");
+  }
+
+  @Test
   void recordedValuesAreEqualOnReplay() {
     List<String> values = new CopyOnWriteArrayList<>();
     harness.run(
