@@ -33,6 +33,7 @@ enum Scenario {
   PIPELINING(PipeliningScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   RESTORE(RestoreScenario::run),
+  BLOCKED_LOG(BlockedLogScenario::run, BlockedLogScenario::drawShape),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
@@ -40,7 +41,7 @@ enum Scenario {
   WORKERS_DOWN(ReportedFaults::sendWhileWorkersAreDown),
   WORKER_KILLS(ReportedFaults::killWorkersDuringWait),
   DROPPED_DELIVERY(ReportedFaults::dropConnectionBeforeDelivery),
-  BUSY_COMPLETION(ReportedFaults::floodCompletingRun),
+  BUSY_COMPLETION(ReportedFaults::floodCompletingRun, ClusterShape::drawForHighLoad),
   EXTREME_TIMEOUTS(ReportedFaults::waitWithExtremeTimeouts);
 
   /** Every scenario but one that takes seconds, and the cheap random ones six times as often. */

@@ -142,11 +142,13 @@ final class Simulation {
   /** Fails unless all due work gets done, and memory and disk return to their idle level. */
   private void waitUntilIdle() {
     long endNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
-    List<String> findings;
-    while (!(findings =
-            IdleCheck.listFindings(
-                faults.listMembers(), scheduler.getNowMillis(), ledger.getPaddingBytes()))
-        .isEmpty()) {
+    while (true) {
+      List<String> findings =
+          IdleCheck.listFindings(
+              faults.listMembers(), scheduler.getNowMillis(), ledger.getPaddingBytes());
+      if (findings.isEmpty()) {
+        return;
+      }
       if (scheduler.getNowNanos() >= endNanos) {
         cluster.traceReplicas();
         throw new Violation("liveness", String.join("; ", findings));

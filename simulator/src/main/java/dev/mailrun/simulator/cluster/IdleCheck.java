@@ -38,11 +38,12 @@ public final class IdleCheck {
   public static List<String> listFindings(
       List<SimulatedNode> nodes, long nowMillis, long oversizedBytes) {
     List<String> findings = new ArrayList<>();
-    boolean isNodeDown = nodes.stream().anyMatch(node -> node.getProcess() == null);
+    List<Integer> runningNodeIds =
+        nodes.stream().filter(SimulatedNode::isInMap).map(SimulatedNode::getLastNodeId).toList();
     for (SimulatedNode node : nodes) {
       if (node.isInMap()) {
         checkGauges(node, findings);
-        checkLogSize(node, isNodeDown, oversizedBytes, findings);
+        checkLogSize(node, runningNodeIds, oversizedBytes, findings);
         checkKeys(node, nowMillis, findings);
       }
     }
@@ -58,11 +59,18 @@ public final class IdleCheck {
   }
 
   private static void checkLogSize(
-      SimulatedNode node, boolean isNodeDown, long oversizedBytes, List<String> findings) {
+      SimulatedNode node,
+      List<Integer> runningNodeIds,
+      long oversizedBytes,
+      List<String> findings) {
     ReplicationSettings.Log log = node.getConfig().replication().log();
-    long segmentCount = log.files().maxSpareSegments() + EXTRA_SEGMENT_COUNT;
+    long segmentCount = (long) log.files().maxSpareSegments() + EXTRA_SEGMENT_COUNT;
     // A leader keeps more for a voter that may return.
-    long retainedBytes = isNodeDown ? log.maxRetainedBytes() : log.retainedBytes();
+    boolean hasAbsentVoter =
+        node.listReplicas().stream()
+            .flatMap(replica -> replica.followers().stream())
+            .anyMatch(follower -> !runningNodeIds.contains(follower.nodeId()));
+    long retainedBytes = hasAbsentVoter ? log.maxRetainedBytes() : log.retainedBytes();
     long maxBytes =
         retainedBytes
             + log.flushIntervalBytes()
