@@ -91,6 +91,10 @@ final class Tasks {
     boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
     // A commit without progress neither proves the handler healthy nor acts on the last outcome.
     if (endsGeneration || commit.getEntriesCount() > 0) {
+      if (run.record.getParked() && context.isVersionAtLeast(2)) {
+        // A new build gets a parked run before its retry time, which must not delay the next task.
+        run.record.setDispatchAt(Math.min(run.record.getDispatchAt(), context.now()));
+      }
       Parking.clearFailures(run);
       run.record.clearLastOutcomeUncommitted();
     }

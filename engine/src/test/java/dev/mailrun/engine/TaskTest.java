@@ -124,6 +124,15 @@ class TaskTest extends EngineTestBase {
   }
 
   @Test
+  void runThatProgressesBeforeItsRetryTimeIsDueAtOnce() {
+    run.failTask(true);
+
+    run.commit(createCommit(createStep("book", "booked")));
+
+    assertThat(run.getDueTime(Table.RUNNABLE)).isEqualTo(partition.now);
+  }
+
+  @Test
   void parkedRunAcceptsSendsAndUnparksOnProgress() {
     run.failTask(true);
 

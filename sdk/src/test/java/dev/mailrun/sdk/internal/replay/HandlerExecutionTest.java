@@ -58,7 +58,7 @@ final class HandlerExecutionTest implements TaskOwner {
     startExecution(
         (context, input) -> {
           context.parallel(List.of(createStep("quote")));
-          return parallelHandler.run(context, input);
+          return parallelHandler.run(context, null);
         },
         List.of(createEntry("quote")));
 
