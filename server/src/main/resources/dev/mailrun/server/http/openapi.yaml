@@ -149,6 +149,7 @@ paths:
     post:
       operationId: receiveWebhook
       summary: Send an event that is authenticated by its HMAC signature
+      description: 'A type that event-types does not list gets 200 {"outcome": "ignored"}.'
       security: []
       parameters:
         - name: webhook
