@@ -23,6 +23,9 @@ The hold takes about a round trip where every worker is attached to every node, 
 have to connect, and 2 s at most. A commit whose result was lost carries an ID that the run's record
 keeps, because the history length cannot tell whose entries were applied.
 
+The simulator then found a leader that resumed from a pause and dispatched tasks that its successor
+had finished. After a pause, a leader now confirms its leadership first.
+
 ## A frozen worker
 
 A resumed worker read old tasks from its socket before it saw the close, and began 20 steps of 20
@@ -49,7 +52,8 @@ a peak that never fell.
 
 Virtual threads are not preempted, and Java 21 cannot add carriers at run time. Handlers now run on
 pooled platform threads, of which at most four per core compute for one workflow. The cost is that a
-`ThreadLocal` outlives its handler.
+`ThreadLocal` outlives its handler. At 15,000 sends/s, in three alternating runs, workers took 48, 54
+and 50 µs a send in 0.1.0, and 54, 37 and 48 µs at ffa4baa, which includes other changes.
 
 | Send to handler, 500 events, beside 20,000 runs whose steps | p50 | p99 | Maximum |
 |---|---|---|---|
@@ -60,5 +64,6 @@ pooled platform threads, of which at most four per core compute for one workflow
 
 Credits count bytes, the handler cache is bounded in bytes, and a workflow that has returned large
 results reserves memory before a handler starts. 300 runs with three 1 MB results took 7.2 s, and 300
-with 1 MB inputs 4.2 s. Steps that are all running before the first large result is seen are not
+with 1 MB inputs 4.2 s. The first load did not kill a 0.1.0 worker either (8.7 s), so it does not
+reproduce the reported failure. Steps that are all running before the first large result is seen are not
 bounded.

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 final class StepScenario {
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(6);
   private static final Duration MAX_NODE_FAULT = Duration.ofSeconds(4);
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Latency RESTART_DELAY = Latency.ofMillis(100, 1_000);
   private static final Latency PAUSE_DURATION = Latency.ofMillis(0, 6_000);
   private static final int RUN_COUNT = 12;

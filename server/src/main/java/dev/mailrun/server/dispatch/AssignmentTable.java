@@ -65,6 +65,8 @@ final class AssignmentTable {
     this.builds = builds;
     this.poolsByWorkflow = poolsByWorkflow;
     this.onRunUnassigned = onRunUnassigned;
+    // Tokens must differ from those of an earlier leadership of this node, whatever its term.
+    this.lastCounter = getNanoTime();
   }
 
   int getSize() {

@@ -198,7 +198,7 @@ public final class Dispatcher {
 
   private void onReclaimReport(WorkerSession session, ReclaimReport report) {
     PartitionDispatcher partition = findPartition(report.getToken());
-    if (partition == null) {
+    if (partition == null || !partition.getReclaimWindow().isAnnouncedWith(report.getToken())) {
       return;
     }
     if (report.getWorkersAttachEverywhere()

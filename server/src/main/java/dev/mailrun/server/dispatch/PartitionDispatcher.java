@@ -20,6 +20,7 @@ final class PartitionDispatcher implements Leadership.Service {
   private final Leadership leadership;
   private final TaskRouter router;
   private final ReclaimWindow reclaimWindow;
+  private final PauseDetector pauseDetector;
   private final BuildTracker builds;
   private final AssignmentTable assignments;
   private final Runnable onEnd;
@@ -36,6 +37,7 @@ final class PartitionDispatcher implements Leadership.Service {
     this.leadership = leadership;
     this.router = new TaskRouter(leadership, new RunHints());
     this.reclaimWindow = new ReclaimWindow(leadership);
+    this.pauseDetector = new PauseDetector(leadership);
     this.builds = new BuildTracker(leadership, isBuildAttached);
     this.assignments =
         new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
@@ -117,6 +119,9 @@ final class PartitionDispatcher implements Leadership.Service {
 
   @Override
   public void poll() {
+    if (!pauseDetector.checkLeadership()) {
+      return;
+    }
     builds.poll();
     for (WorkflowQueue queue : List.copyOf(activeQueues)) {
       queue.poll(reclaimWindow.isOpen());

@@ -51,7 +51,8 @@ final class ReclaimWindow {
             .setToken(
                 TaskToken.newBuilder()
                     .setPartitionId(replica.getGroupId())
-                    .setTerm(leadership.getTerm()))
+                    .setTerm(leadership.getTerm())
+                    .setCounter(context.loop().getNanoTime()))
             .setFirstSlot(replica.getSlots().firstSlot())
             .setEndSlot(replica.getSlots().endSlot())
             .build();
@@ -68,6 +69,10 @@ final class ReclaimWindow {
   boolean isInherited(RunHandle run) {
     // The retry time of a failed task is later than the entry that set it.
     return run.getDueTime(Table.RUNNABLE) <= startLogTime || run.hasTaskFailure();
+  }
+
+  boolean isAnnouncedWith(TaskToken token) {
+    return announcement.getToken().equals(token);
   }
 
   void addWorker(WorkerSession worker) {

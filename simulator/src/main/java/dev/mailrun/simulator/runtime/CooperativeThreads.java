@@ -22,15 +22,13 @@ public final class CooperativeThreads implements Executor {
     this.process = process;
   }
 
+  /** Starts a thread at once, ahead of the process's other events. Only the loop may call it. */
   @Override
   public void execute(Runnable job) {
-    process.execute(
-        () -> {
-          var permit = new Semaphore(0);
-          threadPermits.add(permit);
-          Thread.startVirtualThread(() -> runJob(job, permit));
-          switchTo(permit);
-        });
+    var permit = new Semaphore(0);
+    threadPermits.add(permit);
+    Thread.startVirtualThread(() -> runJob(job, permit));
+    switchTo(permit);
   }
 
   /**
@@ -40,7 +38,7 @@ public final class CooperativeThreads implements Executor {
   public void await(CompletableFuture<?> future) {
     Semaphore permit = currentPermit;
     if (process.isAlive()) {
-      var unused = future.thenRun(() -> process.execute(() -> switchTo(permit)));
+      var _ = future.thenRun(() -> process.execute(() -> switchTo(permit)));
       simulationPermit.release();
       permit.acquireUninterruptibly();
     }

@@ -2,12 +2,14 @@ package dev.mailrun.sdk.internal.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +30,18 @@ final class HandlerScheduler {
   private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private final int maxRunningCount;
+  private final int maxRunningCountPerWorkflow;
   private final long maxBytes;
+  private final Map<HostedWorkflow, Integer> runningCountByWorkflow = new HashMap<>();
 
   /** Maps each task to the time at which it was queued. */
   private final SequencedMap<ActiveTask, Long> ready = new LinkedHashMap<>();
 
   private final SequencedSet<ActiveTask> awaitingMemory = new LinkedHashSet<>();
+
+  /** Like {@link #ready}, for tasks of a workflow at its limit. They take no credit. */
+  private final SequencedMap<ActiveTask, Long> overLimit = new LinkedHashMap<>();
+
   private final SuspectQueue suspects = new SuspectQueue();
   private int taskCount;
   private int runningCount;
@@ -41,7 +49,13 @@ final class HandlerScheduler {
   private long reservedBytes;
 
   /** Tasks, and the reservations for their results, may each take {@code maxBytes}. */
-  HandlerScheduler(int maxRunningCount, long maxBytes) {
+  HandlerScheduler(int maxRunningCount, long maxBytes, int workflowCount) {
+    // Each node shares only its own credits, so together they can fill the worker with one
+    // workflow.
+    this.maxRunningCountPerWorkflow =
+        workflowCount == 1
+            ? maxRunningCount
+            : Math.max(1, maxRunningCount - Math.ceilDiv(maxRunningCount, 4));
     this.maxRunningCount = maxRunningCount;
     this.maxBytes = maxBytes;
   }
@@ -90,6 +104,7 @@ final class HandlerScheduler {
   }
 
   void dequeue(ActiveTask task) {
+    overLimit.remove(task);
     ready.remove(task);
     awaitingMemory.remove(task);
     suspects.remove(task);
@@ -101,13 +116,29 @@ final class HandlerScheduler {
       return null;
     }
     ActiveTask suspect = suspects.peek();
-    if (suspect != null && nowNanos - suspects.getNextStartNanos() >= 0 && reserveMemory(suspect)) {
+    if (suspect != null
+        && !isAtLimit(suspect)
+        && nowNanos - suspects.getNextStartNanos() >= 0
+        && reserveMemory(suspect)) {
       return suspect;
     }
-    while (!ready.isEmpty() && ready.firstEntry().getKey().needsReservation()) {
-      awaitingMemory.add(ready.pollFirstEntry().getKey());
+    if (!overLimit.isEmpty() && !isAtLimit(overLimit.firstEntry().getKey())) {
+      Map.Entry<ActiveTask, Long> entry = overLimit.pollFirstEntry();
+      ready.putFirst(entry.getKey(), entry.getValue());
     }
-    if (!awaitingMemory.isEmpty() && reserveMemory(awaitingMemory.getFirst())) {
+    while (!ready.isEmpty()) {
+      ActiveTask task = ready.firstEntry().getKey();
+      if (isAtLimit(task)) {
+        overLimit.put(task, ready.pollFirstEntry().getValue());
+      } else if (task.needsReservation()) {
+        awaitingMemory.add(ready.pollFirstEntry().getKey());
+      } else {
+        break;
+      }
+    }
+    if (!awaitingMemory.isEmpty()
+        && !isAtLimit(awaitingMemory.getFirst())
+        && reserveMemory(awaitingMemory.getFirst())) {
       return awaitingMemory.getFirst();
     }
     return ready.isEmpty() ? null : ready.firstEntry().getKey();
@@ -120,6 +151,7 @@ final class HandlerScheduler {
 
   void onHandlerStarting(ActiveTask task, long nowNanos) {
     runningCount++;
+    runningCountByWorkflow.merge(task.workflow, 1, Integer::sum);
     if (suspects.isUnstartedSuspect(task)) {
       suspects.markStarted(task, nowNanos);
     } else if (ready.remove(task) == null) {
@@ -127,17 +159,22 @@ final class HandlerScheduler {
     }
   }
 
-  void onHandlerStopped() {
+  void onHandlerStopped(ActiveTask task) {
+    runningCountByWorkflow.merge(task.workflow, -1, Integer::sum);
     runningCount--;
   }
 
   /** Returns the tasks that have waited too long for a handler, and have committed nothing. */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
-    return ready.entrySet().stream()
+    return Stream.concat(ready.entrySet().stream(), overLimit.entrySet().stream())
         .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
         .map(Map.Entry::getKey)
         .filter(task -> !task.handler.hasCommittedEntries())
         .toList();
+  }
+
+  private boolean isAtLimit(ActiveTask task) {
+    return runningCountByWorkflow.getOrDefault(task.workflow, 0) >= maxRunningCountPerWorkflow;
   }
 
   private boolean reserveMemory(ActiveTask task) {

@@ -12,8 +12,8 @@ import java.util.List;
 
 /** The leaders that have recently begun their terms, and wait for this worker to reclaim tasks. */
 final class LeaderAnnouncements {
-  /** A deposed leader steps down, and its last tasks arrive, well within this time. */
-  private static final long RETENTION_NANOS = SECONDS.toNanos(3);
+  /** Within this time a deposed leader steps down, or its connection times out. */
+  private static final long RETENTION_NANOS = SECONDS.toNanos(7);
 
   /** A notice of the kind {@code KIND_LEADERSHIP_STARTED}, and the session that delivered it. */
   record Announcement(NodeSession session, TaskNotice notice, long receivedNanos) {

@@ -29,7 +29,9 @@ final class NodeSession implements NodeConnection.Listener {
   private static final long NODE_TIMEOUT_NANOS =
       MILLISECONDS.toNanos(2L * Limits.WORKER_TIMEOUT_MILLIS);
 
-  private static final long LEASE_NANOS = MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS - 250);
+  /** Also shorter than the 2 s for which a new leader waits for a frozen worker. */
+  private static final long LEASE_NANOS = MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS - 750);
+
   private static final int PING_AFTER_TICKS = 1;
   private static final int SILENT_AFTER_TICKS = 3;
   private static final long NEGLIGIBLE_CREDIT_BYTES = 64 << 10;

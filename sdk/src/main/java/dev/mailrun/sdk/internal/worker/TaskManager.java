@@ -65,6 +65,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final Queue<PostedDecision> postedDecisions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private EventLoop.@Nullable ScheduledTask suspectTimer;
+  private int deferredFrameCount;
   private volatile boolean stopping;
 
   TaskManager(
@@ -78,7 +79,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     this.turns = turns;
     this.commitIds = commitIds;
     long halfBudgetBytes = Math.ceilDiv(settings.maxTaskBytes(), 2);
-    this.scheduler = new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes);
+    this.scheduler =
+        new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
     this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, this);
     workflows.forEach(workflow -> workflowsByName.put(workflow.definition.name(), workflow));
@@ -132,11 +134,16 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   void onNodeFrame(NodeSession session, NodeFrame frame) {
-    if (frame.getResponsesCount() == 0) {
+    if (frame.getResponsesCount() == 0 && deferredFrameCount == 0) {
       handleFrame(session, frame);
     } else {
       // A response may cache the handler that a task resumes, or bring the token of a notice.
-      loop.execute(() -> handleFrame(session, frame));
+      deferredFrameCount++;
+      loop.execute(
+          () -> {
+            deferredFrameCount--;
+            handleFrame(session, frame);
+          });
     }
   }
 
@@ -270,7 +277,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   private void onDecision(ActiveTask task, Decision decision) {
-    scheduler.onHandlerStopped();
+    scheduler.onHandlerStopped(task);
     task.handler.acceptDecision(decision, commitIds);
     if (task.getState() == State.ABORTING) {
       end(task);
