@@ -30,7 +30,7 @@ public final class SdkApplication {
   public static void main(String[] arguments) throws Exception {
     System.out.println("test kit: " + payOrder(new TestEnvironment().register(ORDER).getClient()));
     var connection = ConnectionOptions.of(arguments[0]);
-    try (var unused = Worker.builder(connection).register(ORDER).start();
+    try (var _ = Worker.builder(connection).register(ORDER).start();
         var client = MailrunClient.builder(connection).build()) {
       System.out.println("node: " + payOrder(client));
     }
