@@ -1,6 +1,7 @@
 package dev.mailrun.verification;
 
 import dev.mailrun.verification.check.HistoryChecker;
+import dev.mailrun.verification.check.UpgradeWindow;
 import dev.mailrun.verification.faults.FaultKind;
 import dev.mailrun.verification.faults.FaultLog;
 import dev.mailrun.verification.faults.FaultRunner;
@@ -78,7 +79,7 @@ final class FaultsCommand implements Callable<Integer> {
     Path faultLog = directory.getPath().resolve("faults.log");
     boolean clusterRecovered = recordTrace(faultLog, output);
     var settings =
-        new HistoryChecker.Settings(Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits);
+        new HistoryChecker.Settings(Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits, UpgradeWindow.NONE);
     boolean violated =
         HistoryChecker.checkTrace(directory.getTraceDirectory(), settings, output).hasViolations();
     if (!clusterRecovered) {

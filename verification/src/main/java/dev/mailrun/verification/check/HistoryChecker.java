@@ -41,8 +41,9 @@ public final class HistoryChecker {
    *     clocks of nodes
    * @param faults every fault that was injected, ordered by start
    * @param enforcesTimeLimits false to measure delays without judging them
+   * @param upgradeWindow selects the rules for a run by its closing time
    */
-  public record Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits) {}
+  public record Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits, UpgradeWindow upgradeWindow) {}
 
   HistoryChecker(Settings settings) {
     this.settings = settings;
@@ -89,7 +90,7 @@ public final class HistoryChecker {
                     new SendCheck(run, findings, toleranceMicros),
                     new WaitCheck(run, findings, toleranceMicros),
                     new HandlerCheck(run, findings, idempotencyKeys),
-                    new LifecycleCheck(run, findings),
+                    new LifecycleCheck(run, findings, settings.upgradeWindow()),
                     new ConsistencyCheck(run, findings))
                 .forEach(RunCheck::checkRun);
           }

@@ -15,9 +15,11 @@ import java.util.stream.Collectors;
 /** Checks how a run started and ended, and what became of each of its events. */
 final class LifecycleCheck extends RunCheck {
   private final Status status;
+  private final UpgradeWindow upgradeWindow;
 
-  LifecycleCheck(RunTrace run, Findings findings) {
+  LifecycleCheck(RunTrace run, Findings findings, UpgradeWindow upgradeWindow) {
     super(run, findings);
+    this.upgradeWindow = upgradeWindow;
     status = run.getFinalView().getStatus();
   }
 
@@ -118,12 +120,17 @@ final class LifecycleCheck extends RunCheck {
 
   /** An event that a handler saw is a dead letter only after a failure or a termination. */
   private boolean isStateJustified(Event event, List<Event> abandonedEvents) {
-    if (abandonedEvents.stream().anyMatch(read -> read.getSequence() == event.getSequence())) {
-      return event.getState() == Event.State.STATE_DEAD_LETTER;
-    }
     boolean observed =
         run.findObservedEvent(event.getSequence()) != null
             || Conventions.isChildOutcome(event.getName());
+    if (abandonedEvents.stream().anyMatch(read -> read.getSequence() == event.getSequence())) {
+      long closedMillis = run.getFinalView().getClosedMillis();
+      return switch (event.getState()) {
+        case STATE_READ -> upgradeWindow.permitsVersion1(closedMillis) && observed;
+        case STATE_DEAD_LETTER -> upgradeWindow.permitsVersion2(closedMillis);
+        default -> false;
+      };
+    }
     if (event.getState() == Event.State.STATE_READ) {
       return observed;
     }
