@@ -9,6 +9,7 @@ import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.formation.SeedService;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.ForwarderVerifier;
 import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.peer.PeerListener;
 import dev.mailrun.cluster.peer.SeedClient;
@@ -29,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class ClusterMember {
   private LoadSource loadSource = _ -> 0;
   private @Nullable Topology topology;
   private @Nullable JoinedMember joined;
+  private @Nullable ForwarderVerifier forwarderVerifier;
   private @Nullable Closeable listener;
   private boolean stopping;
 
@@ -151,6 +154,11 @@ public final class ClusterMember {
     return messenger;
   }
 
+  /** Requires that the node has a map. */
+  public ForwarderVerifier getForwarderVerifier() {
+    return Objects.requireNonNull(forwarderVerifier);
+  }
+
   public ClusterAdmin getAdmin() {
     return this::executeAdminRequest;
   }
@@ -232,13 +240,15 @@ public final class ClusterMember {
               .formatted(map.getStateMachineVersion(), self.getSupportedStateMachineVersion()));
     }
     var storedTopology = new Topology(map);
-    installTopology(storedTopology);
-    messenger.start(
+    var identity =
         new ConnectionMessenger.Identity(
             map.getClusterId(),
             getNodeId(),
             settings.peerAddress(),
-            environment.random().nextLong(1, Long.MAX_VALUE)));
+            environment.random().nextLong(1, Long.MAX_VALUE));
+    forwarderVerifier = new ForwarderVerifier(identity, messenger.getDirectory(), seedClient);
+    installTopology(storedTopology);
+    messenger.start(identity);
     joined =
         new JoinedMember(
             new JoinedMember.Context(

@@ -95,7 +95,8 @@ public final class Node {
                 partitions, dispatcher, new AdmissionControl(context), () -> mapVersion),
             dispatcher,
             environment.networks().authorizer(),
-            member::getMap);
+            member::getMap,
+            member::getForwarderVerifier);
     client = createClient(clientService);
     workerDiscovery =
         new WorkerDiscovery(
@@ -252,6 +253,7 @@ public final class Node {
     mapVersion = map.getVersion();
     adoptPolicy(Policies.derivePolicy(map, config.policy()));
     turns.requestTurn();
+    client.setNodeHello(member.getForwarderVerifier().createNodeHello());
     client.updateMap(map);
     workerDiscovery.updateMap(map, member.getNodeId());
   }

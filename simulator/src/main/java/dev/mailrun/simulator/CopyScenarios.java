@@ -1,9 +1,11 @@
 package dev.mailrun.simulator;
 
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.StartRun;
 import dev.mailrun.simulator.cluster.NodeCopies;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultKind;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 final class CopyScenarios {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(700);
+  private static final String DRILL_RUN_ID = "drill";
   private static final int DEADLINE_MILLIS = 5_000;
   private static final List<FaultKind> FAULT_KINDS =
       List.of(
@@ -58,9 +61,29 @@ final class CopyScenarios {
       copiesByName.values().forEach(SimulatedNode::start);
       simulation.scheduler.runFor(RESTART_INTERVAL);
       copiesByName.values().forEach(copy -> checkConnections(copy, reachableCopyCount));
+      copiesByName.values().forEach(CopyScenarios::startDrillRun);
     }
     copiesByName.values().forEach(SimulatedNode::kill);
     simulation.heal();
+    simulation.addFinalCheck(() -> checkDrillRunIsAbsent(simulation, nodes.getFirst()));
+  }
+
+  private static void checkDrillRunIsAbsent(Simulation simulation, SimulatedNode node) {
+    if (describeRun(simulation, node, DRILL_RUN_ID).hasRun()) {
+      throw new Violation("identity", "the cluster has executed a command from a copy");
+    }
+  }
+
+  /** Uses the client that carries the node's forwarded requests and outbox deliveries. */
+  private static void startDrillRun(SimulatedNode copy) {
+    Command command =
+        Command.newBuilder()
+            .setRunId(DRILL_RUN_ID)
+            .setStart(StartRun.newBuilder().setWorkflow("drill"))
+            .build();
+    if (copy.getMember() != null) {
+      copy.execute(node -> node.getClient().submit(command, DURATION.toNanos(), _ -> {}));
+    }
   }
 
   private static void checkConnections(SimulatedNode copy, int reachableCopyCount) {
@@ -120,7 +143,7 @@ final class CopyScenarios {
     List<QueryResult> results = new ArrayList<>();
     Duration timeout = Simulation.PROGRESS_TIMEOUT;
     node.execute(target -> target.getClient().query(query, timeout.toNanos(), results::add));
-    simulation.cluster.waitUntil("the fork answers", () -> !results.isEmpty(), timeout);
+    simulation.cluster.waitUntil(node + " answers", () -> !results.isEmpty(), timeout);
     return results.getFirst();
   }
 

@@ -57,7 +57,8 @@ final class CheckCommand implements Callable<Integer> {
       return 0;
     }
     List<Fault> faults = faultLog == null ? List.of() : Fault.readLog(faultLog);
-    var settings = new HistoryChecker.Settings(clockTolerance, faults, faultLog != null, upgradeWindow);
+    var settings =
+        new HistoryChecker.Settings(clockTolerance, faults, faultLog != null, upgradeWindow);
     return HistoryChecker.checkTrace(trace, settings, output).hasViolations() ? 1 : 0;
   }
 

@@ -79,7 +79,8 @@ final class FaultsCommand implements Callable<Integer> {
     Path faultLog = directory.getPath().resolve("faults.log");
     boolean clusterRecovered = recordTrace(faultLog, output);
     var settings =
-        new HistoryChecker.Settings(Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits, UpgradeWindow.NONE);
+        new HistoryChecker.Settings(
+            Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits, UpgradeWindow.NONE);
     boolean violated =
         HistoryChecker.checkTrace(directory.getTraceDirectory(), settings, output).hasViolations();
     if (!clusterRecovered) {

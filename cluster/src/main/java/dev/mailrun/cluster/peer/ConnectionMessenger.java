@@ -28,7 +28,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionMessenger implements PeerMessenger {
   /** What this node states in a handshake. */
-  public record Identity(String clusterId, int nodeId, String peerAddress, long processId) {}
+  public record Identity(String clusterId, int nodeId, String peerAddress, long processId) {
+    Hello.Builder newHello() {
+      return Hello.newBuilder()
+          .setClusterId(clusterId)
+          .setSenderNodeId(nodeId)
+          .setSenderProcessId(processId)
+          .setSenderPeerAddress(peerAddress);
+    }
+  }
 
   private final EventLoop loop;
   private final TurnScheduler turns;
@@ -154,13 +162,7 @@ public final class ConnectionMessenger implements PeerMessenger {
         return null;
       }
       Hello.Builder hello =
-          Hello.newBuilder()
-              .setClusterId(identity.clusterId())
-              .setSenderNodeId(identity.nodeId())
-              .setSenderProcessId(identity.processId())
-              .setSenderPeerAddress(identity.peerAddress())
-              .setReceiverNodeId(nodeId)
-              .setReceiverName(node.getName());
+          identity.newHello().setReceiverNodeId(nodeId).setReceiverName(node.getName());
       Handshake handshake = Handshakes.newHandshake().setHello(hello).build();
       Connection connection = network.connect(node.getPeerAddress(), handler);
       connection.send(handshake);

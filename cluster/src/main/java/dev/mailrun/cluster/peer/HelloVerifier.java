@@ -2,8 +2,11 @@ package dev.mailrun.cluster.peer;
 
 import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
+import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.transport.Connection;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +51,22 @@ final class HelloVerifier {
         : Handshakes.createRefusal("its map does not list node " + senderId + " yet");
   }
 
+  /** Calls {@code onResult} once, with a refusal or null. */
+  Connection dialBack(SeedClient seedClient, Consumer<@Nullable Handshake> onResult) {
+    return seedClient.send(
+        getSenderAddress(),
+        SeedRequest.newBuilder().setIdentify(true).build(),
+        holder -> onResult.accept(checkHolder(holder)));
+  }
+
   /** A node that has just joined, or has been removed, is known only by its own statement. */
-  String getSenderAddress() {
+  private String getSenderAddress() {
     NodeInfo sender = directory.findNode(hello.getSenderNodeId());
     return sender == null ? hello.getSenderPeerAddress() : sender.getPeerAddress();
   }
 
   /** Returns a refusal, or null if {@code holder}, the answer of the address, is the sender. */
-  @Nullable Handshake checkHolder(@Nullable SeedResponse holder) {
+  private @Nullable Handshake checkHolder(@Nullable SeedResponse holder) {
     boolean member = holder != null && holder.getClusterId().equals(identity.clusterId());
     if (holder != null && member && holder.getProcessId() == hello.getSenderProcessId()) {
       return null;

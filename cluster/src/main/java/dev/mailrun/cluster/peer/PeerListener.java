@@ -125,11 +125,7 @@ public final class PeerListener {
       if (refusal != null) {
         connection.send(refusal);
       } else {
-        dialBack =
-            seedClient.send(
-                verifier.getSenderAddress(),
-                SeedRequest.newBuilder().setIdentify(true).build(),
-                holder -> answerHello(connection, hello, verifier.checkHolder(holder)));
+        dialBack = verifier.dialBack(seedClient, result -> answerHello(connection, hello, result));
       }
     }
 

@@ -3,6 +3,7 @@ package dev.mailrun.server.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.cluster.peer.ForwarderVerifier;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.server.dispatch.Dispatcher;
@@ -30,6 +31,7 @@ public final class ClientService {
   private final Dispatcher dispatcher;
   private final Authorizer authorizer;
   private final Supplier<@Nullable ClusterMap> map;
+  private final Supplier<ForwarderVerifier> forwarderVerifier;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
 
@@ -38,12 +40,14 @@ public final class ClientService {
       RequestHandler requestHandler,
       Dispatcher dispatcher,
       Authorizer authorizer,
-      Supplier<@Nullable ClusterMap> map) {
+      Supplier<@Nullable ClusterMap> map,
+      Supplier<ForwarderVerifier> forwarderVerifier) {
     this.context = context;
     this.requestHandler = requestHandler;
     this.dispatcher = dispatcher;
     this.authorizer = authorizer;
     this.map = map;
+    this.forwarderVerifier = forwarderVerifier;
     context.turns().addStage(TurnScheduler.Phase.SEND, this::flushSessions);
     context.metrics().addGauge("mailrun.client.connections", "Client sessions", sessions::size);
     scheduleSweep();
@@ -113,6 +117,10 @@ public final class ClientService {
 
   RequestHandler getRequestHandler() {
     return requestHandler;
+  }
+
+  ForwarderVerifier getForwarderVerifier() {
+    return forwarderVerifier.get();
   }
 
   Authorizer getAuthorizer() {

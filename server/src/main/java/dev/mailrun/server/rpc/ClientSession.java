@@ -37,6 +37,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private final Map<Long, QueryExecution> queriesByRequestId = new LinkedHashMap<>();
   private final Set<Runnable> writableListeners = new LinkedHashSet<>();
   private @Nullable Connection connection;
+  private @Nullable Connection dialBack;
   private @Nullable WorkerSession worker;
   private Set<Right> rights = Set.of();
   private NodeFrame.@Nullable Builder output;
@@ -86,6 +87,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (!closed && rights.isEmpty()) {
       authenticate(frame.getHello());
     }
+    if (dialBack != null) {
+      return; // A node sends only pings before the first answer.
+    }
     if (!closed && frame.hasWorkerHello() && worker == null) {
       attachWorker(frame.getWorkerHello());
     }
@@ -123,7 +127,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
   }
 
-  private void authenticate(ClientHello hello) {
+  private void authenticate(ClientHello hello) throws InvalidProtocolBufferException {
     rights = service.getAuthorizer().getRights(hello.getAccessToken());
     ClusterMap map = service.getMap();
     if (rights.isEmpty()) {
@@ -139,6 +143,22 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
+    } else if (!hello.getNodeHello().isEmpty()) {
+      dialBack =
+          service
+              .getForwarderVerifier()
+              .verifyNodeHello(hello.getNodeHello(), this::answerNodeHello);
+    }
+  }
+
+  private void answerNodeHello(@Nullable String refusal) {
+    dialBack = null;
+    if (refusal == null) {
+      getOutput();
+    } else {
+      reject(
+          Results.create(
+              ResultCode.RESULT_CODE_UNAVAILABLE, "A peer refused this node: " + refusal));
     }
   }
 
@@ -180,6 +200,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       closed = true;
       service.remove(this);
       Objects.requireNonNull(connection).close();
+      if (dialBack != null) {
+        dialBack.close();
+      }
       if (worker != null) {
         dispatcher.detach(worker);
       }

@@ -39,7 +39,10 @@ class ClientSessionTest {
                   () -> 0),
               harness.dispatcher,
               Authorizer.OPEN,
-              ClusterMap::getDefaultInstance)
+              ClusterMap::getDefaultInstance,
+              () -> {
+                throw new AssertionError("A client without node_hello needs no dial back");
+              })
           .createSession();
   private final RecordingConnection connection = new RecordingConnection();
 

@@ -9,6 +9,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -150,6 +151,11 @@ public final class ClusterClient {
     }
     Operation operation = startCall(call, computeDeadline(timeoutNanos), false);
     return () -> fail(operation, CANCELLED);
+  }
+
+  /** Sets {@code ClientHello.node_hello}. A node calls this before it supplies the first map. */
+  public void setNodeHello(ByteString nodeHello) {
+    router.setNodeHello(nodeHello);
   }
 
   /** Adopts {@code map} if it is complete and newer than the current one. */

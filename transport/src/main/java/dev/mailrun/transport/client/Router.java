@@ -2,6 +2,7 @@ package dev.mailrun.transport.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
@@ -39,6 +40,7 @@ final class Router implements NodeConnection.Listener {
   private @Nullable RoutingTable table;
   private @Nullable CommandResult lastRejection;
   private String lastConnectionFailure = "";
+  private ByteString nodeHello = ByteString.EMPTY;
   private int refreshCount;
   private boolean refreshThrottled;
   private boolean closed;
@@ -62,6 +64,10 @@ final class Router implements NodeConnection.Listener {
 
   String getLastConnectionFailure() {
     return lastConnectionFailure;
+  }
+
+  void setNodeHello(ByteString nodeHello) {
+    this.nodeHello = nodeHello;
   }
 
   void addMapListener(Consumer<RoutingTable> listener) {
@@ -268,6 +274,7 @@ final class Router implements NodeConnection.Listener {
   private ClientHello createHello() {
     return ClientHello.newBuilder()
         .setAccessToken(settings.accessToken())
+        .setNodeHello(nodeHello)
         .setClusterId(table == null ? "" : table.getMap().getClusterId())
         .build();
   }

@@ -43,7 +43,11 @@ public final class HistoryChecker {
    * @param enforcesTimeLimits false to measure delays without judging them
    * @param upgradeWindow selects the rules for a run by its closing time
    */
-  public record Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits, UpgradeWindow upgradeWindow) {}
+  public record Settings(
+      Duration clockTolerance,
+      List<Fault> faults,
+      boolean enforcesTimeLimits,
+      UpgradeWindow upgradeWindow) {}
 
   HistoryChecker(Settings settings) {
     this.settings = settings;

@@ -24,7 +24,13 @@ class UpgradeWindowTest {
   void closingTimeSelectsDeadLetterRule(String window, Event.State state, boolean isViolation) {
     var trace = new SampleTrace();
     trace.upgradeWindow = UpgradeWindow.parse(window);
-    trace.start.getStartBuilder().setFails(true).getOperationsBuilder(2).getWaitBuilder().clearNames();
+    trace
+        .start
+        .getStartBuilder()
+        .setFails(true)
+        .getOperationsBuilder(2)
+        .getWaitBuilder()
+        .clearNames();
     trace.getFinalState().getRunBuilder().setStatus(Status.STATUS_FAILED);
     trace.getStoredEvent(1).setState(state);
     if (state == Event.State.STATE_DEAD_LETTER) {
