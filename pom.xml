@@ -18,6 +18,7 @@
     <module>protocol</module>
     <module>transport</module>
     <module>raft</module>
+    <module>store-api</module>
     <module>engine</module>
     <module>storage</module>
     <module>replication</module>

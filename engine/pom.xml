@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>
-      <artifactId>mailrun-protocol</artifactId>
+      <artifactId>mailrun-store-api</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -11,8 +11,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-store-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-engine</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

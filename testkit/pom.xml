@@ -33,6 +33,7 @@
           <artifactSet>
             <includes>
               <include>dev.mailrun:mailrun-engine</include>
+              <include>dev.mailrun:mailrun-store-api</include>
             </includes>
           </artifactSet>
         </configuration>
