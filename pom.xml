@@ -77,6 +77,11 @@
         <version>${protobuf.version}</version>
       </dependency>
       <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>
@@ -173,6 +178,10 @@
                 <pattern>org.objenesis</pattern>
                 <shadedPattern>dev.mailrun.shaded.org.objenesis</shadedPattern>
               </relocation>
+              <relocation>
+                <pattern>net.jpountz</pattern>
+                <shadedPattern>dev.mailrun.shaded.net.jpountz</shadedPattern>
+              </relocation>
             </relocations>
             <filters>
               <filter>
@@ -185,6 +194,7 @@
                   <exclude>META-INF/maven/dev.mailrun/**</exclude>
                   <exclude>META-INF/native-image/**</exclude>
                   <exclude>META-INF/services/**</exclude>
+                  <exclude>net/jpountz/util/**/liblz4-java.*</exclude>
                 </excludes>
               </filter>
             </filters>

@@ -59,6 +59,7 @@
               <include>io.netty:*</include>
               <include>com.google.protobuf:*</include>
               <include>org.objenesis:*</include>
+              <include>at.yawk.lz4:*</include>
             </includes>
           </artifactSet>
         </configuration>

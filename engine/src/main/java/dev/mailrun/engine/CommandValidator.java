@@ -224,7 +224,7 @@ public final class CommandValidator {
         checkPayload("payload", entry.getSendEvent().getPayload());
       }
       case CLOSE_MAILBOX -> {}
-      case KIND_NOT_SET -> throw createInvalid("A history entry has no known kind");
+      case BLOCK, KIND_NOT_SET -> throw createInvalid("A history entry has no known kind");
     }
   }
 

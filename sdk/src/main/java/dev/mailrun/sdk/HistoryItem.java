@@ -102,7 +102,7 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
               new ChildStart(entry.getStartChild().getRunId(), entry.getStartChild().getWorkflow());
           case SEND_EVENT ->
               new EventSend(entry.getSendEvent().getRunId(), entry.getSendEvent().getName());
-          case KIND_NOT_SET ->
+          case BLOCK, KIND_NOT_SET ->
               throw new IllegalStateException("The history has an entry that needs a newer SDK");
         };
     return new HistoryItem(RunInfo.toOptionalInstant(entry.getRecordedAt()), operation);

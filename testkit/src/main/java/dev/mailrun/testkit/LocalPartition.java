@@ -16,6 +16,7 @@ import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -112,7 +113,9 @@ final class LocalPartition implements RunListener {
 
   /** Returns the task of a run that has handler work. */
   Task buildTask(String runId) {
-    return callPinned(runId, run -> requireNonNull(engine.buildTask(run, 0, 0)).build());
+    return callPinned(
+        runId,
+        run -> HistoryBlocks.expandTask(requireNonNull(engine.buildTask(run, 0, 0))).build());
   }
 
   /** Returns the first message of an outbox that is not empty. */

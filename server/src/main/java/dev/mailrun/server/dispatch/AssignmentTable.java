@@ -7,6 +7,7 @@ import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -82,19 +83,20 @@ final class AssignmentTable {
     Task.Builder builder = router.buildTask(run, worker, createToken());
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
     Task task = builder.build();
-    Assignment assignment = addAssignment(run, worker, task.getToken(), task.getSerializedSize());
+    Assignment assignment =
+        addAssignment(run, worker, task.getToken(), HistoryBlocks.computeExpandedSize(task));
     assignment.build = build;
     if (task.getWorkerLossCount() == 0) {
       assignment.markStarted(getNanoTime(), false);
     }
-    worker.addCredits(-1, -task.getSerializedSize());
+    worker.addCredits(-1, -HistoryBlocks.computeExpandedSize(task));
     build.runWhenActive(() -> sendTask(assignment, task));
   }
 
   /** The run may have been cancelled or terminated while the task waited for its build's record. */
   private void sendTask(Assignment assignment, Task task) {
     if (!assignment.isHeld()) {
-      assignment.worker.addCredits(1, task.getSerializedSize());
+      assignment.worker.addCredits(1, HistoryBlocks.computeExpandedSize(task));
       return;
     }
     boolean isOutdated =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.partition.Leadership;
@@ -72,7 +73,7 @@ record TaskRouter(Leadership leadership, RunHints hints) {
             leadership.getEngine().buildTask(run, cached.generation(), cached.position()));
     RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
     if (worker.usesProtocol1()) {
-      task.setIsolated(losses.count() >= PROTOCOL_1_SUSPECT_LOSS_COUNT);
+      HistoryBlocks.expandTask(task).setIsolated(losses.count() >= PROTOCOL_1_SUSPECT_LOSS_COUNT);
     } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
       task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
     }

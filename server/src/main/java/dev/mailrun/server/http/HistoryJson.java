@@ -52,7 +52,7 @@ final class HistoryJson {
               json, "events", entry.getCloseMailbox().getEventsList(), RunJson::writeEvent);
       case START_CHILD -> writeStartChild(json, entry.getStartChild());
       case SEND_EVENT -> writeSendEvent(json, entry.getSendEvent());
-      case KIND_NOT_SET -> {}
+      case BLOCK, KIND_NOT_SET -> {}
     }
   }
 

@@ -64,7 +64,7 @@ final class Failures {
       case SEND_EVENT ->
           "send of \"%s\" to run \"%s\""
               .formatted(entry.getSendEvent().getName(), entry.getSendEvent().getRunId());
-      case KIND_NOT_SET -> "an entry that this SDK version does not know";
+      case BLOCK, KIND_NOT_SET -> "an entry that this SDK version does not know";
     };
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.protocol.HistoryBlocks;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -82,13 +83,13 @@ final class HandlerScheduler {
 
   void onTaskAdded(ActiveTask task) {
     taskCount++;
-    taskBytes += task.getTask().getSerializedSize();
+    taskBytes += HistoryBlocks.computeExpandedSize(task.getTask());
   }
 
   void onTaskEnded(ActiveTask task) {
     dequeue(task);
     taskCount--;
-    taskBytes -= task.getTask().getSerializedSize();
+    taskBytes -= HistoryBlocks.computeExpandedSize(task.getTask());
     reservedBytes -= task.getReservedBytes();
   }
 

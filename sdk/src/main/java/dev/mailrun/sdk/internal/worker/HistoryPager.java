@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.worker;
 
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -83,7 +84,7 @@ final class HistoryPager {
     boolean isOfTask =
         page.getRun().getInstanceId() == task.getInstanceId()
             && page.getRun().getGeneration() == task.getGeneration();
-    return isOfTask ? page.getHistoryList() : List.of();
+    return isOfTask ? HistoryBlocks.expand(page.getHistoryList()) : List.of();
   }
 
   void close() {
@@ -105,7 +106,8 @@ final class HistoryPager {
         ReadHistory.newBuilder()
             .setFromPosition(fromPosition)
             .setLimit(Math.min(MAX_PAGE_ENTRIES, historyLength - fromPosition))
-            .setIncludePayloads(true);
+            .setIncludePayloads(true)
+            .setAcceptsBlocks(true);
     var query = Query.newBuilder().setRunId(task.getRunId()).setReadHistory(read);
     var request = new PageRequest(session, fromPosition);
     session.sendRequest(Request.newBuilder().setQuery(query), request::setResponse);

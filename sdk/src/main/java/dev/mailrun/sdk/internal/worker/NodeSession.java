@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
@@ -145,7 +146,7 @@ final class NodeSession implements NodeConnection.Listener {
     lastTaskNanos = loop.getNanoTime();
     demand++;
     taskCredits.subtract(1);
-    byteCredits.subtract(task.getSerializedSize());
+    byteCredits.subtract(HistoryBlocks.computeExpandedSize(task));
   }
 
   boolean isLowOnCredits() {

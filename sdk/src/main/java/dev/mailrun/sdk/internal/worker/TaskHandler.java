@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
@@ -52,8 +53,9 @@ final class TaskHandler {
     this.workflow = workflow;
     this.cache = cache;
     this.historyLength = task.getHistoryLength();
-    this.historyPrefix = task.getFirstPosition() == 0 ? task.getHistoryList() : List.of();
-    this.seenBytes = task.getSerializedSize();
+    List<HistoryEntry> entries = HistoryBlocks.expand(task.getHistoryList());
+    this.historyPrefix = task.getFirstPosition() == 0 ? entries : List.of();
+    this.seenBytes = HistoryBlocks.computeExpandedSize(task);
     BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
     if (cached != null) {
       execution = cached.execution();
@@ -61,8 +63,8 @@ final class TaskHandler {
       resumePosition = cached.position();
       seenBytes += cached.sizeBytes() - task.getInput().getSerializedSize();
       int offset = resumePosition - task.getFirstPosition();
-      if (offset >= 0 && offset < task.getHistoryCount()) {
-        resumeEntries = task.getHistoryList().subList(offset, task.getHistoryCount());
+      if (offset >= 0 && offset < entries.size()) {
+        resumeEntries = entries.subList(offset, entries.size());
       }
     }
   }
