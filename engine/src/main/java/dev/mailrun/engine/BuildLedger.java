@@ -15,6 +15,7 @@ public final class BuildLedger {
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
   private long unknownUntil;
+  private boolean unknownBuildsUseOccurrenceKeys;
   private long updateCount;
 
   /**
@@ -23,9 +24,26 @@ public final class BuildLedger {
    * @param unknownUntil a run that was runnable at this index time may have lost a task on any
    *     build
    */
-  public BuildLedger(List<BuildRecord> records, long unknownUntil) {
+  public BuildLedger(List<BuildRecord> records, long unknownUntil, boolean unknownBuildsUseOccurrenceKeys) {
     records.forEach(record -> getRecords(record.getWorkflow()).add(record));
     this.unknownUntil = unknownUntil;
+    this.unknownBuildsUseOccurrenceKeys = unknownBuildsUseOccurrenceKeys;
+  }
+
+  public BuildLedger createCopy() {
+    return new BuildLedger(listRecords(), unknownUntil, unknownBuildsUseOccurrenceKeys);
+  }
+
+  boolean getUnknownBuildsUseOccurrenceKeys() {
+    return unknownBuildsUseOccurrenceKeys;
+  }
+
+  /**
+   * Makes a restored run without a history select the key scheme that it selected in the backup's
+   * cluster, where its steps may have run after the backup.
+   */
+  void setBackupVersion(int stateMachineVersion) {
+    unknownBuildsUseOccurrenceKeys = stateMachineVersion >= 2;
   }
 
   public List<BuildRecord> listRecords() {
@@ -68,6 +86,7 @@ public final class BuildLedger {
           .forEach(
               oldest -> {
                 markUnknownUntil(oldest.getTaskLostAt());
+                unknownBuildsUseOccurrenceKeys &= oldest.getProtocolVersion() >= 2;
                 remove(oldest);
               });
     }
@@ -79,7 +98,7 @@ public final class BuildLedger {
    */
   public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, long runnableSince) {
     if (runnableSince <= unknownUntil) {
-      return EarlierBuilds.newBuilder().setPositionKeys(true).build();
+      return EarlierBuilds.newBuilder().setPositionKeys(!unknownBuildsUseOccurrenceKeys).build();
     }
     List<String> changeIds = null;
     boolean positionKeys = false;

@@ -18,6 +18,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -100,7 +101,7 @@ public final class PartitionEngine {
     this.builds =
         new BuildLedger(
             stored.getBuildsList(),
-            context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime);
+            context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime, stored.getUnknownBuildsUseOccurrenceKeys());
     this.startedRunCount = stored.getStartedRunCount();
   }
 
@@ -198,7 +199,7 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     CommandResult result;
     if (command.hasRestore()) {
-      result = restore.applyStep(handle, command.getRestore(), startedRunCount > 0, context);
+      result = applyRestoreStep(handle, command.getRestore());
     } else if (restore.isInProgress()) {
       result = Restore.IN_PROGRESS;
     } else if (run != null && command.hasPurge()) {
@@ -210,6 +211,15 @@ public final class PartitionEngine {
       result = applyToRun(handle, run, command);
     }
     notifyListener(handle, previous, command, result);
+    return result;
+  }
+
+  private CommandResult applyRestoreStep(RunHandle handle, RestoreStep step) {
+    boolean wasInProgress = restore.isInProgress();
+    CommandResult result = restore.applyStep(handle, step, startedRunCount > 0, context);
+    if (!wasInProgress && restore.isInProgress()) {
+      builds.setBackupVersion(step.getStateMachineVersion());
+    }
     return result;
   }
 
@@ -293,6 +303,7 @@ public final class PartitionEngine {
             .setRestore(restore.getProgress())
             .setCatchUp(catchUp.getState())
             .addAllBuilds(builds.listRecords())
+            .setUnknownBuildsUseOccurrenceKeys(builds.getUnknownBuildsUseOccurrenceKeys())
             .setBuildsUnknownUntil(context.isVersionAtLeast(2) ? builds.getUnknownUntil() : 0);
     if (getTotalRewindMillis() > 0) {
       metadata.setRewinds(context.rewinds());

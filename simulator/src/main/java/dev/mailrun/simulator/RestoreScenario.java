@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.RestoreAction;
@@ -198,7 +199,7 @@ final class RestoreScenario {
   private static Command createStep(RestoreAction action, RunRow row) {
     return Command.newBuilder()
         .setRunId(row.getRunId())
-        .setRestore(RestoreStep.newBuilder().setBackupId("backup").setAction(action).setRow(row))
+        .setRestore(RestoreStep.newBuilder().setBackupId("backup").setStateMachineVersion(PartitionEngine.STATE_MACHINE_VERSION).setAction(action).setRow(row))
         .build();
   }
 

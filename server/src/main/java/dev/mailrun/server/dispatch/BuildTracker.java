@@ -55,7 +55,7 @@ final class BuildTracker {
     this.engine = leadership.getEngine();
     this.isAttached = isAttached;
     BuildLedger logged = engine.getBuilds();
-    this.ledger = new BuildLedger(logged.listRecords(), logged.getUnknownUntil());
+    this.ledger = logged.createCopy();
     this.proposedUpdateCount = logged.getUpdateCount();
     this.lastDeactivationNanos = leadership.getContext().loop().getNanoTime();
     for (BuildRecord record : logged.listRecords()) {
