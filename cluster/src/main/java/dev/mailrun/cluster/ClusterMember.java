@@ -245,14 +245,15 @@ public final class ClusterMember {
             map.getClusterId(),
             getNodeId(),
             settings.peerAddress(),
-            environment.random().nextLong(1, Long.MAX_VALUE));
+            environment.random().nextLong(1, Long.MAX_VALUE),
+            store.getForkToken());
     forwarderVerifier = new ForwarderVerifier(identity, messenger.getDirectory(), seedClient);
     installTopology(storedTopology);
     messenger.start(identity);
     joined =
         new JoinedMember(
             new JoinedMember.Context(
-                self.toBuilder().setId(getNodeId()).build(),
+                self.toBuilder().setId(getNodeId()).setForkToken(store.getForkToken()).build(),
                 settings.timeouts(),
                 environment,
                 store,

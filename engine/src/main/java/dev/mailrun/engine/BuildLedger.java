@@ -24,7 +24,8 @@ public final class BuildLedger {
    * @param unknownUntil a run that was runnable at this index time may have lost a task on any
    *     build
    */
-  public BuildLedger(List<BuildRecord> records, long unknownUntil, boolean unknownBuildsUseOccurrenceKeys) {
+  public BuildLedger(
+      List<BuildRecord> records, long unknownUntil, boolean unknownBuildsUseOccurrenceKeys) {
     records.forEach(record -> getRecords(record.getWorkflow()).add(record));
     this.unknownUntil = unknownUntil;
     this.unknownBuildsUseOccurrenceKeys = unknownBuildsUseOccurrenceKeys;

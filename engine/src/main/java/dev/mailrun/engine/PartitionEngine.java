@@ -18,9 +18,9 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
-import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
@@ -101,7 +101,8 @@ public final class PartitionEngine {
     this.builds =
         new BuildLedger(
             stored.getBuildsList(),
-            context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime, stored.getUnknownBuildsUseOccurrenceKeys());
+            context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime,
+            stored.getUnknownBuildsUseOccurrenceKeys());
     this.startedRunCount = stored.getStartedRunCount();
   }
 

@@ -65,10 +65,15 @@ final class CopyScenarios {
     }
     copiesByName.values().forEach(SimulatedNode::kill);
     simulation.heal();
-    simulation.addFinalCheck(() -> checkDrillRunIsAbsent(simulation, nodes.getFirst()));
+    simulation.addFinalCheck(() -> checkDrillRunIsAbsent(simulation));
   }
 
-  private static void checkDrillRunIsAbsent(Simulation simulation, SimulatedNode node) {
+  private static void checkDrillRunIsAbsent(Simulation simulation) {
+    SimulatedNode node =
+        simulation.cluster.getNodes().stream()
+            .filter(candidate -> candidate.getMember() != null)
+            .findFirst()
+            .orElseThrow();
     if (describeRun(simulation, node, DRILL_RUN_ID).hasRun()) {
       throw new Violation("identity", "the cluster has executed a command from a copy");
     }
@@ -133,6 +138,13 @@ final class CopyScenarios {
     if (!result.getRun().hasOpenWait()) {
       throw new Violation("fork", "the fork has lost a run, or fired its timeout: " + result);
     }
+
+    // The next drill has the same name and addresses, and nodes of this one are still running.
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    factory.repeatFork(fork.getFirst(), 0);
+    fork.getFirst().start();
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+    checkConnections(fork.getFirst(), 0);
     fork.forEach(SimulatedNode::kill);
     simulation.heal();
   }

@@ -199,7 +199,12 @@ final class RestoreScenario {
   private static Command createStep(RestoreAction action, RunRow row) {
     return Command.newBuilder()
         .setRunId(row.getRunId())
-        .setRestore(RestoreStep.newBuilder().setBackupId("backup").setStateMachineVersion(PartitionEngine.STATE_MACHINE_VERSION).setAction(action).setRow(row))
+        .setRestore(
+            RestoreStep.newBuilder()
+                .setBackupId("backup")
+                .setStateMachineVersion(PartitionEngine.STATE_MACHINE_VERSION)
+                .setAction(action)
+                .setRow(row))
         .build();
   }
 

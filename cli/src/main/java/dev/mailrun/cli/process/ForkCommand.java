@@ -9,6 +9,7 @@ import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -55,7 +56,7 @@ public final class ForkCommand implements Callable<Integer> {
       throw new IllegalArgumentException(dataDirectory + " is not a data directory");
     }
     try (DataDirectory directory = DataDirectory.open(new FileSystemDisk(dataDirectory))) {
-      NodeInfo node = fork.applyTo(directory);
+      NodeInfo node = fork.applyTo(directory, new SecureRandom());
       spec.commandLine()
           .getOut()
           .printf(

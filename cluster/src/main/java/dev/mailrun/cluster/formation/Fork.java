@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +24,10 @@ import java.util.stream.Collectors;
  *
  * <p>Copies may be of different ages, so every replica becomes suspect. Senders have not reached
  * the copy since it was taken, so its timeouts are held.
+ *
+ * <p>Forks with one name have one cluster ID, but divergent logs. Each directory therefore gets a
+ * random token, which the map records once the fork runs. Peers refuse any other token for that
+ * node.
  *
  * @param name determines the new cluster ID
  * @param addressesByNode the new addresses of every node, by its name or ID
@@ -61,12 +66,13 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
       writeMap(
           directory,
           membership,
-          MapForks.replaceIdentity(map, CLUSTER_ID_PREFIX + name, addressesByNodeId));
+          MapForks.replaceIdentity(map, CLUSTER_ID_PREFIX + name, addressesByNodeId),
+          0);
     }
   }
 
   /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
-  public NodeInfo applyTo(DataDirectory directory) {
+  public NodeInfo applyTo(DataDirectory directory, RandomGenerator random) {
     MembershipRecord membership = new MembershipFiles(directory).getMembership();
     ClusterMap map = membership.getMap();
     var topology = new Topology(map);
@@ -76,7 +82,11 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
     Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
     if (!map.getClusterId().equals(getClusterId())) {
       map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
-      writeMap(directory, membership, SettingsEdits.holdTimeoutsOfCopy(map));
+      writeMap(
+          directory,
+          membership,
+          SettingsEdits.holdTimeoutsOfCopy(map),
+          random.nextLong(1, Long.MAX_VALUE));
     } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {
       throw new IllegalArgumentException(
           "%s already belongs to a fork named %s, with other addresses; choose another name"
@@ -107,12 +117,16 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
 
   /** The last write makes the fork take effect. */
   private static void writeMap(
-      DataDirectory directory, MembershipRecord membership, ClusterMap map) {
+      DataDirectory directory, MembershipRecord membership, ClusterMap map, long forkToken) {
     directory.markAsCopy();
     var admission = Admission.newBuilder().setNodeId(membership.getNodeId()).setMap(map);
     directory.write(
         MembershipFiles.ADMISSION_FILE,
-        AdmissionRecord.newBuilder().setAdmission(admission).build().toByteString());
+        AdmissionRecord.newBuilder()
+            .setAdmission(admission)
+            .setForkToken(forkToken)
+            .build()
+            .toByteString());
     directory.write(
         MembershipFiles.MEMBERSHIP_FILE,
         membership.toBuilder().setMap(map).setBootstrapPending(false).build().toByteString());

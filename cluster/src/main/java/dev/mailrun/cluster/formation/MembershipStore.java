@@ -6,11 +6,13 @@ import static dev.mailrun.cluster.formation.MembershipFiles.deriveMembership;
 
 import com.google.protobuf.MessageLite;
 import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.Admission;
 import dev.mailrun.cluster.wire.AdmissionRecord;
 import dev.mailrun.cluster.wire.Founding;
 import dev.mailrun.cluster.wire.MembershipRecord;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.storage.DataDirectory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -74,6 +76,14 @@ public final class MembershipStore {
 
   public Founding getFounding() {
     return admissionRecord.getAdmission().getFounding();
+  }
+
+  /** An emptied node of a fork keeps the token that the map had at its admission. */
+  public long getForkToken() {
+    NodeInfo admitted = new Topology(admissionRecord.getAdmission().getMap()).findNode(getNodeId());
+    return admissionRecord.getForkToken() != 0 || admitted == null
+        ? admissionRecord.getForkToken()
+        : admitted.getForkToken();
   }
 
   long getDiskToken() {

@@ -29,7 +29,8 @@ public final class MapForks {
       NodeAddresses addresses = addressesByNodeId.getOrDefault(node.getId(), unreachable);
       node.setPeerAddress(addresses.peer())
           .setClientAddress(addresses.client())
-          .setHttpAddress(addresses.http());
+          .setHttpAddress(addresses.http())
+          .clearForkToken();
     }
     return fork.build();
   }

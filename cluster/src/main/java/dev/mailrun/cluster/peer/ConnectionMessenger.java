@@ -28,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionMessenger implements PeerMessenger {
   /** What this node states in a handshake. */
-  public record Identity(String clusterId, int nodeId, String peerAddress, long processId) {
+  public record Identity(
+      String clusterId, int nodeId, String peerAddress, long processId, long forkToken) {
     Hello.Builder newHello() {
       return Hello.newBuilder()
           .setClusterId(clusterId)
           .setSenderNodeId(nodeId)
           .setSenderProcessId(processId)
+          .setSenderForkToken(forkToken)
           .setSenderPeerAddress(peerAddress);
     }
   }
@@ -162,7 +164,11 @@ public final class ConnectionMessenger implements PeerMessenger {
         return null;
       }
       Hello.Builder hello =
-          identity.newHello().setReceiverNodeId(nodeId).setReceiverName(node.getName());
+          identity
+              .newHello()
+              .setReceiverNodeId(nodeId)
+              .setReceiverName(node.getName())
+              .setReceiverForkToken(node.getForkToken());
       Handshake handshake = Handshakes.newHandshake().setHello(hello).build();
       Connection connection = network.connect(node.getPeerAddress(), handler);
       connection.send(handshake);

@@ -41,6 +41,12 @@ final class HelloVerifier {
     if (identity.nodeId() != hello.getReceiverNodeId()) {
       return Handshakes.createRefusal("its node ID is " + identity.nodeId());
     }
+    NodeInfo sender = directory.findNode(senderId);
+    if (areConflictingTokens(identity.forkToken(), hello.getReceiverForkToken())
+        || (sender != null
+            && areConflictingTokens(sender.getForkToken(), hello.getSenderForkToken()))) {
+      return Handshakes.createRefusal("it belongs to another fork with the same name");
+    }
     if (directory.isBanned(senderId)) {
       return createFence(
           "`mailrun cluster recover` declared node %d lost; empty its data directory to join again"
@@ -77,6 +83,10 @@ final class HelloVerifier {
               .formatted(holder.getNodeId(), getSenderAddress()));
     }
     return Handshakes.createRefusal("it cannot reach this process at " + getSenderAddress());
+  }
+
+  private static boolean areConflictingTokens(long firstToken, long secondToken) {
+    return firstToken != 0 && secondToken != 0 && firstToken != secondToken;
   }
 
   private static Handshake createFence(String reason) {

@@ -36,6 +36,19 @@ public final class NodeCopies {
   /** Returns a stopped copy of the node at {@code index}, after {@code mailrun fork}. */
   public SimulatedNode forkNode(int index) {
     SimulatedNode copy = createCopy(index, createForkConfig(index));
+    applyFork(copy);
+    return copy;
+  }
+
+  /**
+   * Stops {@code copy}, and gives it a new fork of the node at {@code index} with the same name.
+   */
+  public void repeatFork(SimulatedNode copy, int index) {
+    copy.replaceStorage(cluster.getNodes().get(index).getStorage().copyBlocks());
+    applyFork(copy);
+  }
+
+  private void applyFork(SimulatedNode copy) {
     Map<String, NodeAddresses> addressesByNode = new TreeMap<>();
     for (int i = 0; i < cluster.getNodes().size(); i++) {
       MemberSettings member = createForkConfig(i).member();
@@ -45,10 +58,9 @@ public final class NodeCopies {
     }
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       try (DataDirectory directory = DataDirectory.open(copy.getStorage().disk())) {
-        new Fork("drill", addressesByNode).applyTo(directory);
+        new Fork("drill", addressesByNode).applyTo(directory, random);
       }
     }
-    return copy;
   }
 
   private NodeConfig createForkConfig(int index) {

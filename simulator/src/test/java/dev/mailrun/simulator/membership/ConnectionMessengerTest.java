@@ -181,7 +181,7 @@ class ConnectionMessengerTest {
               process, new TurnScheduler(process), process, this, _ -> fenced = true);
       messenger.register(PeerChannel.CONTROL, this);
       messenger.start(
-          new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422", processId));
+          new ConnectionMessenger.Identity("cluster", nodeId, machine + ":7422", processId, 0));
       process.listen(
           machine + ":7422",
           new PeerListener(process, messenger, new SeedClient(process, process), this)
