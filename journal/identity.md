@@ -71,9 +71,27 @@ Two scenarios first missed their fault. Commands at random times never overlappe
 that matter (0 of 200 seeds), so they now start on several nodes at once. One failed sync was not found in 3,000
 seeds of the rotation, so a seed now has five.
 
+## Client ports
+
+Forwarded requests and outbox deliveries use client ports, which did not dial back. When each copy submitted a
+start, production executed it in 10 of the first 29 `copied-nodes` seeds. A node now sends its peer hello there too,
+and 600 seeds pass. That costs one more short connection for each forwarding connection. Requiring an open peer
+connection instead was not built: nodes without a common partition need none.
+
+## Two forks with one name
+
+A rehearsal and the real move used the same name, and so the same cluster ID. When the directories were replaced
+one at a time on real processes, the first new node followed a leader of the rehearsal and halted on a divergent
+log. The first 13 `fork` seeds did the same.
+
+Copies share no random value from which to derive a distinct ID. A generated ID on the command line would be
+reused like the name. So each forked directory gets its own random token, the controller records it, and a hello
+carries both ends' tokens. The token is outside the forked map, because equal map versions must have equal contents.
+300 seeds pass, and the real move keeps the last 200 sends and nothing from the rehearsal.
+
 ## Remaining gaps
 
-- Client ports do not dial back. Unforked copies that have a majority among themselves can deliver to a production
-  node while their own originals are down.
+- A copy that runs 7311692 sends no node hello, and passes a client port as a client.
+- A fork that stopped before its controller recorded the tokens is not told from a later one with its name.
 - Nodes that are named as lost but only cut off are a second cluster until they reach a survivor.
 - A restore of a backup from the last second of a process can leave `lock` unchanged.

@@ -31,9 +31,14 @@ Only the chosen options were built.
 | A backup blocks deliveries | `restore` | 7 |
 | A partition ignores an older revision | `timeout-hold` | None in 600; `TimeoutHoldTest` covers it |
 
-## Open fault
+## Key schemes after a restore
 
-With two key schemes, 4 of 300 `restore` seeds fail: a follow-up's step gets a second idempotency
-key. The probable cause, from reading: the run is in the backup with an empty history. The source
-then selects occurrence keys, but a restore marks earlier builds as unknown, so the restored run
-selects position keys. These differ for a step that follows a wait or `closeMailbox`.
+With two key schemes, 3 to 4 of 300 `restore` seeds failed: a follow-up's step got a second idempotency
+key. The run was in the backup with an empty history. The source then selected occurrence keys, but
+a restore marks earlier builds as unknown, so the restored run selected position keys. These differ
+for a step that follows a wait or `closeMailbox`.
+
+Unknown builds now use the scheme of the backup's state machine version, and 600 seeds pass. Writing
+the scheme into the restored run was not built, because it would exclude workers of the first release.
+A version 2 backup still cannot tell that its source went on to select position keys, as it does for
+such a worker, or for a run that has been runnable since version 1.
