@@ -63,8 +63,11 @@ final class CommandItems {
     // A short record is not decoded before its command is applied. A list spills when an item does
     // not fit, and no item takes two thirds of the list's space.
     int minSpilledRecordBytes = handle.getInlineLimits().listBytes() / 3;
-    Run run = handle.getEncodedSize() < minSpilledRecordBytes ? null : handle.getRun();
-    return run != null && run.mailbox.hasSpilled()
+    boolean isShort = handle.getEncodedSize() < minSpilledRecordBytes && !handle.hasSealedFormat();
+    Run run = isShort ? null : handle.getRun();
+    return run != null
+            && (run.events.mayReadToFind(send.getReferenceId())
+                || (run.mailbox.hasSpilled() && run.record.getUnreadCount() > 0))
         ? handle.createPrefetch(copy -> readSendItems(copy.mailbox, send))
         : null;
   }

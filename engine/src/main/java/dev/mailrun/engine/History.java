@@ -2,28 +2,28 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredBlock;
 import dev.mailrun.engine.format.StoredEntry;
+import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The entries of a run's current generation. An outcome refers to its events by sequence, so their
- * payloads are stored once. The open entry is a field of the record until it has an outcome.
+ * payloads are stored once. The open entry is a field of the record until it has an outcome. {@link
+ * Sealer} moves the older entries into blocks.
  */
 final class History {
-  /** Bounds the store reads of one page, counting entries and their events. */
-  private static final int MAX_PAGE_ITEMS = 4096;
-
-  /** An entry is stored with its payload, so a page without payloads loads more than it returns. */
-  private static final int MAX_PAGE_LOADED_BYTES = 4 * Limits.PAGE_BYTES;
-
   private final RunRecord.Builder record;
   private final RunItems items;
   private final PayloadStore payloads;
   private final Mailbox mailbox;
+  private final BlockList blocks;
+
+  /** The entries after those of {@link #blocks}. */
   private final ItemList entries;
 
   History(
@@ -31,14 +31,16 @@ final class History {
       RunItems items,
       PayloadStore payloads,
       Mailbox mailbox,
+      BlockList blocks,
       InlineLimits limits) {
     this.record = record;
     this.items = items;
     this.payloads = payloads;
     this.mailbox = mailbox;
+    this.blocks = blocks;
     this.entries =
         new ItemList(
-            record.getHistoryBuilder(), items, RunItems.Kind.HISTORY_ENTRY, limits.listBytes());
+            record, record.getHistoryBuilder(), items, RunItems.Kind.HISTORY_ENTRY, limits);
   }
 
   boolean hasSpilled() {
@@ -51,7 +53,7 @@ final class History {
 
   /** Returns the number of entries, including an open one. */
   int getLength() {
-    return Math.toIntExact(entries.size() + (hasOpenEntry() ? 1 : 0));
+    return Math.toIntExact(blocks.getEntryCount() + entries.size() + (hasOpenEntry() ? 1 : 0));
   }
 
   /** Appends an entry whose outcome holds the events with {@code eventSequences}. */
@@ -59,6 +61,7 @@ final class History {
     HistoryEntry recorded = entry.setRecordedAt(now).build();
     entries.add(toStoredEntry(recorded).addAllEventSequences(eventSequences).build(), 0);
     record.setHistoryBytes(record.getHistoryBytes() + recorded.getSerializedSize());
+    Sealer.addUnsealedBytes(record, recorded.getSerializedSize());
     record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
   }
 
@@ -79,23 +82,58 @@ final class History {
   /** Returns the events of the last outcome if no commit has followed it. */
   List<Long> getUncommittedSequences() {
     return record.getLastOutcomeUncommitted()
-        ? getStoredEntry(entries.size() - 1).getEventSequencesList()
+        ? getUnsealedEntry(entries.size() - 1).getEventSequencesList()
         : List.of();
   }
 
   HistoryEntry getEntry(int position, boolean includePayloads) {
-    if (position == entries.size()) {
+    int index = position - blocks.getEntryCount();
+    if (index < 0) {
+      return readPage(position, 1, includePayloads).getFirst();
+    }
+    if (index == entries.size()) {
       return record.hasOpenWait()
           ? HistoryEntry.newBuilder().setWait(record.getOpenWait()).build()
-          : filterPayload(getOpenDelivery(), includePayloads);
+          : filterPayloads(getOpenDelivery(), includePayloads);
     }
-    StoredEntry stored = getStoredEntry(position);
-    HistoryEntry entry = loadEntry(stored);
+    return resolveEntry(getUnsealedEntry(index), includePayloads);
+  }
+
+  /** Returns at most {@code maxEntryCount} entries, and at least one if any exists. */
+  List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, boolean includePayloads) {
+    return new HistoryPageReader(this, blocks, items, fromPosition, maxEntryCount, includePayloads)
+        .readPage(false);
+  }
+
+  /** Like {@link #readPage} with payloads, but leaves the blocks within the page compressed. */
+  List<HistoryEntry> readTaskPage(int fromPosition, int maxEntryCount) {
+    return new HistoryPageReader(this, blocks, items, fromPosition, maxEntryCount, true)
+        .readPage(true);
+  }
+
+  HistoryEntry resolveEntry(StoredEntry stored, boolean includePayloads) {
+    return addEvents(
+        filterPayloads(loadEntry(stored), includePayloads),
+        stored,
+        index -> mailbox.getEvent(stored.getEventSequences(index)),
+        includePayloads);
+  }
+
+  /** Completes {@code entry} with the events of {@code stored}, which are given by index. */
+  HistoryEntry addEvents(
+      HistoryEntry entry,
+      StoredEntry stored,
+      IntFunction<StoredEvent> getEvent,
+      boolean includePayloads) {
     if (stored.getEventSequencesCount() == 0) {
-      return filterPayload(entry, includePayloads);
+      return entry;
+    }
+    List<MailboxEvent> events = new ArrayList<>(stored.getEventSequencesCount());
+    for (int index = 0; index < stored.getEventSequencesCount(); index++) {
+      long sequence = stored.getEventSequences(index);
+      events.add(mailbox.toMailboxEvent(sequence, getEvent.apply(index), includePayloads).build());
     }
     HistoryEntry.Builder resolved = HistoryEntry.newBuilder().setRecordedAt(entry.getRecordedAt());
-    List<MailboxEvent> events = loadEvents(stored, includePayloads);
     return entry.hasWait()
         ? resolved.setWait(entry.getWait().toBuilder().addAllEvents(events)).build()
         : resolved
@@ -103,38 +141,31 @@ final class History {
             .build();
   }
 
-  private List<MailboxEvent> loadEvents(StoredEntry stored, boolean includePayloads) {
-    List<MailboxEvent> events = new ArrayList<>(stored.getEventSequencesCount());
-    for (int index = 0; index < stored.getEventSequencesCount(); index++) {
-      long sequence = stored.getEventSequences(index);
-      events.add(
-          mailbox.toMailboxEvent(sequence, mailbox.getEvent(sequence), includePayloads).build());
-    }
-    return events;
+  static List<MailboxEvent> getEvents(HistoryEntry entry) {
+    return entry.hasWait()
+        ? entry.getWait().getEventsList()
+        : entry.getCloseMailbox().getEventsList();
   }
 
-  /** Returns at most {@code maxEntryCount} entries, and at least one if any exists. */
-  List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, boolean includePayloads) {
-    List<HistoryEntry> page = new ArrayList<>();
-    int entryCount = Math.min(getLength() - fromPosition, maxEntryCount);
-    long pageBytes = 0;
-    long maxLoadedBytes = items.getLoadedBytes() + MAX_PAGE_LOADED_BYTES;
-    int itemCount = 0;
-    while (page.size() < entryCount
-        && pageBytes < Limits.PAGE_BYTES
-        && items.getLoadedBytes() < maxLoadedBytes
-        && itemCount < MAX_PAGE_ITEMS) {
-      HistoryEntry entry = getEntry(fromPosition + page.size(), includePayloads);
-      page.add(entry);
-      pageBytes += entry.getSerializedSize();
-      itemCount += 1 + entry.getWait().getEventsCount() + entry.getCloseMailbox().getEventsCount();
-    }
-    return page;
+  /** Returns how many of the unsealed entries may be sealed. The next task needs the others. */
+  int countSealableEntries() {
+    return Math.toIntExact(entries.size()) - (record.getLastOutcomeUncommitted() ? 1 : 0);
+  }
+
+  /** Replaces the first {@code entryCount} unsealed entries by {@code block}, which holds them. */
+  void replaceFirstUnsealed(int entryCount, StoredBlock.Builder block) {
+    entries.removeFirst(entryCount);
+    blocks.addBlock(block);
+  }
+
+  /** Moves spilled entries into the record while they fit, so that later ones are inline again. */
+  void inlineSpilledEntries() {
+    while (entries.inlineFirstSpilled()) {}
   }
 
   /**
-   * Empties the history. Spilled entries await {@link #deleteDiscarded}. So do the inline ones of a
-   * run with spilled events, because they can refer to thousands of those.
+   * Empties the history. Blocks and spilled entries await {@link #deleteDiscarded}. So do the
+   * inline ones of a run with spilled events, because they can refer to thousands of those.
    */
   void discardAll() {
     if (mailbox.hasSpilled()) {
@@ -144,11 +175,12 @@ final class History {
         deleteReferencedData(item);
       }
     }
+    blocks.discardAll();
     record.clearHistoryBytes().clearReadBytes().clearLastOutcomeUncommitted();
   }
 
   boolean hasDiscarded() {
-    return entries.hasDiscarded();
+    return entries.hasDiscarded() || blocks.hasDiscarded();
   }
 
   /** Deletes discarded entries until it has touched {@code maxItemCount} entries and events. */
@@ -156,6 +188,12 @@ final class History {
     int itemCount = 0;
     while (itemCount < maxItemCount && entries.hasDiscarded()) {
       itemCount += 1 + deleteReferencedData(entries.removeDiscarded());
+    }
+    while (itemCount < maxItemCount && blocks.hasDiscarded()) {
+      StoredBlock block = blocks.removeDiscarded();
+      block.getRetainedSequencesList().forEach(mailbox::releaseReadPayload);
+      itemCount +=
+          1 + block.getRetainedSequencesCount() + deleteReferencedData(block.getLastEntry());
     }
   }
 
@@ -169,35 +207,45 @@ final class History {
     return stored.getEventSequencesCount();
   }
 
-  private StoredEntry getStoredEntry(long position) {
-    return StoredMessages.parse(StoredEntry.parser(), entries.get(position));
+  StoredEntry getUnsealedEntry(long index) {
+    return StoredMessages.parse(StoredEntry.parser(), entries.get(index));
   }
 
   private StoredEntry.Builder toStoredEntry(HistoryEntry entry) {
-    return payloads.fitsInline(entry.getSerializedSize())
+    return payloads.fitsInList(entry.getSerializedSize())
         ? StoredEntry.newBuilder().setEntry(entry)
         : StoredEntry.newBuilder().setExternalId(payloads.storeExternal(entry.toByteArray()));
   }
 
-  private HistoryEntry loadEntry(StoredEntry stored) {
+  HistoryEntry loadEntry(StoredEntry stored) {
     return stored.hasEntry()
         ? stored.getEntry()
         : StoredMessages.parse(
             HistoryEntry.parser(), payloads.loadExternal(stored.getExternalId()));
   }
 
-  private void release(StoredEntry stored) {
+  void release(StoredEntry stored) {
     if (stored.hasExternalId()) {
       payloads.deleteExternal(stored.getExternalId());
     }
   }
 
-  private static HistoryEntry filterPayload(HistoryEntry entry, boolean includePayload) {
-    if (includePayload) {
+  static HistoryEntry filterPayloads(HistoryEntry entry, boolean includePayloads) {
+    if (includePayloads) {
       return entry;
     }
     HistoryEntry.Builder filtered = entry.toBuilder();
     switch (entry.getKindCase()) {
+      case WAIT ->
+          filtered
+              .getWaitBuilder()
+              .getEventsBuilderList()
+              .forEach(MailboxEvent.Builder::clearPayload);
+      case CLOSE_MAILBOX ->
+          filtered
+              .getCloseMailboxBuilder()
+              .getEventsBuilderList()
+              .forEach(MailboxEvent.Builder::clearPayload);
       case STEP -> filtered.getStepBuilder().clearResult();
       case START_CHILD -> filtered.getStartChildBuilder().clearInput();
       case SEND_EVENT -> filtered.getSendEventBuilder().clearPayload();

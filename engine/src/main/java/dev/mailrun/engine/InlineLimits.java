@@ -12,6 +12,18 @@ package dev.mailrun.engine;
  *     history entries
  * @param nameCount the number of inline name queues
  */
-public record InlineLimits(int valueBytes, int largePayloadBytes, int listBytes, int nameCount) {
-  public static final InlineLimits DEFAULT = new InlineLimits(512, 8192, 3072, 8);
+public record InlineLimits(
+    int valueBytes, int largePayloadBytes, int listBytes, int nameCount, SealLimits seal) {
+  public static final InlineLimits DEFAULT =
+      new InlineLimits(512, 8192, 3072, 8, SealLimits.DEFAULT);
+
+  /** Returns the size of the largest payload that can be inline. */
+  int getMaxInlineValueBytes() {
+    return Math.max(valueBytes, largePayloadBytes / 2);
+  }
+
+  /** Returns what replaces {@code listBytes} in record format 2, where all payloads count. */
+  int getSealedListBytes() {
+    return listBytes + seal.blockBytes() + getMaxInlineValueBytes();
+  }
 }

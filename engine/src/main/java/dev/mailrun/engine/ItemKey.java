@@ -13,6 +13,11 @@ final class ItemKey {
     this.bytes = bytes;
   }
 
+  /** Returns whether a run writes the value of this key only once. */
+  boolean isImmutable() {
+    return table == Table.PAYLOADS;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof ItemKey key && table == key.table && Arrays.equals(bytes, key.bytes);

@@ -2,7 +2,9 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredList;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,16 +13,23 @@ import java.util.List;
  * key.
  */
 final class ItemList {
+  private final RunRecord.Builder record;
   private final StoredList.Builder list;
   private final RunItems items;
   private final RunItems.Kind kind;
-  private final int maxInlineBytes;
+  private final InlineLimits limits;
 
-  ItemList(StoredList.Builder list, RunItems items, RunItems.Kind kind, int maxInlineBytes) {
+  ItemList(
+      RunRecord.Builder record,
+      StoredList.Builder list,
+      RunItems items,
+      RunItems.Kind kind,
+      InlineLimits limits) {
+    this.record = record;
     this.list = list;
     this.items = items;
     this.kind = kind;
-    this.maxInlineBytes = maxInlineBytes;
+    this.limits = limits;
   }
 
   long size() {
@@ -49,15 +58,52 @@ final class ItemList {
     }
   }
 
-  /** Adds an item, of which {@code exemptBytes} do not count toward the inline limit. */
+  /**
+   * Adds an item, of which {@code exemptBytes} do not count toward the inline limit of format 1.
+   */
   void add(MessageLite item, int exemptBytes) {
     int inlineBytes = list.getInlineBytes() + item.getSerializedSize() - exemptBytes;
-    if (getSpilledCount() == 0 && inlineBytes <= maxInlineBytes) {
-      list.addInlineItems(item.toByteString()).setInlineBytes(inlineBytes);
+    boolean fits =
+        record.hasSealed()
+            ? fitsInline(item.getSerializedSize())
+            : inlineBytes <= limits.listBytes();
+    if (getSpilledCount() == 0 && fits) {
+      list.addInlineItems(item.toByteString()).setInlineBytes(record.hasSealed() ? 0 : inlineBytes);
     } else {
       items.put(kind, list.getSpilledEnd(), item.toByteArray());
       list.setSpilledEnd(list.getSpilledEnd() + 1);
     }
+  }
+
+  /** Returns whether a record of format 2 has space for another item of {@code sizeBytes}. */
+  boolean fitsInline(int sizeBytes) {
+    int inlineBytes = sizeBytes;
+    for (int index = 0; index < getInlineCount(); index++) {
+      inlineBytes += list.getInlineItems(index).size();
+    }
+    return getInlineCount() < limits.seal().getMaxInlineItemCount()
+        && inlineBytes <= limits.getSealedListBytes();
+  }
+
+  /** Removes and returns the first {@code itemCount} items. The list has no discarded item. */
+  List<ByteString> removeFirst(int itemCount) {
+    List<ByteString> inlineItems = list.getInlineItemsList();
+    int inlineCount = Math.min(itemCount, inlineItems.size());
+    List<ByteString> removed = new ArrayList<>(inlineItems.subList(0, inlineCount));
+    list.clearInlineItems().addAllInlineItems(inlineItems.subList(inlineCount, inlineItems.size()));
+    while (removed.size() < itemCount) {
+      removed.add(removeFirstSpilled());
+    }
+    return removed;
+  }
+
+  /** Moves the first spilled item into a record of format 2, and returns false if it cannot. */
+  boolean inlineFirstSpilled() {
+    if (getSpilledCount() == 0 || !fitsInline(get(getInlineCount()).size())) {
+      return false;
+    }
+    list.addInlineItems(removeFirstSpilled());
+    return true;
   }
 
   /**
@@ -91,6 +137,11 @@ final class ItemList {
     items.delete(kind, number);
     list.setDiscardedStart(number + 1);
     return item;
+  }
+
+  private ByteString removeFirstSpilled() {
+    list.setSpilledStart(list.getSpilledStart() + 1);
+    return removeDiscarded();
   }
 
   private long toSpilledNumber(long index) {

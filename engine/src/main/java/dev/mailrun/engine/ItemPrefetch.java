@@ -80,7 +80,15 @@ public final class ItemPrefetch {
 
   private void exposeItems() {
     // A checkpoint that was stored meanwhile may have changed an item after it was read.
-    boolean current = handle.getStoredCheckpointCount() == storedCheckpointCount;
-    handle.setPrefetchedItems(current ? values : Map.of());
+    if (handle.getStoredCheckpointCount() != storedCheckpointCount && !values.isEmpty()) {
+      values
+          .entrySet()
+          .removeIf(
+              item ->
+                  handle.hasDeletedRun()
+                      || !item.getKey().isImmutable()
+                      || item.getValue() == null);
+    }
+    handle.setPrefetchedItems(values);
   }
 }

@@ -4,7 +4,6 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 
-import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
@@ -13,29 +12,37 @@ import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.SendEvent;
 
 /**
  * The events of a run by sequence, by reference ID, and as one queue of unread events per name.
  * Every operation touches a constant number of keys.
+ *
+ * <p>Only an event that the handler has finished with leaves its payload to a history block. So
+ * discarding the blocks purges those payloads, and rewrites no event.
  */
 final class Mailbox {
   /** What an event costs in the quota besides its payload, name and reference ID. */
   private static final int EVENT_OVERHEAD_BYTES = 32;
 
   private final RunRecord.Builder record;
-  private final RunItems items;
   private final PayloadStore payloads;
-  private final ItemList events;
+  private final EventList events;
+  private final BlockList blocks;
   private final NameQueues queues;
 
-  Mailbox(RunRecord.Builder record, RunItems items, PayloadStore payloads, InlineLimits limits) {
+  Mailbox(
+      RunRecord.Builder record,
+      PayloadStore payloads,
+      EventList events,
+      BlockList blocks,
+      NameQueues queues) {
     this.record = record;
-    this.items = items;
     this.payloads = payloads;
-    this.events =
-        new ItemList(record.getEventsBuilder(), items, RunItems.Kind.EVENT, limits.listBytes());
-    this.queues = new NameQueues(record, items, limits.nameCount());
+    this.events = events;
+    this.blocks = blocks;
+    this.queues = queues;
   }
 
   static boolean isChildOutcomeName(String name) {
@@ -61,7 +68,7 @@ final class Mailbox {
   }
 
   boolean hasSpilled() {
-    return events.getSpilledCount() > 0;
+    return events.hasSpilled();
   }
 
   boolean hasEvent(long sequence) {
@@ -69,11 +76,42 @@ final class Mailbox {
   }
 
   StoredEvent getEvent(long sequence) {
-    return StoredMessages.parse(StoredEvent.parser(), events.get(sequence - 1));
+    StoredEvent event = events.get(sequence);
+    StoredPayload payload = event.getPayload();
+    return payload.hasBlockNumber() && blocks.isDiscarded(payload.getBlockNumber())
+        ? event.toBuilder().setPayload(PayloadStore.toDigest(payload)).build()
+        : event;
   }
 
   void setEvent(long sequence, StoredEvent.Builder event) {
-    events.set(sequence - 1, event.build());
+    StoredPayload payload = event.getPayload();
+    boolean outlivesHistory = event.getState() != EVENT_STATE_READ && !event.getAcknowledged();
+    if (payload.hasBlockNumber() && outlivesHistory) {
+      event.setPayload(
+          payloads.store(loadPayload(sequence, payload)).toBuilder()
+              .setSourceBlockNumber(payload.getBlockNumber()));
+    } else if (payload.hasSourceBlockNumber()
+        && !outlivesHistory
+        && !blocks.isDiscarded(payload.getSourceBlockNumber())) {
+      event.setPayload(payloads.replaceByBlock(payload, payload.getSourceBlockNumber()));
+    }
+    events.set(sequence, event.build());
+  }
+
+  /**
+   * Leaves the payload of {@code event} to the next block, unless the event may need it after its
+   * history is deleted. Returns whether it did.
+   */
+  boolean sealPayload(long sequence, StoredEvent event) {
+    if (event.getState() != EVENT_STATE_READ
+        || LastReads.containsEvent(record.getLastReadOrBuilder(), sequence, event)) {
+      return false;
+    }
+    setEvent(
+        sequence,
+        event.toBuilder()
+            .setPayload(payloads.replaceByBlock(event.getPayload(), blocks.getEndNumber())));
+    return true;
   }
 
   NameQueue getQueue(String name) {
@@ -82,18 +120,7 @@ final class Mailbox {
 
   /** Returns the sequence of the event with {@code referenceId}, or 0. */
   long findSequence(String referenceId) {
-    if (events.getInlineCount() > 0) {
-      ByteString prefix =
-          StoredEvent.newBuilder().setReferenceId(referenceId).build().toByteString();
-      for (int index = 0; index < events.getInlineCount(); index++) {
-        if (events.get(index).startsWith(prefix)) {
-          return index + 1L;
-        }
-      }
-    }
-    ByteString spilled =
-        events.getSpilledCount() == 0 ? null : items.find(RunItems.Kind.REFERENCE, referenceId);
-    return spilled == null ? 0 : spilled.asReadOnlyByteBuffer().getLong();
+    return events.findSequence(referenceId);
   }
 
   /** Appends an event that the open wait reads at once, and returns its sequence. */
@@ -183,26 +210,30 @@ final class Mailbox {
             .setReferenceId(event.getReferenceId())
             .setAcceptedAt(event.getAcceptedAt());
     if (includePayload && !event.getPayload().getPurged()) {
-      mailboxEvent.setPayload(payloads.load(event.getPayload()));
+      mailboxEvent.setPayload(loadPayload(sequence, event.getPayload()));
     }
     return mailboxEvent;
   }
 
-  /** Deletes at most {@code maxItemCount} spilled items, and returns whether none remains. */
+  /**
+   * Deletes about {@code maxItemCount} events and as many queues, and returns whether none remains.
+   */
   boolean deleteAll(int maxItemCount) {
-    for (ByteString item : events.discardAll()) {
-      payloads.release(StoredMessages.parse(StoredEvent.parser(), item).getPayload());
+    if (!events.deleteAll(maxItemCount)) {
+      return false;
     }
     for (int itemCount = 0; itemCount < maxItemCount; itemCount++) {
-      if (events.hasDiscarded()) {
-        StoredEvent event = StoredMessages.parse(StoredEvent.parser(), events.removeDiscarded());
-        payloads.release(event.getPayload());
-        items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
-      } else if (!queues.deleteSpilledQueue()) {
+      if (!queues.deleteSpilledQueue()) {
         return true;
       }
     }
     return false;
+  }
+
+  private Payload loadPayload(long sequence, StoredPayload stored) {
+    return stored.hasBlockNumber()
+        ? blocks.loadEventPayload(stored.getBlockNumber(), sequence)
+        : payloads.load(stored);
   }
 
   /** Stores {@code event} and removes it from its queue. Returns its quota bytes. */
@@ -219,21 +250,17 @@ final class Mailbox {
   }
 
   private long append(SendEvent send, EventState state, long now) {
-    StoredPayload payload = payloads.store(send.getPayload());
-    events.add(
+    boolean hasListSpace =
+        record.hasSealed() && events.hasInlineSpace((int) computeQuotaBytes(send));
+    StoredPayload payload = payloads.store(send.getPayload(), hasListSpace);
+    return events.add(
         StoredEvent.newBuilder()
             .setReferenceId(send.getReferenceId())
             .setName(send.getName())
             .setAcceptedAt(now)
             .setPayload(payload)
             .setState(state)
-            .build(),
-        payloads.getLargeInlineBytes(payload));
-    long sequence = events.size();
-    if (events.getSpilledCount() > 0) {
-      items.put(RunItems.Kind.REFERENCE, send.getReferenceId(), RunItems.encodeNumber(sequence));
-    }
-    return sequence;
+            .build());
   }
 
   private void addUnread(String name, int countDelta, long bytesDelta) {
@@ -246,6 +273,7 @@ final class Mailbox {
 
   private void recordRead(long sequence, long quotaBytes) {
     record.setReadBytes(record.getReadBytes() + quotaBytes);
+    Sealer.addUnsealedBytes(record, quotaBytes);
     if (record.getUnreadCount() == 0) {
       record.setReadPrefixLength(events.size());
     } else if (sequence == record.getReadPrefixLength() + 1) {

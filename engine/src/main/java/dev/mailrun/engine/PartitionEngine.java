@@ -424,6 +424,7 @@ public final class PartitionEngine {
       TimerEntry.updateSchedule(run, context.now());
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);
+      Sealer.sealAfterChange(run, context);
       Retention.updateSchedule(run, context);
     }
     handle.update(run);

@@ -26,12 +26,19 @@ final class PayloadStore {
   }
 
   StoredPayload store(Payload payload) {
+    return store(payload, false);
+  }
+
+  /** With {@code hasListSpace}, a large payload counts toward the limit of its list instead. */
+  StoredPayload store(Payload payload, boolean hasListSpace) {
     ByteString data = payload.getData();
     StoredPayload.Builder stored =
         payload.getContentType().equals(BINARY_CONTENT_TYPE)
             ? StoredPayload.newBuilder().setBinary(true)
             : StoredPayload.newBuilder().setContentType(payload.getContentType());
-    if (fitsInline(data.size()) || reserveLargeInlineBytes(data.size())) {
+    if (fitsInline(data.size())
+        || (hasListSpace && fitsInList(data.size()))
+        || reserveLargeInlineBytes(data.size())) {
       return stored.setData(data).build();
     }
     byte[] bytes = data.toByteArray();
@@ -76,6 +83,16 @@ final class PayloadStore {
     return toDigest(stored);
   }
 
+  /** Deletes the data, of which the block {@code blockNumber} has a copy. */
+  StoredPayload replaceByBlock(StoredPayload stored, long blockNumber) {
+    return purge(stored).toBuilder().clearPurged().setBlockNumber(blockNumber).build();
+  }
+
+  /** Returns whether the data is inline or external. */
+  static boolean ownsData(StoredPayload stored) {
+    return !stored.getPurged() && !stored.hasBlockNumber();
+  }
+
   /** Returns what {@link #matchesData} needs of {@code stored}. */
   static StoredPayload toDigest(StoredPayload stored) {
     long digest =
@@ -87,7 +104,14 @@ final class PayloadStore {
         .build();
   }
 
-  boolean fitsInline(int sizeBytes) {
+  /** Returns whether an item of a list may contain a value of {@code sizeBytes}. */
+  boolean fitsInList(int sizeBytes) {
+    return record.hasSealed()
+        ? sizeBytes <= limits.getMaxInlineValueBytes()
+        : fitsInline(sizeBytes);
+  }
+
+  private boolean fitsInline(int sizeBytes) {
     return sizeBytes <= limits.valueBytes();
   }
 
@@ -135,7 +159,7 @@ final class PayloadStore {
   }
 
   private static boolean isInline(StoredPayload stored) {
-    return stored.getExternalId() == 0 && !stored.getPurged();
+    return stored.getExternalId() == 0 && ownsData(stored);
   }
 
   /** Joins two CRCs with different polynomials, both of which the JVM computes in hardware. */

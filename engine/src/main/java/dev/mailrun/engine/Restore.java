@@ -7,10 +7,8 @@ import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_NONE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.engine.format.RestorePhase;
 import dev.mailrun.engine.format.RestoreProgress;
-import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
@@ -57,18 +55,10 @@ final class Restore {
       case RESTORE_ACTION_LOAD_ROW ->
           row.getRunId().equals(runId)
               && (row.getItemKind() == 0
-                  ? isSupportedRecord(row)
+                  ? RecordCodec.isSupportedRecord(row.getValue())
                   : RunItems.findKind(row.getItemKind()) != null);
       default -> true;
     };
-  }
-
-  private static boolean isSupportedRecord(RunRow row) {
-    try {
-      return RunRecord.parseFrom(row.getValue()).getFormatVersion() == Run.FORMAT_VERSION;
-    } catch (InvalidProtocolBufferException e) {
-      return false;
-    }
   }
 
   boolean isInProgress() {

@@ -6,8 +6,9 @@ import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PurgeRun;
 
 /**
- * The paced background work of a run, done a bounded amount per {@link PurgeRun}: deleting earlier
- * generations, then the history and payloads after the history retention, and at last the run.
+ * The paced background work of a run, done a bounded amount per {@link PurgeRun}: sealing, deleting
+ * earlier generations, then the history and payloads after the history retention, and at last the
+ * run.
  */
 final class Retention {
   private static final int MAX_ITEMS_PER_STAGE = 256;
@@ -43,7 +44,11 @@ final class Retention {
       run.payloads.release(record.getInput());
       record.clearInput().setHistoryPurged(true);
     }
-    run.history.deleteDiscarded(MAX_ITEMS_PER_STAGE);
+    if (run.history.hasDiscarded()) {
+      run.history.deleteDiscarded(MAX_ITEMS_PER_STAGE);
+    } else {
+      Sealer.sealStoredItems(run);
+    }
     if (!record.getHistoryPurged() || run.history.hasDiscarded()) {
       return false;
     }
@@ -56,6 +61,7 @@ final class Retention {
 
   private static boolean hasUnfinishedWork(Run run) {
     return run.history.hasDiscarded()
+        || Sealer.hasDueItems(run)
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
         || Children.hasObsoleteOutcomes(run)
@@ -87,6 +93,11 @@ final class Retention {
 
   private static void purgePayloads(Run run) {
     for (int count = 0; count < MAX_ITEMS_PER_STAGE && hasUnpurgedPayloads(run); count++) {
+      run.record.setPurgedSequence(
+          run.events.skipEventsWithoutPayload(run.record.getPurgedSequence()));
+      if (!hasUnpurgedPayloads(run)) {
+        return;
+      }
       long sequence = run.record.getPurgedSequence() + 1;
       StoredEvent event = run.mailbox.getEvent(sequence);
       if (!DeadLetters.isUnacknowledged(run, sequence, event)) {

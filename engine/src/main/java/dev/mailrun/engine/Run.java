@@ -5,52 +5,43 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLING;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.RunStatus;
-import java.io.IOException;
 
 /** The decoded, mutable state of one run. The classes that implement commands operate on it. */
 final class Run {
-  static final int FORMAT_VERSION = 1;
-
   final String runId;
   final RunRecord.Builder record;
+  final InlineLimits limits;
   final PayloadStore payloads;
+  final EventList events;
   final Mailbox mailbox;
   final History history;
 
   private Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
     this.record = record;
+    this.limits = limits;
     this.payloads = new PayloadStore(record, items, limits);
-    this.mailbox = new Mailbox(record, items, payloads, limits);
-    this.history = new History(record, items, payloads, mailbox, limits);
+    this.events = new EventList(record, items, payloads, limits);
+    var blocks = new BlockList(record, items);
+    this.mailbox =
+        new Mailbox(
+            record, payloads, events, blocks, new NameQueues(record, items, limits.nameCount()));
+    this.history = new History(record, items, payloads, mailbox, blocks, limits);
   }
 
   static Run createEmpty(String runId, RunItems items, InlineLimits limits) {
-    return new Run(runId, RunRecord.newBuilder().setFormatVersion(FORMAT_VERSION), items, limits);
+    return new Run(
+        runId, RunRecord.newBuilder().setFormatVersion(RecordCodec.INITIAL_FORMAT), items, limits);
   }
 
   static Run decode(String runId, byte[] encoded, RunItems items, InlineLimits limits) {
-    RunRecord.Builder record = RunRecord.newBuilder();
-    try {
-      record.mergeFrom(StoredMessages.openInput(UnsafeByteOperations.unsafeWrap(encoded)));
-    } catch (IOException e) {
-      throw new IllegalStateException("A run record of " + encoded.length + " bytes is corrupt", e);
-    }
-    if (record.getFormatVersion() != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "Run record format "
-              + record.getFormatVersion()
-              + " is not supported; expected "
-              + FORMAT_VERSION);
-    }
-    return new Run(runId, record, items, limits);
+    return new Run(runId, RecordCodec.decodeRecord(encoded), items, limits);
   }
 
   byte[] encode() {
-    return record.build().toByteArray();
+    return RecordCodec.encodeRecord(record);
   }
 
   /** Returns false once the retention has ended, even if keys remain to be deleted. */
@@ -60,13 +51,21 @@ final class Run {
 
   /** Returns whether an event, history entry or payload may be outside the record. */
   boolean hasExternalItems() {
-    return record.getLastExternalId() > 0 || mailbox.hasSpilled() || history.hasSpilled();
+    return record.getLastExternalId() > 0
+        || hasSealedItems()
+        || mailbox.hasSpilled()
+        || history.hasSpilled();
   }
 
-  /** Returns whether an event or history entry has, or ever had, a key of its own. */
+  /** Returns whether an event or history entry is, or ever was, outside the record. */
   boolean hasSpilledItems() {
-    return record.getEventsOrBuilder().getSpilledEnd() > 0
+    return hasSealedItems()
+        || record.getEventsOrBuilder().getSpilledEnd() > 0
         || record.getHistoryOrBuilder().getSpilledEnd() > 0;
+  }
+
+  private boolean hasSealedItems() {
+    return record.getSealedOrBuilder().getEndBlock() > 0;
   }
 
   boolean isClosed() {

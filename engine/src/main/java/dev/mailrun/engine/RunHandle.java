@@ -45,6 +45,7 @@ public final class RunHandle {
   private byte @Nullable [] storedRecord;
 
   private int storedCheckpointCount;
+  private boolean hasDeletedRun;
 
   int pinCount;
   @Nullable RunHandle older;
@@ -209,6 +210,7 @@ public final class RunHandle {
     encodingStale = updatedRun != null;
     if (updatedRun == null) {
       encoded = null;
+      hasDeletedRun = true;
     }
     indexEntries = IndexEntries.derive(updatedRun);
   }
@@ -282,6 +284,15 @@ public final class RunHandle {
   void dropDecodedState() {
     run = null;
     indexEntries = null;
+  }
+
+  boolean hasSealedFormat() {
+    return encoded != null && RecordCodec.hasSealedFormat(encoded);
+  }
+
+  /** Returns whether the store may hold items of a deleted run with this ID. */
+  boolean hasDeletedRun() {
+    return hasDeletedRun;
   }
 
   int getEncodedSize() {

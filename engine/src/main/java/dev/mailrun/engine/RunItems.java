@@ -22,7 +22,9 @@ final class RunItems {
     NAME_QUEUE(4, Table.OVERFLOW),
     /** The names of the NAME_QUEUE items by number, which lets a purge find them. */
     NAME(5, Table.OVERFLOW),
-    EXTERNAL_VALUE(6, Table.PAYLOADS);
+    EXTERNAL_VALUE(6, Table.PAYLOADS),
+    HISTORY_BLOCK(7, Table.PAYLOADS),
+    EVENT_PAGE(8, Table.OVERFLOW);
 
     private final byte formatId;
     private final Table table;

@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
@@ -129,10 +130,12 @@ final class RunQueries {
     int fromPosition = Math.clamp(request.getFromPosition(), 0, run.history.getLength());
     int maxEntryCount = request.getLimit() <= 0 ? Integer.MAX_VALUE : request.getLimit();
     List<HistoryEntry> page =
-        run.history.readPage(fromPosition, maxEntryCount, request.getIncludePayloads());
+        request.getAcceptsBlocks() && request.getIncludePayloads()
+            ? run.history.readTaskPage(fromPosition, maxEntryCount)
+            : run.history.readPage(fromPosition, maxEntryCount, request.getIncludePayloads());
     result
         .setRun(describeRun(run, request.getIncludePayloads() && fromPosition == 0))
         .addAllHistory(page)
-        .setHasMore(fromPosition + page.size() < run.history.getLength());
+        .setHasMore(fromPosition + HistoryBlocks.expand(page).size() < run.history.getLength());
   }
 }

@@ -51,7 +51,7 @@ final class Tasks {
             .setKeySchemeValue(record.getKeySchemeValue())
             .setCancelRequested(record.getCancellation() != Cancellation.CANCELLATION_NONE)
             .setFirstPosition(firstPosition)
-            .addAllHistory(run.history.readPage(firstPosition, MAX_TASK_ENTRIES, true));
+            .addAllHistory(run.history.readTaskPage(firstPosition, MAX_TASK_ENTRIES));
     if (record.hasInput()) {
       task.setInput(run.payloads.load(record.getInput()));
     }

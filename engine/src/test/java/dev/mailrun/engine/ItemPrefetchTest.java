@@ -76,13 +76,17 @@ class ItemPrefetchTest {
   }
 
   @Test
-  void consecutiveItemsAreReadInRanges() {
+  void consecutiveUnsealedItemsAreReadInRanges() {
+    var partition = new TestPartition(InlineLimits.DEFAULT, 1);
+    TestRun run = partition.startRun(this.run.runId());
     for (int index = 0; index < 1000; index++) {
       run.send("a", "r" + index);
       run.openWait(createWait("a"));
     }
     Task expected = run.buildTask(0, 300).build();
-    RunHandle handle = evictAndPin();
+    partition.restart(SlotRange.ALL);
+    partition.store.readCount = 0;
+    RunHandle handle = partition.engine.pinRun(run.runId());
     ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 300);
     prefetch.readItems(partition.store, sizeBytes -> true);
 

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.CloseMailboxEntry;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.SlotRange;
@@ -145,7 +146,11 @@ class StoreCostTest {
                 .isEqualTo(1000));
     assertCost(
         4, () -> assertThat(run.buildTask(0, LONG_RUN_LENGTH).getHistoryCount()).isEqualTo(1));
-    assertCost(1100, () -> assertThat(run.buildTask(0, 0).getHistoryCount()).isEqualTo(1024));
+    assertCost(
+        1100,
+        () ->
+            assertThat(HistoryBlocks.expandTask(run.buildTask(0, 0)).getHistoryCount())
+                .isEqualTo(1024));
     assertCost(8, run::complete);
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(LONG_RUN_LENGTH);
     partition.now += PartitionEngine.DEFAULT_POLICY.getHistoryRetentionMs();

@@ -31,7 +31,8 @@ final class TestPartition implements RunListener {
   static final long START_TIME = 1_800_000_000_000L;
 
   /** Spills nearly everything, so that short tests reach the paths of long runs. */
-  static final InlineLimits TINY_LIMITS = new InlineLimits(8, 0, 80, 1);
+  static final InlineLimits TINY_LIMITS =
+      new InlineLimits(8, 0, 80, 1, new SealLimits(16, 1, 2, 4));
 
   record Notification(Table index, String runId, long dueTime) {}
 

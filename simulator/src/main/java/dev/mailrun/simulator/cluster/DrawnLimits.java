@@ -1,6 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.engine.InlineLimits;
+import dev.mailrun.engine.SealLimits;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeLimits;
@@ -8,7 +9,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The limits of a seed's nodes. Each is drawn independently, as its production value or as one so
- * small that a few runs cause spills, evictions, storms, refusals and waits for the read budget.
+ * small that a few runs cause spills, sealed blocks, evictions, storms, refusals and waits for the
+ * read budget.
  *
  * @param maxBacklogBytes the unapplied entries at which a leader stops proposing
  */
@@ -26,7 +28,14 @@ public record DrawnLimits(NodeLimits node, long runCacheBytes, long maxBacklogBy
             drawLimit(random, 0, 40, node.inline().valueBytes()),
             drawLimit(random, 0, 100, node.inline().largePayloadBytes()),
             drawLimit(random, 0, 200, node.inline().listBytes()),
-            drawLimit(random, 0, 2, node.inline().nameCount()));
+            drawLimit(random, 0, 2, node.inline().nameCount()),
+            random.nextInt(4) == 0
+                ? SealLimits.DEFAULT
+                : new SealLimits(
+                    random.nextInt(200),
+                    random.nextInt(1, 3),
+                    random.nextInt(1, 4),
+                    random.nextInt(6)));
     return new DrawnLimits(
         new NodeLimits(
             inline,

@@ -1,0 +1,284 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.format.EventPage;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.SealedState;
+import dev.mailrun.engine.format.SealedStateOrBuilder;
+import dev.mailrun.engine.format.StoredEvent;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The stored events of a run, by sequence and by reference ID. In the order of their sequences,
+ * they are in pages, inline in the record, and spilled to keys of their own.
+ *
+ * <p>Each reference ID is found in exactly one way: an inline event's by comparison, that of one of
+ * the first paged events by its fingerprint in the record, and any other by its REFERENCE key. A
+ * fingerprint only selects a page, in which the reference IDs are compared in full.
+ */
+final class EventList {
+  private static final int FINGERPRINT_BYTES = Short.BYTES;
+
+  private final RunRecord.Builder record;
+  private final RunItems items;
+  private final PayloadStore payloads;
+  private final SealLimits limits;
+  private final ItemList unpaged;
+
+  EventList(RunRecord.Builder record, RunItems items, PayloadStore payloads, InlineLimits limits) {
+    this.record = record;
+    this.items = items;
+    this.payloads = payloads;
+    this.limits = limits.seal();
+    this.unpaged =
+        new ItemList(record, record.getEventsBuilder(), items, RunItems.Kind.EVENT, limits);
+  }
+
+  long size() {
+    return getPagedCount() + unpaged.size();
+  }
+
+  /** Returns whether an event outside the record may be unread, or have its own payload. */
+  boolean hasSpilled() {
+    return unpaged.getSpilledCount() > 0 || getState().getLastPayloadSequence() > 0;
+  }
+
+  boolean isInline(long sequence) {
+    return sequence > getPagedCount() && sequence <= getPagedCount() + unpaged.getInlineCount();
+  }
+
+  boolean hasInlineSpace(int sizeBytes) {
+    return unpaged.getSpilledCount() == 0 && unpaged.fitsInline(sizeBytes);
+  }
+
+  StoredEvent get(long sequence) {
+    return parseEvent(
+        sequence > getPagedCount()
+            ? unpaged.get(sequence - 1 - getPagedCount())
+            : getPage(toPageNumber(sequence)).getEvents(toPageIndex(sequence)));
+  }
+
+  void set(long sequence, StoredEvent event) {
+    if (sequence > getPagedCount()) {
+      unpaged.set(sequence - 1 - getPagedCount(), event);
+      return;
+    }
+    EventPage.Builder page = getPage(toPageNumber(sequence)).toBuilder();
+    page.setEvents(toPageIndex(sequence), event.toByteString());
+    items.put(RunItems.Kind.EVENT_PAGE, toPageNumber(sequence), page.build().toByteArray());
+    recordPagedPayload(sequence, event);
+  }
+
+  /** Appends an event, and returns its sequence. */
+  long add(StoredEvent event) {
+    unpaged.add(event, payloads.getLargeInlineBytes(event.getPayload()));
+    if (unpaged.getSpilledCount() > 0) {
+      putReference(event, size());
+    }
+    return size();
+  }
+
+  /** Returns the sequence of the event with {@code referenceId}, or 0. */
+  long findSequence(String referenceId) {
+    if (size() == 0) {
+      return 0;
+    }
+    ByteString prefix = StoredEvent.newBuilder().setReferenceId(referenceId).build().toByteString();
+    for (int index = 0; index < unpaged.getInlineCount(); index++) {
+      if (unpaged.get(index).startsWith(prefix)) {
+        return getPagedCount() + index + 1;
+      }
+    }
+    ByteString number =
+        hasReferenceKeys() ? items.find(RunItems.Kind.REFERENCE, referenceId) : null;
+    if (number != null) {
+      return number.asReadOnlyByteBuffer().getLong();
+    }
+    for (long match = findFingerprint(referenceId, 0); match != 0; ) {
+      long sequence = match - 1 - toPageIndex(match);
+      for (ByteString event : getPage(toPageNumber(match)).getEventsList()) {
+        sequence++;
+        if (event.startsWith(prefix)) {
+          return sequence;
+        }
+      }
+      match = findFingerprint(referenceId, sequence);
+    }
+    return 0;
+  }
+
+  /** Returns false if {@link #findSequence} answers from the record. */
+  boolean mayReadToFind(String referenceId) {
+    return hasReferenceKeys() || findFingerprint(referenceId, 0) != 0;
+  }
+
+  /** Returns the last of the paged events from {@code sequence + 1} on, if none has a payload. */
+  long skipEventsWithoutPayload(long sequence) {
+    return sequence < getState().getLastPayloadSequence()
+        ? sequence
+        : Math.max(sequence, getPagedCount());
+  }
+
+  /** Returns whether sealed entries have passed the end of the next page. */
+  boolean isPageDue() {
+    return record.hasSealed() && getState().getLastSealedSequence() >= getNextPageEnd();
+  }
+
+  boolean isNextPageInline() {
+    return isInline(getNextPageEnd());
+  }
+
+  /** Moves the first events that are in no page to a new one. */
+  void addPage() {
+    SealedState.Builder state = record.getSealedBuilder();
+    int inlineCount = unpaged.getInlineCount();
+    long pagedCount = getPagedCount();
+    List<ByteString> events = unpaged.removeFirst(state.getPageEventCount());
+    boolean fingerprinted =
+        pagedCount == getFingerprintCount() && pagedCount < limits.fingerprintCount();
+    ByteBuffer fingerprints =
+        ByteBuffer.allocate((getFingerprintCount() + events.size()) * FINGERPRINT_BYTES);
+    record.getReferenceFingerprints().copyTo(fingerprints);
+    for (int index = 0; index < events.size(); index++) {
+      StoredEvent event = parseEvent(events.get(index));
+      fingerprints.putShort(computeFingerprint(event.getReferenceId()));
+      boolean hasReferenceKey = index >= inlineCount;
+      if (fingerprinted && hasReferenceKey) {
+        items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
+      } else if (!fingerprinted && !hasReferenceKey) {
+        putReference(event, pagedCount + index + 1);
+      }
+      recordPagedPayload(pagedCount + index + 1, event);
+    }
+    if (fingerprinted) {
+      record.setReferenceFingerprints(UnsafeByteOperations.unsafeWrap(fingerprints.array()));
+    }
+    EventPage page = EventPage.newBuilder().addAllEvents(events).build();
+    items.put(RunItems.Kind.EVENT_PAGE, toPageNumber(pagedCount + 1), page.toByteArray());
+    state.setPagedEventCount(pagedCount + events.size());
+  }
+
+  /** Moves the last few spilled events into the record, so that later events are inline again. */
+  void inlineSpilledEvents() {
+    while (unpaged.getSpilledCount() <= limits.getMaxInlineItemCount()
+        && unpaged.inlineFirstSpilled()) {
+      StoredEvent event = parseEvent(unpaged.get(unpaged.getInlineCount() - 1L));
+      items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
+    }
+  }
+
+  /** Deletes about {@code maxItemCount} items, and returns whether none remains. */
+  boolean deleteAll(int maxItemCount) {
+    for (ByteString item : unpaged.discardAll()) {
+      deleteReferencedItems(item, false);
+    }
+    for (int itemCount = 0; itemCount < maxItemCount; itemCount++) {
+      if (unpaged.hasDiscarded()) {
+        deleteReferencedItems(unpaged.removeDiscarded(), true);
+      } else if (getPagedCount() > 0) {
+        itemCount += deleteLastPage();
+      } else {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the number of events that it had to read. */
+  private int deleteLastPage() {
+    SealedState.Builder state = record.getSealedBuilder();
+    long number = toPageNumber(getPagedCount());
+    boolean hasReferenceKeys = getPagedCount() > getFingerprintCount();
+    state.setPagedEventCount(getPagedCount() - state.getPageEventCount());
+    List<ByteString> events =
+        hasReferenceKeys || state.getLastPayloadSequence() > getPagedCount()
+            ? getPage(number).getEventsList()
+            : List.of();
+    events.forEach(item -> deleteReferencedItems(item, hasReferenceKeys));
+    items.delete(RunItems.Kind.EVENT_PAGE, number);
+    return events.size();
+  }
+
+  private void deleteReferencedItems(ByteString item, boolean hasReferenceKey) {
+    StoredEvent event = parseEvent(item);
+    payloads.release(event.getPayload());
+    if (hasReferenceKey) {
+      items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
+    }
+  }
+
+  private void putReference(StoredEvent event, long sequence) {
+    items.put(RunItems.Kind.REFERENCE, event.getReferenceId(), RunItems.encodeNumber(sequence));
+  }
+
+  private boolean hasReferenceKeys() {
+    return unpaged.getSpilledCount() > 0 || getPagedCount() > getFingerprintCount();
+  }
+
+  private void recordPagedPayload(long sequence, StoredEvent event) {
+    if (PayloadStore.ownsData(event.getPayload())
+        && sequence > getState().getLastPayloadSequence()) {
+      record.getSealedBuilder().setLastPayloadSequence(sequence);
+    }
+  }
+
+  /** Returns the first sequence after {@code afterSequence} whose fingerprint matches, or 0. */
+  private long findFingerprint(String referenceId, long afterSequence) {
+    int fingerprintCount = getFingerprintCount();
+    if (afterSequence >= fingerprintCount) {
+      return 0;
+    }
+    short fingerprint = computeFingerprint(referenceId);
+    ByteBuffer fingerprints = record.getReferenceFingerprints().asReadOnlyByteBuffer().slice();
+    for (int index = (int) afterSequence; index < fingerprintCount; index++) {
+      if (fingerprints.getShort(index * FINGERPRINT_BYTES) == fingerprint) {
+        return index + 1L;
+      }
+    }
+    return 0;
+  }
+
+  /** The instance ID is the seed, so reference IDs that collide in one run do not in others. */
+  private short computeFingerprint(String referenceId) {
+    long hash = record.getInstanceId();
+    for (int index = 0; index < referenceId.length(); index++) {
+      hash = (hash ^ referenceId.charAt(index)) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> Integer.SIZE;
+    }
+    return (short) (hash >>> (Long.SIZE - Short.SIZE));
+  }
+
+  private int getFingerprintCount() {
+    return record.getReferenceFingerprints().size() / FINGERPRINT_BYTES;
+  }
+
+  private EventPage getPage(long number) {
+    return StoredMessages.parse(EventPage.parser(), items.get(RunItems.Kind.EVENT_PAGE, number));
+  }
+
+  private long toPageNumber(long sequence) {
+    return (sequence - 1) / getState().getPageEventCount();
+  }
+
+  private int toPageIndex(long sequence) {
+    return (int) ((sequence - 1) % getState().getPageEventCount());
+  }
+
+  private long getNextPageEnd() {
+    return getPagedCount() + getState().getPageEventCount();
+  }
+
+  private long getPagedCount() {
+    return getState().getPagedEventCount();
+  }
+
+  private SealedStateOrBuilder getState() {
+    return record.getSealedOrBuilder();
+  }
+
+  private static StoredEvent parseEvent(ByteString item) {
+    return StoredMessages.parse(StoredEvent.parser(), item);
+  }
+}

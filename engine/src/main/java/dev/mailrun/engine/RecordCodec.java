@@ -1,0 +1,61 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.format.RunRecord;
+import java.io.IOException;
+
+/**
+ * The encoding of the values in RUNS. A run starts in format 1, and {@link Sealer} converts it to
+ * format 2 when it becomes long.
+ */
+final class RecordCodec {
+  static final int INITIAL_FORMAT = 1;
+
+  /** The record has a {@code SealedState}, and its lists hold only the later items. */
+  static final int SEALED_FORMAT = 2;
+
+  private RecordCodec() {}
+
+  static RunRecord.Builder decodeRecord(byte[] encoded) {
+    RunRecord.Builder record = RunRecord.newBuilder();
+    try {
+      record.mergeFrom(StoredMessages.openInput(UnsafeByteOperations.unsafeWrap(encoded)));
+    } catch (IOException e) {
+      throw new IllegalStateException("A run record of " + encoded.length + " bytes is corrupt", e);
+    }
+    if (!isSupportedFormat(record.getFormatVersion())) {
+      throw new IllegalStateException(
+          "Run record format "
+              + record.getFormatVersion()
+              + " is not supported; expected "
+              + INITIAL_FORMAT
+              + " to "
+              + SEALED_FORMAT);
+    }
+    return record;
+  }
+
+  static byte[] encodeRecord(RunRecord.Builder record) {
+    return record.build().toByteArray();
+  }
+
+  /** Returns whether {@link #decodeRecord} accepts {@code encoded}. */
+  static boolean isSupportedRecord(ByteString encoded) {
+    try {
+      return isSupportedFormat(RunRecord.parseFrom(encoded).getFormatVersion());
+    } catch (InvalidProtocolBufferException e) {
+      return false;
+    }
+  }
+
+  /** Reads the format without decoding: it is the first field, with a tag of one byte. */
+  static boolean hasSealedFormat(byte[] encoded) {
+    return encoded[1] == SEALED_FORMAT;
+  }
+
+  private static boolean isSupportedFormat(int format) {
+    return format == INITIAL_FORMAT || format == SEALED_FORMAT;
+  }
+}

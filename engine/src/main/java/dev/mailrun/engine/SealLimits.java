@@ -1,0 +1,35 @@
+package dev.mailrun.engine;
+
+/**
+ * When the older part of a run leaves its record. The values are part of the state machine version.
+ * See journal/sealed-history.md for the measurements behind the defaults.
+ *
+ * @param blockBytes the size of the unsealed history, with its events, at which a block is due
+ * @param minEntryCount the fewest entries for which a block is due
+ * @param pageEventCount the number of events in a page
+ * @param fingerprintCount the number of paged events whose reference IDs the record can rule out
+ */
+public record SealLimits(
+    int blockBytes, int minEntryCount, int pageEventCount, int fingerprintCount) {
+  public static final SealLimits DEFAULT = new SealLimits(6144, 8, 16, 1024);
+
+  /** Returns the number of entries for which a block is due at any size. */
+  int getDueEntryCount() {
+    return 4 * minEntryCount;
+  }
+
+  /** Returns the number of entries that ends a block. */
+  int getMaxEntryCount() {
+    return 32 * minEntryCount;
+  }
+
+  /** Returns the size that ends a block. A larger payload is never copied into one. */
+  int getMaxBlockBytes() {
+    return 8 * blockBytes;
+  }
+
+  /** Returns the most events, and the most history entries, in a record of format 2. */
+  int getMaxInlineItemCount() {
+    return getDueEntryCount() + 2 * pageEventCount;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.SealedState;
+import dev.mailrun.engine.format.StoredBlock;
+import dev.mailrun.engine.format.StoredEntry;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.HistoryEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps the record of a long run small, by moving its older history entries and their payloads into
+ * compressed blocks, and its older events into pages. No result depends on what has been moved.
+ *
+ * <p>A command moves what the record alone holds, so it never waits for a read. Anything else, such
+ * as a backlog of events or a history from format 1, is left to the paced purges.
+ *
+ * <p>The record never depends on the compressed bytes, so replicas need not compress alike.
+ */
+final class Sealer {
+  private static final int MAX_PAGES_PER_COMMAND = 16;
+
+  private record LoadedEntry(StoredEntry stored, HistoryEntry entry, List<StoredEvent> events) {
+    long computeQuotaBytes() {
+      long quotaBytes = entry.getSerializedSize();
+      for (StoredEvent event : events) {
+        quotaBytes += Mailbox.computeQuotaBytes(event);
+      }
+      return quotaBytes;
+    }
+
+    int computeMaxPayloadSize() {
+      int maxSize = entry.getSerializedSize();
+      for (StoredEvent event : events) {
+        maxSize = Math.max(maxSize, PayloadStore.getSize(event.getPayload()));
+      }
+      return maxSize;
+    }
+  }
+
+  private Sealer() {}
+
+  /** Converts a run that has become long, and moves what needs no read. */
+  static void sealAfterChange(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    long unsealedBytes = record.getHistoryBytes() + record.getReadBytes();
+    if (!record.hasSealed()
+        && context.isVersionAtLeast(2)
+        && !run.isClosed()
+        && unsealedBytes > run.limits.listBytes() / 2) {
+      record
+          .setFormatVersion(RecordCodec.SEALED_FORMAT)
+          .getSealedBuilder()
+          .setPageEventCount(run.limits.seal().pageEventCount())
+          .setUnsealedBytes(unsealedBytes);
+      record.getEventsBuilder().clearInlineBytes();
+      record.getHistoryBuilder().clearInlineBytes();
+    }
+    moveDueItems(run, false);
+  }
+
+  /** Returns whether {@link #sealStoredItems} has work. */
+  static boolean hasDueItems(Run run) {
+    return isSealable(run) && (isBlockDue(run) || run.events.isPageDue());
+  }
+
+  /** Moves a bounded amount of what is due, and reads the store for that. */
+  static void sealStoredItems(Run run) {
+    if (hasDueItems(run)) {
+      moveDueItems(run, true);
+      if (!hasDueItems(run)) {
+        run.history.inlineSpilledEntries();
+        run.events.inlineSpilledEvents();
+      }
+    }
+  }
+
+  /** Counts {@code quotaBytes} of a new history entry, or of one of its events. */
+  static void addUnsealedBytes(RunRecord.Builder record, long quotaBytes) {
+    if (record.hasSealed()) {
+      SealedState.Builder state = record.getSealedBuilder();
+      // The count at the conversion lacks the undecodable events.
+      state.setUnsealedBytes(Math.max(state.getUnsealedBytes() + quotaBytes, 0));
+    }
+  }
+
+  private static boolean isSealable(Run run) {
+    return run.record.hasSealed() && !run.isClosed();
+  }
+
+  private static void moveDueItems(Run run, boolean mayRead) {
+    if (!isSealable(run)) {
+      return;
+    }
+    if (isBlockDue(run)) {
+      sealBlock(run, loadEntries(run, mayRead));
+    }
+    for (int count = 0; count < MAX_PAGES_PER_COMMAND; count++) {
+      if (!run.events.isPageDue() || !(mayRead || run.events.isNextPageInline())) {
+        return;
+      }
+      run.events.addPage();
+    }
+  }
+
+  private static boolean isBlockDue(Run run) {
+    SealLimits limits = run.limits.seal();
+    int entryCount = run.history.countSealableEntries();
+    return entryCount >= limits.getDueEntryCount()
+        || (entryCount >= limits.minEntryCount()
+            && run.record.getSealedOrBuilder().getUnsealedBytes() >= limits.blockBytes());
+  }
+
+  /** Returns the entries of the next block, or none if that needs a read which is not allowed. */
+  private static List<LoadedEntry> loadEntries(Run run, boolean mayRead) {
+    SealLimits limits = run.limits.seal();
+    int entryCount = Math.min(run.history.countSealableEntries(), limits.getMaxEntryCount());
+    if (!mayRead && run.history.hasSpilled()) {
+      return List.of();
+    }
+    List<LoadedEntry> entries = new ArrayList<>(entryCount);
+    for (long sizeBytes = 0;
+        entries.size() < entryCount && sizeBytes <= limits.getMaxBlockBytes(); ) {
+      StoredEntry stored = run.history.getUnsealedEntry(entries.size());
+      if (!mayRead && stored.hasExternalId()) {
+        return List.of();
+      }
+      List<StoredEvent> events = new ArrayList<>(stored.getEventSequencesCount());
+      for (long sequence : stored.getEventSequencesList()) {
+        StoredEvent event =
+            mayRead || run.events.isInline(sequence) ? run.mailbox.getEvent(sequence) : null;
+        if (event == null || (!mayRead && event.getPayload().getExternalId() != 0)) {
+          return List.of();
+        }
+        events.add(event);
+      }
+      entries.add(new LoadedEntry(stored, run.history.loadEntry(stored), events));
+      sizeBytes += entries.getLast().computeQuotaBytes();
+    }
+    return entries;
+  }
+
+  private static void sealBlock(Run run, List<LoadedEntry> entries) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    SealedState.Builder state = run.record.getSealedBuilder();
+    StoredBlock.Builder block = StoredBlock.newBuilder();
+    List<HistoryEntry> content = new ArrayList<>(entries.size());
+    for (LoadedEntry loaded : entries) {
+      StoredEntry stored = loaded.stored();
+      // Only the last entry can be too large, because that size ends the block.
+      boolean copied = loaded.computeMaxPayloadSize() <= run.limits.seal().getMaxBlockBytes();
+      if (copied) {
+        content.add(run.history.addEvents(loaded.entry(), stored, loaded.events()::get, true));
+        run.history.release(stored);
+      } else {
+        block.setLastEntry(stored.toByteString());
+      }
+      for (int index = 0; index < stored.getEventSequencesCount(); index++) {
+        long sequence = stored.getEventSequences(index);
+        if (copied && !run.mailbox.sealPayload(sequence, loaded.events().get(index))) {
+          block.addRetainedSequences(sequence);
+        }
+        state.setLastSealedSequence(Math.max(state.getLastSealedSequence(), sequence));
+      }
+      addUnsealedBytes(run.record, -loaded.computeQuotaBytes());
+    }
+    if (!content.isEmpty()) {
+      block.setEntries(HistoryBlocks.encodeBlock(content));
+    }
+    run.history.replaceFirstUnsealed(entries.size(), block);
+  }
+}
