@@ -89,6 +89,10 @@ final class RunCache {
     return store.get(Table.RUNS, runKey);
   }
 
+  boolean prefersPatches() {
+    return store.prefersPatches();
+  }
+
   InlineLimits getInlineLimits() {
     return limits;
   }

@@ -1,5 +1,10 @@
 package dev.mailrun.server;
 
+import dev.mailrun.engine.EncodedRuns;
+import dev.mailrun.storage.FileSystemDisk;
+import dev.mailrun.storage.RecordLogSettings;
+import dev.mailrun.storage.RecordLogStore;
+import java.security.SecureRandom;
 import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.RocksStateStore;
 import dev.mailrun.storage.StateStore;
@@ -30,7 +35,7 @@ final class StoreDirectory {
   StateStore openStore(StoreSettings settings) throws IOException {
     if (!Files.exists(corruptionMarker)) {
       try {
-        return RocksStateStore.open(directory, settings);
+        return openFiles(settings);
       } catch (CorruptionException e) {
         LOG.error("Cannot open the store", e);
       }
@@ -38,7 +43,30 @@ final class StoreDirectory {
     Path target = directory.resolveSibling("store.corrupt-" + System.currentTimeMillis());
     Files.move(directory, target);
     LOG.error("Moved the corrupt store to {}; delete it once this node has caught up", target);
-    return RocksStateStore.open(directory, settings);
+    return openFiles(settings);
+  }
+
+  private StateStore openFiles(StoreSettings settings) {
+    var disk = new FileSystemDisk(directory);
+    boolean mayHaveLog = settings.recordLog() || !disk.list(RecordLogStore.DIRECTORY).isEmpty();
+    int maxSegmentCount = mayHaveLog ? settings.maxOpenFiles() / 2 : 0;
+    RocksStateStore ordered =
+        RocksStateStore.open(directory, settings.withMaxOpenFiles(settings.maxOpenFiles() - maxSegmentCount));
+    try {
+      StateStore store =
+          RecordLogStore.open(
+              ordered,
+disk,
+              RecordLogSettings.createDefault(settings.recordLog(), maxSegmentCount),
+              EncodedRuns::isOpen,
+              new SecureRandom());
+      ordered.setRecordLogMarker(store instanceof RecordLogStore);
+      return store;
+    } catch (RuntimeException e) {
+      try (ordered) {
+        throw e;
+      }
+    }
   }
 
   /** Makes the next start replace the store, if {@code failure} reports damaged data. */

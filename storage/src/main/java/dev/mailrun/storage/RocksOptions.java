@@ -66,6 +66,7 @@ final class RocksOptions implements AutoCloseable {
 
   final DBOptions database;
   final List<ColumnFamilyDescriptor> families;
+  final ColumnFamilyOptions emptyFamily = own(new ColumnFamilyOptions());
   final ReadOptions read = own(new ReadOptions());
   final ReadOptions uncachedRead = own(new ReadOptions()).setFillCache(false);
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);

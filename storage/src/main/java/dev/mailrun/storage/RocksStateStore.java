@@ -1,5 +1,8 @@
 package dev.mailrun.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.rocksdb.Options;
+import org.rocksdb.ColumnFamilyDescriptor;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
@@ -34,6 +37,9 @@ import org.rocksdb.util.Environment;
 public final class RocksStateStore implements StateStore {
   private static final String CURRENT_FILE = "CURRENT";
 
+  /** An empty column family. RocksDB refuses to open a database without naming all of them. */
+  private static final byte[] RECORD_LOG_MARKER = "record-log-1".getBytes(UTF_8);
+
   /** The least size of a deleted range that is worth a compaction. */
   private static final long MIN_RECLAIMED_BYTES = 8 << 20;
 
@@ -43,12 +49,14 @@ public final class RocksStateStore implements StateStore {
   private final List<ColumnFamilyHandle> families;
   private final int[] familyIds;
   private final RangeCompactor compactor;
+  private @Nullable ColumnFamilyHandle recordLogMarker;
 
   private RocksStateStore(
       RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families) {
     this.options = options;
     this.database = database;
-    this.families = families;
+    this.families = families.subList(0, ColumnFamilies.COUNT);
+    this.recordLogMarker = families.size() > ColumnFamilies.COUNT ? families.getLast() : null;
     this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     this.compactor = new RangeCompactor(database, options.rangeCompaction);
   }
@@ -64,13 +72,42 @@ public final class RocksStateStore implements StateStore {
     RocksOptions options = new RocksOptions(settings);
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
+      List<ColumnFamilyDescriptor> descriptors = new ArrayList<>(options.families);
+      if (disk.exists(CURRENT_FILE) && hasRecordLogMarker(directory)) {
+        descriptors.add(new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
+      }
       RocksDB database =
-          RocksDB.open(options.database, directory.toString(), options.families, families);
+          RocksDB.open(options.database, directory.toString(), descriptors, families);
       return new RocksStateStore(options, database, families);
     } catch (RocksDBException e) {
       options.close();
       throw NativeGuard.translateError(e);
     }
+  }
+
+  private static boolean hasRecordLogMarker(Path directory) throws RocksDBException {
+    try (var defaults = new Options()) {
+      return RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
+          .anyMatch(name -> Arrays.equals(name, RECORD_LOG_MARKER));
+    }
+  }
+
+  /**
+   * Durably records whether a {@link RecordLogStore} may hold some runs. While it does, a release
+   * that would miss them cannot open this store.
+   */
+  public void setRecordLogMarker(boolean hasRecordLog) {
+    guard.run(
+        () -> {
+          if (hasRecordLog && recordLogMarker == null) {
+            recordLogMarker =
+                database.createColumnFamily(
+                    new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
+          } else if (!hasRecordLog && recordLogMarker != null) {
+            database.dropColumnFamily(recordLogMarker);
+            recordLogMarker = null;
+          }
+        });
   }
 
   /** Deletes the files of a closed store. If interrupted, the store is reported as corrupt. */

@@ -19,6 +19,11 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
   /** Makes all earlier writes durable. */
   void flush();
 
+  /** Returns whether a flush would free disk space even without writes. It does not block. */
+  default boolean canFlushFreeSpace() {
+    return false;
+  }
+
   /** Returns a view of the current contents. */
   Snapshot openSnapshot();
 

@@ -8,8 +8,10 @@ package dev.mailrun.storage;
  * @param blockCacheBytes the cache of data blocks
  * @param memtableBytes the size at which buffered writes are flushed to files
  * @param maxOpenFiles the file descriptors that the store may use
+ * @param recordLog whether open runs are written to a {@link RecordLogStore}. It saves CPU on reads
+ *     and compactions, and is off until it has been measured (journal/record-log.md).
  */
-public record StoreSettings(long blockCacheBytes, long memtableBytes, int maxOpenFiles) {
+public record StoreSettings(long blockCacheBytes, long memtableBytes, int maxOpenFiles, boolean recordLog) {
   public static final StoreSettings DEFAULT = new StoreSettings(256L << 20, 128L << 20);
 
   private static final long MIN_BYTES = 1 << 20;
@@ -23,10 +25,14 @@ public record StoreSettings(long blockCacheBytes, long memtableBytes, int maxOpe
   }
 
   public StoreSettings(long blockCacheBytes, long memtableBytes) {
-    this(blockCacheBytes, memtableBytes, Integer.MAX_VALUE);
+    this(blockCacheBytes, memtableBytes, Integer.MAX_VALUE, false);
   }
 
   public StoreSettings withMaxOpenFiles(int fileCount) {
-    return new StoreSettings(blockCacheBytes, memtableBytes, fileCount);
+    return new StoreSettings(blockCacheBytes, memtableBytes, fileCount, recordLog);
+  }
+
+  public StoreSettings withRecordLog(boolean enabled) {
+    return new StoreSettings(blockCacheBytes, memtableBytes, maxOpenFiles, enabled);
   }
 }

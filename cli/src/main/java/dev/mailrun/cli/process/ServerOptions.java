@@ -80,6 +80,13 @@ final class ServerOptions {
   private long memtableBytes = StoreSettings.DEFAULT.memtableBytes();
 
   @Option(
+      names = "--record-log",
+      paramLabel = "true|false",
+      arity = "1",
+      description = "Store open runs in a hash-indexed log instead of RocksDB.")
+  private boolean recordLog = StoreSettings.DEFAULT.recordLog();
+
+  @Option(
       names = "--min-free-disk",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
@@ -163,7 +170,7 @@ final class ServerOptions {
                 .collect(Collectors.toSet()));
     return new NodeProcess.Settings(
         dataDirectory,
-        new StoreSettings(blockCacheBytes, memtableBytes),
+        new StoreSettings(blockCacheBytes, memtableBytes).withRecordLog(recordLog),
         network.getHttpListenAddress(),
         http,
         network.loadSecurity());

@@ -76,7 +76,7 @@ public final class IdleCheck {
             + log.flushIntervalBytes()
             + segmentCount * log.files().segmentBytes()
             + oversizedBytes;
-    long usedBytes = node.getStorage().getUsedBytes();
+    long usedBytes = node.getStorage().getUsedBytes() - node.getStorage().getRecordLogBytes();
     if (usedBytes > maxBytes) {
       findings.add(node + " has " + usedBytes + " bytes of files; expected at most " + maxBytes);
     }
@@ -86,7 +86,7 @@ public final class IdleCheck {
     List<SlotRange> ownSlots = node.listReplicas().stream().map(ReplicaStatus::slots).toList();
     for (Table table : EnumSet.complementOf(EnumSet.of(Table.REPLICAS))) {
       try (KeyValueReader.Cursor cursor =
-          node.getStorage().store().openCursor(table, Slots.encodeKeyPrefix(Slots.COUNT))) {
+          node.getStore().openCursor(table, Slots.encodeKeyPrefix(Slots.COUNT))) {
         for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
           int slot = ByteBuffer.wrap(cursor.getKey()).getShort();
           if (ownSlots.stream().noneMatch(slots -> slots.contains(slot))) {

@@ -23,7 +23,7 @@ public final class ReplicaComparison {
     Map<SlotRange, List<ByteBuffer>> contentsBySlots = new HashMap<>();
     for (SimulatedNode node : nodes) {
       for (ReplicaStatus replica : node.listReplicas()) {
-        List<ByteBuffer> contents = readContents(node.getStorage().store(), replica.slots());
+        List<ByteBuffer> contents = readContents(node.getStore(), replica.slots());
         if (!contentsBySlots.computeIfAbsent(replica.slots(), _ -> contents).equals(contents)) {
           return false;
         }
@@ -40,7 +40,7 @@ public final class ReplicaComparison {
                 node.listReplicas().stream()
                     .map(ReplicaStatus::slots)
                     .filter(slots -> slots.endSlot() <= Slots.COUNT)
-                    .allMatch(slots -> readContents(node.getStorage().store(), slots).isEmpty()));
+                    .allMatch(slots -> readContents(node.getStore(), slots).isEmpty()));
   }
 
   private static List<ByteBuffer> readContents(KeyValueReader store, SlotRange slots) {

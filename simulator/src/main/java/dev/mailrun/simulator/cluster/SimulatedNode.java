@@ -1,5 +1,8 @@
 package dev.mailrun.simulator.cluster;
 
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
@@ -43,12 +46,14 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final Latency healthyDiskLatency;
   private NodeStorage storage = NodeStorage.createEmpty();
+  private KeyValueReader store = storage.store();
   private @Nullable Latency slowDiskLatency;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private String nodeToken = "first-token";
   private boolean ioErrorsExpected;
+  private boolean corruptionExpected;
   private boolean fencingExpected;
   private boolean powerLossPending;
   private boolean shuttingDown;
@@ -149,10 +154,16 @@ public final class SimulatedNode {
     return storage;
   }
 
+  /** Returns the store of the running or the last process. */
+  KeyValueReader getStore() {
+    return store;
+  }
+
   /** Kills the node first if it is running. */
   public void replaceStorage(NodeStorage newStorage) {
     kill();
     storage = newStorage;
+    corruptionExpected = true;
   }
 
   /** Delays every write; null restores the healthy latency. */
@@ -229,7 +240,7 @@ public final class SimulatedNode {
             new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
             new NodeEnvironment.Storage(
                 DataDirectory.open(storage.disk()),
-                storage.store(),
+                openStore(),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> READ_LATENCY),
                 loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),
@@ -248,6 +259,24 @@ public final class SimulatedNode {
       throw new UncheckedIOException(e);
     }
     node = started;
+  }
+
+  /** Replaces a corrupt store by an empty one, as a real process does. */
+  private StateStore openStore() {
+    StateStore opened;
+    try {
+      opened = SimulatedStores.openStore(storage, random);
+    } catch (CorruptionException e) {
+      if (!corruptionExpected) {
+        throw e;
+      }
+      scheduler.trace(this, "replaces its store after", e);
+      storage = storage.withEmptyStore();
+      opened = SimulatedStores.openStore(storage, random);
+    }
+    corruptionExpected = false;
+    store = opened;
+    return opened;
   }
 
   private Latency getWriteLatency(Latency healthyLatency) {

@@ -329,7 +329,7 @@ final class Faults {
       return SKIPPED;
     }
     node.kill();
-    corruptFile(node.getStorage());
+    node.replaceStorage(corruptFile(node.getStorage()));
     node.start();
     corruptedNodes.add(node);
     return Faults::keepFault;

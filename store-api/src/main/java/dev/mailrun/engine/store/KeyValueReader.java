@@ -17,6 +17,11 @@ public interface KeyValueReader {
     return values;
   }
 
+  /** Returns whether a {@link ValuePatch} costs the store less than the whole value. */
+  default boolean prefersPatches() {
+    return true;
+  }
+
   /** Opens an unpositioned cursor over a consistent view of the keys below {@code endKey}. */
   Cursor openCursor(Table table, byte[] endKey);
 

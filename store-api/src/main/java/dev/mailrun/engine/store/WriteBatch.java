@@ -30,19 +30,22 @@ public final class WriteBatch {
   private long sizeBytes;
 
   public void put(Table table, byte[] key, byte[] value) {
-    mutations.add(new Mutation(table, key, value, false));
-    sizeBytes += key.length + value.length;
+    add(new Mutation(table, key, value, false));
   }
 
   /** Changes a value of {@link #PATCHED_TABLE}, which must be the base of {@code patch}. */
   public void patch(byte[] key, byte[] patch) {
-    mutations.add(new Mutation(PATCHED_TABLE, key, patch, true));
-    sizeBytes += key.length + patch.length;
+    add(new Mutation(PATCHED_TABLE, key, patch, true));
   }
 
   public void delete(Table table, byte[] key) {
-    mutations.add(new Mutation(table, key, null, false));
-    sizeBytes += key.length;
+    add(new Mutation(table, key, null, false));
+  }
+
+  public void add(Mutation mutation) {
+    byte[] value = mutation.value();
+    mutations.add(mutation);
+    sizeBytes += mutation.key().length + (value == null ? 0 : value.length);
   }
 
   /** Orders the mutations by table and key. Those of one key keep their order. */
