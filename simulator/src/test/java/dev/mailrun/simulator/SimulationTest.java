@@ -21,11 +21,18 @@ class SimulationTest {
     for (FaultKind kind : FaultKind.values()) {
       assertThat(counters).containsKey("faults." + kind);
     }
+    assertThat(counters).containsKeys("refusals.overloaded", "refusals.quota");
+    assertThat(counters.get("faults.beyond_minority")).isPositive();
+  }
+
+  /** The default rotation has so few of these seeds that some stages occur about once. */
+  @Test
+  void reconfigurationSeedsCrashAtEveryStage() {
+    Map<String, Long> counters = runSeeds(_ -> Scenario.RECONFIGURATION, 100);
+
     for (ReconfigurationStage stage : ReconfigurationStage.values()) {
       assertThat(counters).containsKey("crashes." + stage);
     }
-    assertThat(counters).containsKeys("refusals.overloaded", "refusals.quota");
-    assertThat(counters.get("faults.beyond_minority")).isPositive();
   }
 
   @ParameterizedTest
