@@ -326,6 +326,7 @@ public final class RecordLogStore implements StateStore {
     }
   }
 
+  @SuppressWarnings("LockNotBeforeTry") // Acquiring the lock is all that is needed.
   private void waitForReads() {
     readBarrier.writeLock().lock();
     readBarrier.writeLock().unlock();
