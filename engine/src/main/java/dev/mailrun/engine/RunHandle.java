@@ -241,7 +241,7 @@ public final class RunHandle {
       return;
     }
     byte[] patch =
-        storedRecord == null
+        storedRecord == null || !cache.prefersPatches()
             ? null
             : RecordPatches.createPatch(key, storedRecord, encoded, logTime);
     if (patch == null) {

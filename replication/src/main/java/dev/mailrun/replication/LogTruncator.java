@@ -90,7 +90,9 @@ final class LogTruncator {
     long idleBytes =
         settings.retainedBytes() + settings.flushIntervalBytes() + settings.files().segmentBytes();
     boolean isLogLong = context.wal.getEndPosition() - context.wal.getStartPosition() > idleBytes;
-    return (context.peers.diskNearlyFull || isLogLong || context.environment.store().canFlushFreeSpace())
+    return (context.peers.diskNearlyFull
+            || isLogLong
+            || context.environment.store().canFlushFreeSpace())
         && context.getNanoTime() - flushNanos >= FLUSH_PERIOD_NANOS;
   }
 

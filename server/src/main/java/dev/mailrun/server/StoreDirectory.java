@@ -1,17 +1,17 @@
 package dev.mailrun.server;
 
 import dev.mailrun.engine.EncodedRuns;
+import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.FileSystemDisk;
 import dev.mailrun.storage.RecordLogSettings;
 import dev.mailrun.storage.RecordLogStore;
-import java.security.SecureRandom;
-import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.RocksStateStore;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,12 +51,13 @@ final class StoreDirectory {
     boolean mayHaveLog = settings.recordLog() || !disk.list(RecordLogStore.DIRECTORY).isEmpty();
     int maxSegmentCount = mayHaveLog ? settings.maxOpenFiles() / 2 : 0;
     RocksStateStore ordered =
-        RocksStateStore.open(directory, settings.withMaxOpenFiles(settings.maxOpenFiles() - maxSegmentCount));
+        RocksStateStore.open(
+            directory, settings.withMaxOpenFiles(settings.maxOpenFiles() - maxSegmentCount));
     try {
       StateStore store =
           RecordLogStore.open(
               ordered,
-disk,
+              disk,
               RecordLogSettings.createDefault(settings.recordLog(), maxSegmentCount),
               EncodedRuns::isOpen,
               new SecureRandom());

@@ -11,7 +11,8 @@ package dev.mailrun.storage;
  * @param recordLog whether open runs are written to a {@link RecordLogStore}. It saves CPU on reads
  *     and compactions, and is off until it has been measured (journal/record-log.md).
  */
-public record StoreSettings(long blockCacheBytes, long memtableBytes, int maxOpenFiles, boolean recordLog) {
+public record StoreSettings(
+    long blockCacheBytes, long memtableBytes, int maxOpenFiles, boolean recordLog) {
   public static final StoreSettings DEFAULT = new StoreSettings(256L << 20, 128L << 20);
 
   private static final long MIN_BYTES = 1 << 20;

@@ -247,7 +247,9 @@ class RecordLogStoreTest extends StateStoreContract {
         batch.put(
             table,
             key,
-            random.nextBoolean() ? createBytes(random.nextInt(600)) : encodeValue(random.nextInt()));
+            random.nextBoolean()
+                ? createBytes(random.nextInt(600))
+                : encodeValue(random.nextInt()));
       }
     }
     return batch;

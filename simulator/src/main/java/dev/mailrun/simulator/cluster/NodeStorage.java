@@ -1,16 +1,17 @@
 package dev.mailrun.simulator.cluster;
 
-import dev.mailrun.storage.RecordLogStore;
 import dev.mailrun.storage.Disk;
 import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.RecordLogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The data directory of a node: its files and its ordered store. */
 public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
-  private static final List<String> DIRECTORIES = List.of("wal", "metadata", RecordLogStore.DIRECTORY);
+  private static final List<String> DIRECTORIES =
+      List.of("wal", "metadata", RecordLogStore.DIRECTORY);
 
   public static NodeStorage createEmpty() {
     return new NodeStorage(new MemoryDisk(), new MemoryStateStore());
@@ -49,7 +50,10 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
   }
 
   long getRecordLogBytes() {
-    return listFiles().stream().filter(path -> path.startsWith(RecordLogStore.DIRECTORY)).mapToLong(this::getSize).sum();
+    return listFiles().stream()
+        .filter(path -> path.startsWith(RecordLogStore.DIRECTORY))
+        .mapToLong(this::getSize)
+        .sum();
   }
 
   /** Flips a bit of a random file, truncates it or deletes it. Returns a description. */

@@ -1,11 +1,9 @@
 package dev.mailrun.simulator.cluster;
 
-import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.storage.StateStore;
-import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
+import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
@@ -18,7 +16,9 @@ import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.StateStore;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
