@@ -417,7 +417,7 @@ final class Applier implements Replica {
   @Override
   public void resumeApply() {
     waitingForData = false;
-    context.requestTurn();
+    context.requestPartialTurn();
   }
 
   @Override

@@ -58,6 +58,10 @@ final class HostContext {
     return environment.loop().getNanoTime();
   }
 
+  void requestPartialTurn() {
+    environment.turns().requestPartialTurn();
+  }
+
   void requestTurn() {
     environment.turns().requestTurn();
   }

@@ -66,9 +66,7 @@ final class LogWriter {
           syncCount++;
           writing = false;
           completions.forEach(Runnable::run);
-          if (!context.stopped) {
-            context.peers.flushAcknowledgements();
-          }
+          context.requestPartialTurn();
         });
   }
 

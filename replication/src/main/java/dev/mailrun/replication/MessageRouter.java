@@ -56,7 +56,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
         route(nodeId, message);
       }
     }
-    context.requestTurn();
+    context.requestPartialTurn();
   }
 
   @Override

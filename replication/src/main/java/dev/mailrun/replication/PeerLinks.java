@@ -8,7 +8,6 @@ import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,9 +35,6 @@ final class PeerLinks {
     boolean heardFrom;
     boolean diskNearlyFull;
     long sentPosition = -1;
-
-    /** The last tick in which the turns' frames count as carrying appends. */
-    long appendExpiryTick = -1;
   }
 
   final IncarnationLedger ledger;
@@ -61,11 +57,7 @@ final class PeerLinks {
 
   void send(int nodeId, GroupMessage message) {
     if (!lossUnsynced) {
-      Link link = markDue(nodeId);
-      link.messages.add(message);
-      if (message.hasAppend()) {
-        link.appendExpiryTick = tickCount + 1;
-      }
+      markDue(nodeId).messages.add(message);
     }
   }
 
@@ -175,24 +167,6 @@ final class PeerLinks {
       messenger.send(nodeId, PeerChannel.REPLICATION, takeLastBatch(nodeId, getLink(nodeId)));
     }
     dueNodeIds.clear();
-  }
-
-  /**
-   * Sends acknowledgements ahead of the next turn to the peers that this node sends no appends.
-   * That costs no packet, since the turn would have had nothing else for them.
-   */
-  void flushAcknowledgements() {
-    if (lossUnsynced) {
-      return;
-    }
-    for (Iterator<Integer> nodeIds = dueNodeIds.iterator(); nodeIds.hasNext(); ) {
-      int nodeId = nodeIds.next();
-      Link link = getLink(nodeId);
-      if (tickCount > link.appendExpiryTick) {
-        nodeIds.remove();
-        messenger.sendNow(nodeId, PeerChannel.REPLICATION, takeLastBatch(nodeId, link));
-      }
-    }
   }
 
   /** Returns the link's messages as a batch, after queueing those that exceed one batch. */

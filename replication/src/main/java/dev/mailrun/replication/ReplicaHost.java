@@ -76,6 +76,7 @@ public final class ReplicaHost implements ReplicaManager {
     context.environment.messenger().register(PeerChannel.REPLICATION, router);
     context.environment.turns().addStage(TurnScheduler.Phase.APPLY, this::runApplyStage);
     context.environment.turns().addStage(TurnScheduler.Phase.REPLICATE, this::runReplicateStage);
+    context.environment.turns().addStage(TurnScheduler.Phase.WRITE, this::runWriteStage);
     recoveredGroups.forEach(lifecycle::restore);
     replay.start();
     tick();
@@ -120,6 +121,11 @@ public final class ReplicaHost implements ReplicaManager {
       context.groups.values().forEach(this::flushGroup);
       context.requestedSnapshots.forEach(snapshotSender::start);
       context.requestedSnapshots.clear();
+    }
+  }
+
+  private void runWriteStage() {
+    if (!context.stopped) {
       writer.writeBatch();
       context.peers.flush();
     }

@@ -1,5 +1,6 @@
 package dev.mailrun.server;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.transport.EventLoop;
@@ -16,10 +17,8 @@ final class LingerPolicy {
   private static final double MIN_COMMANDS_PER_SECOND = 800;
   private static final double FULL_COMMANDS_PER_SECOND = 6_000;
 
-  /**
-   * Most input has no effect before the next turn, so a wake-up for each packet would be wasted.
-   */
-  private static final int POLLS_PER_TURN = 3;
+  /** Packets and completions that arrive this close together share a wake-up and a partial turn. */
+  private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
 
   private final EventLoop loop;
   private final TurnScheduler turns;
@@ -50,6 +49,6 @@ final class LingerPolicy {
             / (FULL_COMMANDS_PER_SECOND - MIN_COMMANDS_PER_SECOND);
     long lingerNanos = (long) ((double) maxLingerNanos * Math.clamp(load, 0, 1));
     turns.setLingerNanos(lingerNanos);
-    loop.setPollIntervalNanos(lingerNanos / POLLS_PER_TURN);
+    loop.setPollIntervalNanos(Math.min(lingerNanos, POLL_INTERVAL_NANOS));
   }
 }

@@ -47,6 +47,6 @@ public record NodeConfig(
    */
   public record Resources(long runCacheBytes, long minFreeDiskBytes, Duration maxLinger) {
     public static final Resources DEFAULT =
-        new Resources(2L << 20, 768L << 20, Duration.ofMillis(3));
+        new Resources(2L << 20, 768L << 20, Duration.ofMillis(8));
   }
 }

@@ -2,6 +2,7 @@ package dev.mailrun.server.dispatch;
 
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.transport.TurnScheduler;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class Assignment {
   BuildTracker.@Nullable Build build;
 
   private State state = State.EXECUTING;
-  private boolean hasSubmittedCommand;
+  private long commandCount;
 
   /** When the worker began to execute the task, or empty while it has yet to report that. */
   private OptionalLong startNanos = OptionalLong.empty();
@@ -64,7 +65,7 @@ final class Assignment {
     }
     int executingDelta = (next == State.EXECUTING ? 1 : 0) - (state == State.EXECUTING ? 1 : 0);
     worker.addUsage(workflow, executingDelta, next == State.ENDED ? -sizeBytes : 0);
-    hasSubmittedCommand |= next == State.COMMITTING;
+    commandCount += next == State.COMMITTING ? 1 : 0;
     state = next;
   }
 
@@ -73,7 +74,12 @@ final class Assignment {
   }
 
   boolean hasSubmittedCommand() {
-    return hasSubmittedCommand;
+    return commandCount > 0;
+  }
+
+  /** Returns whether the task's commands skip the linger. */
+  boolean isExpedited() {
+    return commandCount > TurnScheduler.MAX_LINGERING_COMMITS;
   }
 
   /** Notes that the handler is executing. {@code alone} makes the loss of its worker a failure. */

@@ -157,6 +157,9 @@ final class AssignmentTable {
       callback.accept(OK);
     } else {
       transition(assignment, State.COMMITTING);
+      if (assignment.isExpedited()) {
+        leadership.getContext().turns().expediteTurn();
+      }
       if (assignment.build != null) {
         assignment.build.onCommand(command);
       }

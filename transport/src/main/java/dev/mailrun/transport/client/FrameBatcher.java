@@ -8,17 +8,11 @@ import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** Flushes the {@link NodeConnection}s that have output, in the SEND phase of a turn. */
+/** Flushes the {@link NodeConnection}s that have output, once in a turn. */
 public final class FrameBatcher {
   private static final long BASE_LINGER_NANOS = MILLISECONDS.toNanos(1);
   private static final long LINGER_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(100);
   private static final long MAX_LINGER_NANOS = MILLISECONDS.toNanos(8);
-
-  /** A node forwards to about as many nodes in a turn as it replicates to. */
-  private static final int FORWARDED_FRAMES_PER_TURN = 4;
-
-  /** Bounds the wait of a connection to two further turns. */
-  private static final int MAX_DEFERRED_CONNECTIONS = 2 * FORWARDED_FRAMES_PER_TURN;
 
   private final TurnScheduler turns;
   private final Queue<NodeConnection> dirtyConnections = new ArrayDeque<>();
@@ -30,19 +24,14 @@ public final class FrameBatcher {
   /** Flushes every connection in each of {@code turns}, whose owner sets the linger. */
   public static FrameBatcher attachTo(TurnScheduler turns) {
     var batcher = new FrameBatcher(turns);
-    turns.addStage(
-        TurnScheduler.Phase.SEND, () -> batcher.flushOldest(batcher.dirtyConnections.size()));
+    turns.addStage(TurnScheduler.Phase.SEND, batcher::flushConnections);
     return batcher;
   }
 
-  /**
-   * Flushes in the turns of a node, whose owner sets the linger. Forwarded requests are spread over
-   * all nodes, so a frame per node and turn would carry about one. The connections therefore share
-   * a few frames per turn, in the order in which they got output.
-   */
+  /** Flushes once in each linger period of a node, and not in its partial turns. */
   public static FrameBatcher createForwarding(TurnScheduler turns) {
     var batcher = new FrameBatcher(turns);
-    turns.addStage(TurnScheduler.Phase.SEND, batcher::flushShareOfTurn);
+    turns.addStage(TurnScheduler.Phase.REPLICATE, batcher::flushConnections);
     return batcher;
   }
 
@@ -63,25 +52,15 @@ public final class FrameBatcher {
 
   private void flushAllAndAdaptLinger() {
     int connectionCount = dirtyConnections.size();
-    int requestCount = flushOldest(connectionCount);
+    int requestCount = flushConnections();
     long lingerNanos = BASE_LINGER_NANOS + connectionCount * LINGER_NANOS_PER_CONNECTION;
     turns.setLingerNanos(requestCount > 1 ? Math.min(lingerNanos, MAX_LINGER_NANOS) : 0);
   }
 
-  private void flushShareOfTurn() {
-    int deferredCount =
-        Math.clamp(
-            dirtyConnections.size() - FORWARDED_FRAMES_PER_TURN, 0, MAX_DEFERRED_CONNECTIONS);
-    flushOldest(dirtyConnections.size() - deferredCount);
-    if (deferredCount > 0) {
-      turns.requestTurn();
-    }
-  }
-
   /** Returns the number of requests that were written. */
-  private int flushOldest(int connectionCount) {
+  private int flushConnections() {
     int requestCount = 0;
-    for (int index = 0; index < connectionCount; index++) {
+    for (int remaining = dirtyConnections.size(); remaining > 0; remaining--) {
       requestCount += dirtyConnections.remove().flush();
     }
     return requestCount;

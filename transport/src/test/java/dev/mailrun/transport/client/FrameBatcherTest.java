@@ -10,8 +10,6 @@ import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameBatcherTest implements NodeConnection.Listener {
   private static final long LINGER_MILLIS = 3;
@@ -46,17 +44,16 @@ class FrameBatcherTest implements NodeConnection.Listener {
     return connections;
   }
 
-  @ParameterizedTest
-  @CsvSource({"4, 4, 4", "12, 4, 8", "100, 92, 96"})
-  void forwardingSpreadsFramesOverAtMostThreeTurns(
-      int connectionCount, int expectedAfterOneTurn, int expectedAfterTwoTurns) {
-    var connections = openConnections(FrameBatcher.createForwarding(turns), connectionCount);
+  @Test
+  void forwardingLingersThroughPartialTurns() {
+    var connections = openConnections(FrameBatcher.createForwarding(turns), 12);
+
     connections.forEach(NodeConnection::ping);
-    cluster.advanceMillis(LINGER_MILLIS);
-    assertThat(answeredConnections).hasSize(expectedAfterOneTurn);
-    cluster.advanceMillis(LINGER_MILLIS);
-    assertThat(answeredConnections).hasSize(expectedAfterTwoTurns);
-    cluster.advanceMillis(LINGER_MILLIS);
+    turns.requestPartialTurn();
+
+    cluster.advanceMillis(1);
+    assertThat(answeredConnections).isEmpty();
+    cluster.advanceMillis(LINGER_MILLIS - 1);
     assertThat(answeredConnections).isEqualTo(connections);
   }
 

@@ -5,6 +5,7 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.TaskOwner;
+import dev.mailrun.transport.TurnScheduler;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,7 @@ final class ActiveTask implements TaskOwner {
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
   private int slot = -1;
+  private long commitCount;
   private volatile long reservedBytes;
 
   /** Written by the handler's thread, and published with its decision. */
@@ -94,9 +96,17 @@ final class ActiveTask implements TaskOwner {
       throw new IllegalStateException("A task cannot go from " + state + " to " + next);
     }
     state = next;
+    commitCount += next == State.COMMITTING ? 1 : 0;
     if (next == State.EXECUTING) {
       stepRefused = false;
     }
+  }
+
+  /**
+   * Returns whether the next commit skips the linger. It is constant while the handler executes.
+   */
+  boolean isExpedited() {
+    return commitCount >= TurnScheduler.MAX_LINGERING_COMMITS;
   }
 
   @Nullable TaskAssignment getAssignment() {

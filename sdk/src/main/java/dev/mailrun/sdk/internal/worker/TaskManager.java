@@ -259,11 +259,13 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     }
   }
 
-  /** Wakes the loop at most once per turn. */
+  /** Wakes the loop at most once per turn, unless {@code task} is expedited. */
   @Override
   public void postDecision(ActiveTask task, Decision decision) {
     postedDecisions.add(new PostedDecision(task, decision));
-    if (!wakeUpPending.get() && wakeUpPending.compareAndSet(false, true)) {
+    if (task.isExpedited()) {
+      loop.execute(turns::expediteTurn);
+    } else if (!wakeUpPending.get() && wakeUpPending.compareAndSet(false, true)) {
       loop.execute(turns::requestTurn);
     }
   }
