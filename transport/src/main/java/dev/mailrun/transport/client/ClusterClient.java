@@ -266,19 +266,21 @@ public final class ClusterClient {
             ? response.getQueryResult().getCode()
             : response.getResult().getCode();
     switch (code) {
-      case RESULT_CODE_NOT_LEADER, RESULT_CODE_UNAVAILABLE -> {
+      case RESULT_CODE_UNAVAILABLE -> {
+        // Only a leader gives this answer, which concerns one request and not the route.
+        router.confirmLeader(operation);
+        operation.lastFailure = getMessage(response);
+        backOff(operation);
+      }
+      case RESULT_CODE_NOT_LEADER -> {
         router.requestMapIfNewer(source, response.getMapVersion());
         // A leader's own explanation says more than the redirections of its followers.
         boolean keepFailure =
             code == ResultCode.RESULT_CODE_NOT_LEADER
                 && response.getLeaderNodeId() != 0
                 && !operation.lastFailure.isEmpty();
-        String failure =
-            response.hasQueryResult()
-                ? response.getQueryResult().getMessage()
-                : response.getResult().getMessage();
         retryElsewhere(
-            operation, response.getLeaderNodeId(), keepFailure ? operation.lastFailure : failure);
+            operation, response.getLeaderNodeId(), keepFailure ? operation.lastFailure : getMessage(response));
       }
       case RESULT_CODE_UNKNOWN, RESULT_CODE_UNSPECIFIED, UNRECOGNIZED -> {
         operation.inDoubt = true;
@@ -308,6 +310,12 @@ public final class ClusterClient {
         }
       }
     }
+  }
+
+  private static String getMessage(Response response) {
+    return response.hasQueryResult()
+        ? response.getQueryResult().getMessage()
+        : response.getResult().getMessage();
   }
 
   private void handleOverload(Operation operation, Response response) {

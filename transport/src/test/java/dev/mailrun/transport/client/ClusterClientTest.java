@@ -124,6 +124,31 @@ class ClusterClientTest {
     assertThat(second.requests).isEmpty();
   }
 
+  /** A leader answers deliveries with UNAVAILABLE while a backup blocks them. */
+  @Test
+  void commandsThatTheLeaderDefersDoNotDelayOthers() {
+    connect();
+    second.redirectTo(1);
+    third.redirectTo(1);
+    first.responder =
+        request ->
+            FakeCluster.answer(
+                request.getCommand().getRunId().equals("deferred")
+                    ? RESULT_CODE_UNAVAILABLE
+                    : RESULT_CODE_ACCEPTED);
+
+    for (int sendCount = 1; sendCount <= 1_000; sendCount++) {
+      submit(SEND.toBuilder().setRunId("deferred").build());
+      submit(SEND);
+      cluster.advanceMillis(5);
+      assertThat(results).hasSize(sendCount);
+    }
+
+    first.answerWith(RESULT_CODE_ACCEPTED);
+    cluster.advanceMillis(200);
+    assertThat(results).hasSize(2_000).containsOnly(RESULT_CODE_ACCEPTED);
+  }
+
   @Test
   void retriesWithTheSameGeneratedReferenceId() {
     second.answerWith(RESULT_CODE_DUPLICATE);
