@@ -46,7 +46,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node {
   private static final long DISK_CHECK_PERIOD_NANOS = SECONDS.toNanos(1);
-  private static final long DELIVERY_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_FORWARDED_REQUESTS = 32_768;
   private static final long MAX_FORWARDED_BYTES = 128 << 20;
@@ -112,7 +111,7 @@ public final class Node {
   public void start(Runnable onServing) throws IOException {
     partitions.start(
         member.getClock(),
-        (command, callback) -> client.submit(command, DELIVERY_TIMEOUT_NANOS, callback));
+        new DeliveryRouter(client));
     var lingerPolicy =
         new LingerPolicy(
             environment.loop(), turns, partitions::getCommandCount, config.resources().maxLinger());

@@ -2,7 +2,6 @@ package dev.mailrun.server.dispatch;
 
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.server.dispatch.WorkflowQueue.Priority;
 import dev.mailrun.server.partition.DueQueue;
 import dev.mailrun.server.partition.Leadership;
 import java.util.HashMap;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -75,32 +73,28 @@ final class PartitionDispatcher implements Leadership.Service {
   }
 
   @Override
-  public void onDue(Table index, RunHandle run, long dueTime) {
+  public void onDue(Table index, RunHandle run, long expiredDeadline) {
     if ((index != Table.RUNNABLE && index != Table.PARKED)
         || assignments.isAssigned(run.getRunId())) {
       return;
     }
-    Priority priority = leadership.isRecordingTimeout() ? Priority.BACKLOG : Priority.LIVE;
-    if (reclaimWindow.isOpen()) {
-      if (reclaimWindow.isInherited(run)) {
-        priority = Priority.BACKLOG;
-      } else if (priority == Priority.BACKLOG) {
-        priority = Priority.NEW_TIMEOUT;
-      }
-    }
-    enqueue(index, run, priority);
+    // The backlog is held while the window is open, so it must get exactly the inherited runs.
+    boolean isLive =
+        reclaimWindow.isOpen()
+            ? !reclaimWindow.isInherited(run)
+            : expiredDeadline == Long.MAX_VALUE;
+    enqueue(run, isLive, expiredDeadline);
   }
 
   private void requeue(RunHandle run) {
-    enqueue(Table.RUNNABLE, run, Priority.LIVE);
-    enqueue(Table.PARKED, run, Priority.BACKLOG);
+    enqueue(run, true, Long.MAX_VALUE);
   }
 
-  private void enqueue(Table index, RunHandle run, Priority priority) {
-    long dueTime = run.getDueTime(index);
-    WorkflowQueue queue = dueTime == Long.MAX_VALUE ? null : activateQueue(run.getWorkflow());
+  private void enqueue(RunHandle run, boolean isLive, long expiredDeadline) {
+    boolean hasWork = run.getDueTime(WorkflowQueue.getIndex(run)) != Long.MAX_VALUE;
+    WorkflowQueue queue = hasWork ? activateQueue(run.getWorkflow()) : null;
     if (queue != null) {
-      queue.add(index, run, dueTime, priority);
+      queue.addRun(run, isLive, expiredDeadline);
     }
   }
 
@@ -131,22 +125,6 @@ final class PartitionDispatcher implements Leadership.Service {
     }
   }
 
-  @Override
-  public boolean hasHandlerBacklog() {
-    for (WorkflowQueue queue : activeQueues) {
-      if (queue.hasHandlerBacklog()) {
-        return !reclaimWindow.isOpen();
-      }
-    }
-    return false;
-  }
-
-  @Override
-  public boolean hasTaskBacklog(String workflow) {
-    WorkflowQueue queue = queuesByWorkflow.get(workflow);
-    return queue != null && queue.hasTaskBacklog();
-  }
-
   int countDelayedRuns() {
     int count = 0;
     for (WorkflowQueue queue : activeQueues) {
@@ -156,8 +134,13 @@ final class PartitionDispatcher implements Leadership.Service {
   }
 
   @Override
-  public void forEachQueue(Consumer<DueQueue> action) {
-    activeQueues.forEach(queue -> queue.forEachQueue(action));
+  public void onCheckpointStart() {
+    activeQueues.forEach(queue -> queue.forEachQueue(DueQueue::onCheckpointStart));
+  }
+
+  @Override
+  public void onCheckpointStored() {
+    activeQueues.forEach(queue -> queue.forEachQueue(DueQueue::onCheckpointStored));
   }
 
   @Override

@@ -54,10 +54,10 @@ record TaskRouter(Leadership leadership, RunHints hints) {
       RunHandle run, WorkerPool pool, Predicate<WorkerSession> filter) {
     RunHints.CachedHandler cached = hints.getCachedHandler(run.getRunId());
     return cached != null
-            && cached.worker().canTakeTask(pool.workflow, false)
+            && cached.worker().canTakeTask(pool.workflow)
             && filter.test(cached.worker())
         ? cached.worker()
-        : pool.findWorker(false, filter);
+        : pool.findWorker(filter);
   }
 
   @Nullable ItemPrefetch createTaskPrefetch(RunHandle run, WorkerSession worker) {

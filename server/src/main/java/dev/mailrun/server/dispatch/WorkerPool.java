@@ -63,10 +63,10 @@ final class WorkerPool {
   }
 
   /** Returns a worker that passes {@code filter} and can take a task. */
-  @Nullable WorkerSession findWorker(boolean mustLeaveReserve, Predicate<WorkerSession> filter) {
+  @Nullable WorkerSession findWorker(Predicate<WorkerSession> filter) {
     for (int attempt = 0; attempt < sessions.size(); attempt++) {
       WorkerSession session = getCurrentWorker();
-      if (session.canTakeTask(workflow, mustLeaveReserve) && filter.test(session)) {
+      if (session.canTakeTask(workflow) && filter.test(session)) {
         return session;
       }
       advance();

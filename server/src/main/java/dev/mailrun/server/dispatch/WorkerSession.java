@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attached worker and its credits, in tasks and in bytes.
  *
- * <p>A class of tasks (one workflow's, or those without priority) gets a credit only while it uses
- * less than three times what is left. Alone it thus takes three quarters, and however many classes
+ * <p>One workflow of several gets a credit only while it uses
+ * less than three times what is left. Alone it thus takes three quarters, and however many workflows
  * are stuck in long steps, the next one finds credits.
  */
 public final class WorkerSession {
@@ -94,13 +94,11 @@ public final class WorkerSession {
     totalUsage.heldBytes += bytesDelta;
   }
 
-  /** A task that {@code mustLeaveReserve} leaves credits for runs that a live event wakes. */
-  boolean canTakeTask(String workflow, boolean mustLeaveReserve) {
+  boolean canTakeTask(String workflow) {
     return attached
         && credits > 0
         && getCreditBytes() > 0
-        && totalUsage.executingCount
-            < (mustLeaveReserve ? MAX_USED_PER_UNUSED_CREDIT * credits : MAX_CREDITS)
+        && totalUsage.executingCount < MAX_CREDITS
         && isWithinShare(usageByWorkflow.get(workflow))
         && link.canSendTask();
   }

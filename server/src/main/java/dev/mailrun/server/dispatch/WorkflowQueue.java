@@ -4,38 +4,25 @@ import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.server.partition.DueQueue;
+import dev.mailrun.server.partition.DueRun;
 import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.Scheduler.Flow;
+import dev.mailrun.server.partition.Scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The runs of one workflow in one partition that need a worker. Runs woken by a live event go
- * first; timeouts and older backlog get a paced share, and parked runs a smaller one.
- */
+/** The runs of one workflow in one partition that need a worker, as flows of the scheduler. */
 final class WorkflowQueue {
-  private static final int LIVE_PER_TURN = 512;
-  private static final int SWEPT_PER_TURN = 32;
-  private static final int PARKED_PER_TURN = 2;
   private static final int MIN_LOADING = 4;
   private static final int MAX_LOADING = 256;
-
-  /** This fraction of the backlog's quota goes before live runs, and may use every credit. */
-  private static final int BACKLOG_PRIORITY_DIVISOR = 4;
 
   /** How long other runs overtake one whose compatible workers are busy or absent. */
   private static final long DEFERRAL_MILLIS = 100;
 
   private static final long END_OF_TIME = Long.MAX_VALUE - 1;
-
-  enum Priority {
-    LIVE,
-    /** A timeout that was recorded while the backlog is held for reclaiming. */
-    NEW_TIMEOUT,
-    BACKLOG
-  }
 
   /** One pass over all parked runs, whatever their retry time, for workers of a new build. */
   private record ParkedSweep(DueQueue queue, Predicate<WorkerSession> filter) {}
@@ -47,7 +34,7 @@ final class WorkflowQueue {
    * @param requeue returns the run to its queue if the credits run out while it loads. A live run
    *     must stay in the live queue, which admission control counts.
    */
-  private record Candidate(String runId, @Nullable ParkedSweep sweep, Consumer<String> requeue) {}
+  private record Candidate(String runId, boolean isLive, @Nullable ParkedSweep sweep, Runnable requeue) {}
 
   private final Leadership leadership;
   private final TaskRouter router;
@@ -56,9 +43,11 @@ final class WorkflowQueue {
   private final Predicate<WorkerSession> supportedWorkers;
   private final int capacity;
   private final ArrayDeque<String> live = new ArrayDeque<>();
-  private final ArrayDeque<String> newTimeouts = new ArrayDeque<>();
   private final DueQueue backlog;
   private final DueQueue parked;
+  private final Flow liveFlow = new Flow(WorkClass.LIVE_TASK, this::startLiveRun);
+  private final Flow backlogFlow;
+  private final Flow parkedFlow = new Flow(WorkClass.MAINTENANCE, this::startParkedRun);
   private @Nullable ParkedSweep sweep;
 
   /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
@@ -73,65 +62,76 @@ final class WorkflowQueue {
     this.pool = pool;
     this.supportedWorkers = router::supportsWorker;
     this.capacity = leadership.getContext().limits().queueCapacity();
-    this.backlog = new DueQueue(leadership, Table.RUNNABLE, pool.workflow);
-    this.parked = new DueQueue(leadership, Table.PARKED, pool.workflow);
+    this.backlog = createQueue(Table.RUNNABLE);
+    this.parked = createQueue(Table.PARKED);
+    this.backlogFlow = new Flow(WorkClass.BACKLOG_TASK, () -> startDueRun(backlog, null));
   }
 
-  void add(Table index, RunHandle run, long dueTime, Priority priority) {
-    ArrayDeque<String> queue = priority == Priority.LIVE ? live : newTimeouts;
+  private DueQueue createQueue(Table index) {
+    return new DueQueue(leadership, index, pool.workflow, _ -> true);
+  }
+
+  /** Returns the due index that has the handler work of {@code run}, if any. */
+  static Table getIndex(RunHandle run) {
+    return run.getDueTime(Table.PARKED) == Long.MAX_VALUE ? Table.RUNNABLE : Table.PARKED;
+  }
+
+  /** Adds a run. The task of a timeout keeps its {@code deadline} as its rank in the backlog. */
+  void addRun(RunHandle run, boolean isLive, long deadline) {
+    Table index = getIndex(run);
+    long dueTime = run.getDueTime(index);
     if (index == Table.PARKED) {
-      parked.add(run.getSlot(), run.getRunId(), dueTime);
+      parked.addRun(createEntry(run, dueTime));
       if (sweep != null && isSweepNew) {
-        sweep.queue().retry(run.getRunId(), 0);
+        sweep.queue().addRun(createEntry(run, 0));
       }
-    } else if (priority != Priority.BACKLOG
-        && queue.size() < capacity
-        && dueTime <= leadership.getTime()) {
-      queue.add(run.getRunId());
+    } else if (dueTime > leadership.getTime()) {
+      backlog.addRun(createEntry(run, dueTime));
+    } else if (isLive && live.size() < capacity) {
+      live.add(run.getRunId());
       requestTurn();
     } else {
-      backlog.add(run.getSlot(), run.getRunId(), dueTime);
+      backlog.addRun(createEntry(run, Math.min(dueTime, deadline)));
     }
+  }
+
+  private static DueRun createEntry(RunHandle run, long readyTime) {
+    return new DueRun(run.getRunId(), run.getSlot(), 0, run.getDueTime(getIndex(run)), readyTime);
   }
 
   void retryParkedRuns(String buildId) {
     isSweepNew = true;
     sweep =
         new ParkedSweep(
-            new DueQueue(leadership, Table.PARKED, pool.workflow),
+            createQueue(Table.PARKED),
             supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId)));
   }
 
-  /** Dispatches the runs of one turn. {@code holdsIndexes} omits all that a scan may yield. */
+  /** Offers the flows of one turn. {@code holdsIndexes} omits all that a scan may yield. */
   void poll(boolean holdsIndexes) {
     isSweepNew = false;
-    int quota = leadership.getHandlerQuota();
+    offerFlow(liveFlow, !live.isEmpty());
     if (holdsIndexes) {
-      dispatchListedRuns(live, LIVE_PER_TURN, false);
-      dispatchListedRuns(newTimeouts, quota, true);
       return;
     }
-    long now = leadership.getTime();
-    dispatchListedRuns(newTimeouts, quota, false);
-    dispatchDueRuns(backlog, now, Math.ceilDiv(quota, BACKLOG_PRIORITY_DIVISOR), false, null);
-    dispatchListedRuns(live, LIVE_PER_TURN, false);
-    dispatchDueRuns(backlog, now, quota, true, null);
-    if (backlog.hasDueRun(now) && pool.findWorker(true, supportedWorkers) != null) {
-      leadership.getPacer().markQuotaExhausted();
+    if (sweep != null
+        && ((sweep.queue().isIdle() && loadingCount == 0) || !pool.hasWorker(sweep.filter()))) {
+      sweep = null;
     }
-    dispatchDueRuns(parked, now, PARKED_PER_TURN, true, null);
-    if (sweep != null) {
-      dispatchDueRuns(sweep.queue(), END_OF_TIME, SWEPT_PER_TURN, true, sweep);
-      if ((sweep.queue().isExhausted() && loadingCount == 0) || !pool.hasWorker(sweep.filter())) {
-        sweep = null;
-      }
+    boolean hasSweptRun = sweep != null && sweep.queue().refill(END_OF_TIME);
+    offerFlow(backlogFlow, backlog.refill(leadership.getTime()));
+    offerFlow(parkedFlow, parked.refill(leadership.getTime()) || hasSweptRun);
+  }
+
+  private void offerFlow(Flow flow, boolean hasDueRun) {
+    if (hasDueRun) {
+      leadership.getScheduler().offerFlow(flow);
     }
   }
 
   /** Returns whether {@link #poll} has nothing to do until the next run or sweep is added. */
   boolean isIdle() {
     return live.isEmpty()
-        && newTimeouts.isEmpty()
         && loadingCount == 0
         && sweep == null
         && backlog.isIdle()
@@ -143,45 +143,41 @@ final class WorkflowQueue {
     return pool.isLimitedByCommits() ? live.size() : 0;
   }
 
-  boolean hasHandlerBacklog() {
-    return pool.isLimitedByCommits() && hasTaskBacklog();
-  }
-
-  boolean hasTaskBacklog() {
-    return backlog.getSize() > MAX_LOADING && backlog.hasDueRun(leadership.getTime());
-  }
-
   void forEachQueue(Consumer<DueQueue> action) {
     action.accept(backlog);
     action.accept(parked);
-  }
-
-  private void dispatchListedRuns(ArrayDeque<String> runIds, int limit, boolean mustLeaveReserve) {
-    for (int count = 0; !runIds.isEmpty() && canLoad(mustLeaveReserve, supportedWorkers); count++) {
-      if (count == limit) {
-        requestTurn();
-        return;
-      }
-      loadRun(new Candidate(runIds.removeFirst(), null, runIds::addFirst));
+    if (sweep != null) {
+      action.accept(sweep.queue());
     }
   }
 
-  private void dispatchDueRuns(
-      DueQueue queue, long now, int limit, boolean mustLeaveReserve, @Nullable ParkedSweep source) {
-    Predicate<WorkerSession> filter = source == null ? supportedWorkers : source.filter();
-    for (int count = 0; queue.hasDueRun(now) && canLoad(mustLeaveReserve, filter); count++) {
-      if (count == limit) {
-        requestTurn();
-        break;
-      }
-      loadRun(new Candidate(queue.removeFirst(), source, runId -> queue.retry(runId, 0)));
+  private boolean startLiveRun() {
+    if (live.isEmpty() || !canLoad(supportedWorkers)) {
+      return false;
     }
-    queue.refill(now);
+    String runId = live.removeFirst();
+    loadRun(new Candidate(runId, true, null, () -> live.addFirst(runId)));
+    return true;
+  }
+
+  private boolean startParkedRun() {
+    return (sweep != null && startDueRun(sweep.queue(), sweep)) || startDueRun(parked, null);
+  }
+
+  private boolean startDueRun(DueQueue queue, @Nullable ParkedSweep source) {
+    long now = source == null ? leadership.getTime() : END_OF_TIME;
+    if (!queue.hasDueRun(now) || !canLoad(source == null ? supportedWorkers : source.filter())) {
+      return false;
+    }
+    DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
+    DueRun retry = source == null ? entry : entry.withReadyTime(0);
+    loadRun(new Candidate(entry.runId(), false, source, () -> queue.addRun(retry)));
+    return true;
   }
 
   /** Returns whether a worker is likely to take one more task than those that are loading. */
-  private boolean canLoad(boolean mustLeaveReserve, Predicate<WorkerSession> filter) {
-    WorkerSession worker = pool.findWorker(mustLeaveReserve, filter);
+  private boolean canLoad(Predicate<WorkerSession> filter) {
+    WorkerSession worker = pool.findWorker(filter);
     if (worker == null) {
       pool.markStarved();
       return false;
@@ -202,13 +198,13 @@ final class WorkflowQueue {
     WorkerSession worker = findWorkerOrRequeue(candidate, run);
     ItemPrefetch prefetch = worker == null ? null : router.createTaskPrefetch(run, worker);
     if (prefetch == null) {
-      finishLoad(run, worker);
+      finishLoad(candidate, run, worker);
     } else {
-      leadership.loadItems(prefetch, () -> finishLoad(run, findWorkerOrRequeue(candidate, run)));
+      leadership.loadItems(prefetch, () -> finishLoad(candidate, run, findWorkerOrRequeue(candidate, run)));
     }
   }
 
-  private void finishLoad(RunHandle run, @Nullable WorkerSession worker) {
+  private void finishLoad(Candidate candidate, RunHandle run, @Nullable WorkerSession worker) {
     if (loadingCount-- >= MIN_LOADING) {
       requestTurn();
     }
@@ -216,6 +212,7 @@ final class WorkflowQueue {
       run.unpin();
     } else {
       assignments.assign(run, worker);
+      leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());
     }
   }
 
@@ -225,7 +222,7 @@ final class WorkflowQueue {
       return null;
     }
     ParkedSweep source = candidate.sweep();
-    Table index = run.getDueTime(Table.PARKED) == Long.MAX_VALUE ? Table.RUNNABLE : Table.PARKED;
+    Table index = getIndex(run);
     if (run.getDueTime(index) > (source == null ? leadership.getTime() : END_OF_TIME)
         || !run.getWorkflow().equals(pool.workflow)
         || assignments.isAssigned(run.getRunId())) {
@@ -242,8 +239,8 @@ final class WorkflowQueue {
     if (worker != null) {
       return worker;
     }
-    if (pool.findWorker(false, source == null ? supportedWorkers : source.filter()) == null) {
-      candidate.requeue().accept(run.getRunId());
+    if (pool.findWorker(source == null ? supportedWorkers : source.filter()) == null) {
+      candidate.requeue().run();
     } else if (source == null) {
       deferRun(index, run);
     }
@@ -253,11 +250,7 @@ final class WorkflowQueue {
   private void deferRun(Table index, RunHandle run) {
     pool.markStarved();
     DueQueue queue = index == Table.PARKED ? parked : backlog;
-    if (queue.getSize() < capacity) {
-      queue.retry(run.getRunId(), leadership.getTime() + DEFERRAL_MILLIS);
-    } else {
-      queue.add(run.getSlot(), run.getRunId(), run.getDueTime(index));
-    }
+    queue.addRun(createEntry(run, leadership.getTime() + DEFERRAL_MILLIS));
   }
 
   private void requestTurn() {

@@ -8,4 +8,7 @@ import java.util.function.Consumer;
 public interface CommandRouter {
   /** Calls {@code callback} once, on the loop, within a bounded time. */
   void submit(Command command, Consumer<CommandResult> callback);
+
+  /** Returns the index in the cluster map of the partition of {@code runId}, or 0 without a map. */
+  int getPartitionIndex(String runId);
 }

@@ -3,6 +3,8 @@ package dev.mailrun.server.partition;
 import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.SlotRange;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,42 +16,53 @@ final class DueIndexScan {
   @SuppressWarnings("ArrayRecordComponent")
   record SlotPosition(int slot, long dueTime, byte @Nullable [] key) {}
 
+  final List<DueRun> runs = new ArrayList<>();
+
+  /** The first entry before {@code minDueTime} of each slot that has one. */
+  final List<SlotPosition> earlierPositions = new ArrayList<>();
+
+  /** The first entry after {@code maxDueTime} of each slot that has one. */
+  final List<SlotPosition> laterPositions = new ArrayList<>();
+
+  /** The positions that remained when the scan had {@code maxRunCount} runs. */
+  final List<SlotPosition> unread = new ArrayList<>();
+
+  final long minDueTime;
+  private final long maxDueTime;
   private final Table table;
   private final String workflow;
   private final List<SlotPosition> starts;
-  private final long horizon;
-  private final long skippedDueTime;
-  private final int maxEntries;
-  private final List<DueIndex.Entry> entries = new ArrayList<>();
-  private final List<SlotPosition> remainders = new ArrayList<>();
+  private final int maxRunCount;
 
-  /**
-   * @param starts ordered by slot
-   * @param horizon the largest due time to read
-   * @param skippedDueTime the due time whose entries are left out, or -1
-   */
+  /** {@code starts} is ordered by slot. Both due times are inclusive. */
   DueIndexScan(
       Table table,
       String workflow,
       List<SlotPosition> starts,
-      long horizon,
-      long skippedDueTime,
-      int maxEntries) {
+      long minDueTime,
+      long maxDueTime,
+      int maxRunCount) {
     this.table = table;
     this.workflow = workflow;
     this.starts = starts;
-    this.horizon = horizon;
-    this.skippedDueTime = skippedDueTime;
-    this.maxEntries = maxEntries;
+    this.minDueTime = minDueTime;
+    this.maxDueTime = maxDueTime;
+    this.maxRunCount = maxRunCount;
   }
 
-  List<DueIndex.Entry> getEntries() {
-    return entries;
-  }
+  /** Returns a view, because the queues of many workflows can wait for their scans at once. */
+  static List<SlotPosition> listSlotStarts(SlotRange slots) {
+    return new AbstractList<>() {
+      @Override
+      public SlotPosition get(int offset) {
+        return new SlotPosition(slots.firstSlot() + offset, 0, null);
+      }
 
-  /** Returns the next position of every slot that has further entries. */
-  List<SlotPosition> getRemainders() {
-    return remainders;
+      @Override
+      public int size() {
+        return slots.size();
+      }
+    };
   }
 
   DueIndexScan execute(KeyValueReader store) {
@@ -60,8 +73,8 @@ final class DueIndexScan {
         if (key == null) {
           break;
         }
-        if (entries.size() >= maxEntries) {
-          remainders.add(start);
+        if (runs.size() >= maxRunCount) {
+          unread.add(start);
           continue;
         }
         byte[] seekKey = start.key();
@@ -87,17 +100,21 @@ final class DueIndexScan {
       if (entry.slot() != slot || !entry.workflow().equals(workflow)) {
         break;
       }
-      if (entry.dueTime() > horizon || entries.size() >= maxEntries) {
-        remainders.add(new SlotPosition(slot, entry.dueTime(), key));
+      long dueTime = entry.dueTime();
+      if (dueTime > maxDueTime || runs.size() >= maxRunCount) {
+        (dueTime > maxDueTime ? laterPositions : unread).add(new SlotPosition(slot, dueTime, key));
         break;
       }
-      if (entry.dueTime() == skippedDueTime) {
-        byte[] nextKey = DueIndex.encodeSeekKey(slot, workflow, skippedDueTime + 1);
-        key = cursor.seek(nextKey) ? cursor.getKey() : null;
+      boolean hasKey;
+      if (dueTime < minDueTime) {
+        earlierPositions.add(new SlotPosition(slot, dueTime, key));
+        hasKey = cursor.seek(DueIndex.encodeSeekKey(slot, workflow, minDueTime));
       } else {
-        entries.add(entry);
-        key = cursor.next() ? cursor.getKey() : null;
+        int group = table == Table.TIMERS ? DueIndex.decodeWorkflowHash(cursor.getValue()) : 0;
+        runs.add(new DueRun(entry.runId(), slot, group, dueTime, dueTime));
+        hasKey = cursor.next();
       }
+      key = hasKey ? cursor.getKey() : null;
     }
     return key;
   }

@@ -2,134 +2,148 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
-import java.util.ArrayList;
+import dev.mailrun.server.partition.Scheduler.WorkClass;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * Handles the runs of one due index at a bounded pace. Each run is loaded and checked first, and is
- * in flight at most once, so the log grows by one command per due entry however slow commits are.
+ * Handles the runs of one due index. Each run is loaded and checked first, and is in flight at most
+ * once, so the log grows by one command per due entry however slow commits are.
+ *
+ * <p>A group may have as many tokens in flight as all groups together leave unused, and at least
+ * one run. So however many groups are stuck, the next one can start.
  */
 abstract class DueIndexService implements Leadership.Service {
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  /** A command takes about this many turns from the load of its run to its result. */
-  static final int TURNS_IN_FLIGHT = 4;
-
   final Leadership leadership;
-
-  /** The source of all entries that no other source has taken over. */
-  final Source mainSource;
+  final DueQueue queue;
 
   private final Table table;
-  private final List<Source> sources = new ArrayList<>();
+  private final Scheduler.Flow flow;
   private final Set<String> runIdsInFlight = new HashSet<>();
+  private final Map<Integer, Integer> tokenCountsByGroup = new HashMap<>();
+  private int unusedTokenCount;
 
-  DueIndexService(Leadership leadership, Table table) {
+  DueIndexService(Leadership leadership, Table table, WorkClass workClass, int maxTokensInFlight) {
     this.leadership = leadership;
     this.table = table;
-    this.mainSource = addSource(new DueQueue(leadership, table, ""));
+    this.queue = new DueQueue(leadership, table, "", this::hasRoom);
+    this.flow = new Scheduler.Flow(workClass, this::startJob);
+    this.unusedTokenCount = maxTokensInFlight;
   }
 
   /**
-   * Handles a run that is due, and calls {@code onDone} exactly once. The run is pinned until then,
-   * and is handled again if it is still due.
+   * Handles a run that is due, and ends {@code job} exactly once. The run is pinned until then, and
+   * is handled again if it is still due.
    */
-  abstract void handle(RunHandle run, Completion onDone);
+  abstract void handle(RunHandle run, Job job);
 
   /** Returns when {@code run} is to be handled, or {@link Long#MAX_VALUE} to drop it. */
   long getDueTime(RunHandle run) {
     return run.getDueTime(table);
   }
 
-  /** Yields the runs again that {@link #getDueTime} has dropped. */
-  final void rescanIndex() {
-    mainSource.queue.rescan();
-  }
-
-  /** Ends the handling of a run. */
-  interface Completion {
-    void complete(boolean succeeded);
-  }
-
-  /** Adds a source for the storms of {@link #mainSource}. */
-  final Source addStormSource() {
-    return addSource(mainSource.queue.createStormQueue());
-  }
-
-  private Source addSource(DueQueue queue) {
-    var source = new Source(queue);
-    sources.add(source);
-    return source;
+  int getGroup(RunHandle run) {
+    return 0;
   }
 
   @Override
-  public final void onDue(Table index, RunHandle run, long dueTime) {
+  public void onDue(Table index, RunHandle run, long expiredDeadline) {
     if (index == table && !runIdsInFlight.contains(run.getRunId())) {
-      mainSource.queue.add(run.getSlot(), run.getRunId(), dueTime);
+      enqueueRun(run, run.getDueTime(table), getGroup(run), 0);
+    }
+  }
+
+  private void enqueueRun(RunHandle run, long dueTime, int group, long minReadyTime) {
+    if (dueTime != Long.MAX_VALUE) {
+      long readyTime = Math.max(dueTime, minReadyTime);
+      queue.addRun(new DueRun(run.getRunId(), run.getSlot(), group, dueTime, readyTime));
     }
   }
 
   @Override
-  public final void forEachQueue(Consumer<DueQueue> action) {
-    sources.forEach(source -> action.accept(source.queue));
+  public void poll() {
+    if (queue.refill(leadership.getTime())) {
+      leadership.getScheduler().offerFlow(flow);
+    }
   }
 
-  /** A queue of due runs that has its own pace. */
-  final class Source {
-    private final DueQueue queue;
-    private int inFlightCount;
+  @Override
+  public final void onCheckpointStart() {
+    queue.onCheckpointStart();
+  }
 
-    private Source(DueQueue queue) {
-      this.queue = queue;
-    }
+  @Override
+  public final void onCheckpointStored() {
+    queue.onCheckpointStored();
+  }
 
-    /**
-     * Starts the runs of one turn, and returns whether due runs remain.
-     *
-     * @param maxRunCount at least 1
-     * @param maxInFlightCount how many runs may be between their load and their result
-     */
-    boolean startRuns(int maxRunCount, int maxInFlightCount) {
-      long now = leadership.getTime();
-      for (int count = 0; inFlightCount < maxInFlightCount && queue.hasDueRun(now); count++) {
-        if (count == maxRunCount) {
-          leadership.getContext().turns().requestTurn();
-          break;
-        }
-        String runId = queue.removeFirst();
-        if (runIdsInFlight.add(runId)) {
-          inFlightCount++;
-          leadership.loadRun(runId, this::handleIfDue);
-        }
-      }
-      queue.refill(now);
-      return queue.hasDueRun(now);
+  private boolean hasRoom(int group) {
+    return tokenCountsByGroup.getOrDefault(group, 0) < Math.max(1, unusedTokenCount);
+  }
+
+  private boolean startJob() {
+    DueRun next = queue.pollDueRun(leadership.getTime());
+    if (next != null && runIdsInFlight.add(next.runId())) {
+      var job = new Job();
+      job.holdTokens(next.group(), 1);
+      leadership.loadRun(next.runId(), job::handleIfDue);
     }
+    return next != null;
+  }
+
+  /** The handling of one run, from its load to its result. */
+  final class Job {
+    private int group;
+    private int tokenCount;
 
     private void handleIfDue(RunHandle run) {
       if (leadership.isActive() && getDueTime(run) <= leadership.getTime()) {
-        handle(run, succeeded -> finish(run, succeeded));
+        handle(run, this);
       } else {
-        finish(run, true);
+        complete(run, true);
       }
     }
 
-    private void finish(RunHandle run, boolean succeeded) {
+    /** Continues in {@code newGroup}, or ends the job and queues the run there if it is full. */
+    boolean moveToGroup(RunHandle run, int newGroup, int sizeBytes) {
+      holdTokens(newGroup, 0);
+      int extraTokenCount = leadership.getScheduler().chargeBytes(sizeBytes);
+      if (!hasRoom(newGroup)) {
+        finish(run, newGroup, 0);
+        return false;
+      }
+      holdTokens(newGroup, 1 + extraTokenCount);
+      return true;
+    }
+
+    void complete(RunHandle run, boolean succeeded) {
+      if (succeeded) {
+        finish(run, getGroup(run), 0);
+      } else {
+        finish(run, group, leadership.getTime() + RETRY_DELAY_MILLIS);
+      }
+    }
+
+    private void finish(RunHandle run, int nextGroup, long minReadyTime) {
+      holdTokens(group, 0);
       runIdsInFlight.remove(run.getRunId());
-      inFlightCount--;
       if (leadership.isActive()) {
-        long dueTime = getDueTime(run);
-        if (!succeeded) {
-          queue.retry(run.getRunId(), leadership.getTime() + RETRY_DELAY_MILLIS);
-        } else if (dueTime != Long.MAX_VALUE) {
-          mainSource.queue.add(run.getSlot(), run.getRunId(), dueTime);
-        }
+        enqueueRun(run, getDueTime(run), nextGroup, minReadyTime);
         leadership.getContext().turns().requestTurn();
       }
       run.unpin();
+    }
+
+    private void holdTokens(int newGroup, int newTokenCount) {
+      tokenCountsByGroup.merge(group, -tokenCount, Integer::sum);
+      tokenCountsByGroup.merge(newGroup, newTokenCount, Integer::sum);
+      unusedTokenCount += tokenCount - newTokenCount;
+      group = newGroup;
+      tokenCount = newTokenCount;
     }
   }
 }

@@ -2,30 +2,22 @@ package dev.mailrun.server.partition;
 
 import static dev.mailrun.server.partition.SlotPositions.NEVER;
 
-import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.server.partition.DueIndexScan.SlotPosition;
-import java.util.AbstractList;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Yields the runs of one due index as they fall due, in bounded memory. It may yield a run that is
  * no longer due, so the caller checks the run; it never omits one.
  *
- * <p>Entries that are due within the lookahead sit in a heap. For all others the queue keeps only
- * the earliest due time per slot, and scans a slot when that time approaches. A scan sees only the
- * store, so the due time of a new entry counts once the checkpoint that holds it has been stored.
- *
- * <p>A storm is a large number of entries with one due time. A queue can leave storms to a second
- * queue, so that its other entries do not wait behind them. The second queue finds them again by
- * scanning the index from that due time. A retry is stored under an earlier time than it has in the
- * heap, so such a scan would miss it: it never leaves the heap except by being yielded.
+ * <p>Every entry is in the buffer, or ahead of one of two cursors. The upcoming cursor reads each
+ * entry shortly before it is due, however full the buffer is, so no entry waits in the store behind
+ * a backlog. The backlog cursor reads evicted and long overdue entries when the buffer has room.
  */
 public final class DueQueue {
-
   private static final long LOOKAHEAD_MILLIS = 1_000;
 
   /**
@@ -34,243 +26,179 @@ public final class DueQueue {
    */
   private static final long RETENTION_EXTRA_LOOKAHEAD_MILLIS = 5_000;
 
-  private record DueRun(long dueTime, long order, String runId, boolean isRetry)
-      implements Comparable<DueRun> {
-    @Override
-    public int compareTo(DueRun other) {
-      int comparison = Long.compare(dueTime, other.dueTime);
-      return comparison != 0 ? comparison : Long.compare(order, other.order);
+  /**
+   * The earliest unread entry of each slot. A scan sees only the store, so a new position counts
+   * once the next checkpoint has been stored.
+   */
+  private static final class Cursor {
+    final SlotPositions dirty;
+    final SlotPositions inCheckpoint;
+    final SlotPositions stored;
+
+    /** The rest of the current pass. It is read first, so that low slots cannot starve others. */
+    List<SlotPosition> unread = List.of();
+
+    /** Later entries are not this cursor's. */
+    long lastDueTime;
+
+    boolean scanInFlight;
+
+    Cursor(SlotRange slots) {
+      dirty = new SlotPositions(slots);
+      inCheckpoint = new SlotPositions(slots);
+      stored = new SlotPositions(slots);
+    }
+
+    void addRun(DueRun run) {
+      dirty.lowerPosition(run.slot(), run.dueTime(), null);
+      lastDueTime = Math.max(lastDueTime, run.dueTime());
+    }
+
+    /** Returns a lower bound of the due times that a new scan can read, or NEVER. */
+    long getScanTime() {
+      if (scanInFlight) {
+        return NEVER;
+      }
+      return unread.isEmpty() ? stored.getEarliestDueTime() : 0;
+    }
+
+    boolean isIdle() {
+      return !scanInFlight && getScanTime() == NEVER && dirty.isEmpty() && inCheckpoint.isEmpty();
     }
   }
 
   private final Leadership leadership;
   private final Table table;
   private final String workflow;
-  private final SlotRange slots;
-  private final PriorityQueue<DueRun> heap = new PriorityQueue<>();
-  private long nextOrder;
+  private final IntPredicate groupFilter;
+  private final int capacity;
+  private final FairBuffer buffer = new FairBuffer();
+  private final Cursor upcoming;
+  private final Cursor backlog;
 
-  private final int heapCapacity;
-
-  // The earliest entries outside the heap, by where they are.
-  private final SlotPositions dirty;
-  private final SlotPositions inCheckpoint;
-  private final SlotPositions stored;
-
-  /** Whether the first scan, which covers every slot, has yet to start. */
-  private boolean needsFullScan = true;
-
-  private boolean scanInFlight;
-
-  /** Later entries are not this queue's. Only a storm queue has such a limit. */
-  private long lastDueTime = NEVER;
-
-  private @Nullable DueQueue stormQueue;
-
-  /** The due time whose entries belong to {@link #stormQueue}, or -1. */
-  private long stormDueTime = -1;
-
-  /** Creates a queue that starts by scanning every slot. */
-  public DueQueue(Leadership leadership, Table table, String workflow) {
+  /** Creates a queue that starts by scanning every slot, and serves the groups that pass a test. */
+  public DueQueue(Leadership leadership, Table table, String workflow, IntPredicate groupFilter) {
     this.leadership = leadership;
     this.table = table;
     this.workflow = workflow;
-    this.slots = leadership.getReplica().getSlots();
-    heapCapacity = leadership.getContext().limits().queueCapacity();
-    dirty = new SlotPositions(slots);
-    inCheckpoint = new SlotPositions(slots);
-    stored = new SlotPositions(slots);
-  }
-
-  /** Returns a new queue, which yields this queue's storms in its place from now on. */
-  DueQueue createStormQueue() {
-    var queue = new DueQueue(leadership, table, workflow);
-    queue.needsFullScan = false;
-    queue.lastDueTime = -1;
-    stormQueue = queue;
-    return queue;
+    this.groupFilter = groupFilter;
+    capacity = leadership.getContext().limits().queueCapacity();
+    SlotRange slots = leadership.getReplica().getSlots();
+    backlog = new Cursor(slots);
+    upcoming = new Cursor(slots);
+    upcoming.lastDueTime = NEVER;
+    upcoming.unread = DueIndexScan.listSlotStarts(slots);
   }
 
   /** Adds an entry that the index has now, or will have after the next checkpoint. */
-  public void add(int slot, String runId, long dueTime) {
-    if (stormQueue != null && dueTime == stormDueTime) {
-      stormQueue.add(slot, runId, dueTime);
-    } else if (heap.size() < heapCapacity && dueTime <= leadership.getTime() + LOOKAHEAD_MILLIS) {
-      heap.add(new DueRun(dueTime, nextOrder++, runId, false));
-      leadership.getContext().turns().requestTurn();
+  public void addRun(DueRun run) {
+    if (run.readyTime() <= leadership.getTime() + LOOKAHEAD_MILLIS) {
+      buffer.addRun(run);
+      buffer.evictRuns(capacity, backlog::addRun);
+      requestTurn();
     } else {
-      if (dirty.isEmpty()) {
-        leadership.getContext().turns().requestTurn();
+      if (upcoming.dirty.isEmpty()) {
+        requestTurn();
       }
-      dirty.lowerPosition(slot, dueTime, null);
+      upcoming.addRun(run);
     }
   }
 
-  /**
-   * Adds a run that was polled but not handled, to be yielded again at {@code retryTime}. It always
-   * stays in memory, where it takes the space that it had before.
-   */
-  public void retry(String runId, long retryTime) {
-    heap.add(new DueRun(retryTime, nextOrder++, runId, true));
-    leadership.getContext().turns().requestTurn();
-  }
-
   public boolean hasDueRun(long now) {
-    return !heap.isEmpty() && heap.element().dueTime() <= now;
+    return buffer.hasReadyRun(now, groupFilter);
   }
 
-  /** Returns the number of runs in memory, whether or not they are due. */
-  public int getSize() {
-    return heap.size();
-  }
-
-  /** Removes the earliest run. The caller has checked {@link #hasDueRun}. */
-  public String removeFirst() {
-    return heap.remove().runId();
-  }
-
-  /** Returns the earliest due time in memory, or {@link Long#MAX_VALUE}. */
-  private long getFirstDueTime() {
-    return heap.isEmpty() ? NEVER : heap.element().dueTime();
-  }
-
-  /** Returns whether every entry that was stored has been yielded. */
-  public boolean isExhausted() {
-    return heap.isEmpty() && !scanInFlight && !needsFullScan && stored.isEmpty();
+  /** Removes a due run. A turn follows, in which {@link #refill} sees the free space. */
+  public @Nullable DueRun pollDueRun(long now) {
+    DueRun run = buffer.pollReadyRun(now, groupFilter);
+    if (run != null) {
+      requestTurn();
+    }
+    return run;
   }
 
   /** Returns whether the queue has no entry, and needs no {@link #refill} until it gets one. */
   public boolean isIdle() {
-    return isExhausted() && dirty.isEmpty() && inCheckpoint.isEmpty();
+    return buffer.getSize() == 0 && upcoming.isIdle() && backlog.isIdle();
   }
 
-  /** Starts a scan if one is needed, and sets the alarm. It is called once per turn. */
-  public void refill(long now) {
-    requestCheckpointIfNeeded(now);
-    long earliestStoredDueTime = needsFullScan ? 0 : stored.getEarliestDueTime();
-    if (!scanInFlight && earliestStoredDueTime != NEVER) {
-      if (earliestStoredDueTime - LOOKAHEAD_MILLIS > now) {
-        leadership.requestTurnAt(earliestStoredDueTime - LOOKAHEAD_MILLIS);
-      } else if (heap.size() <= heapCapacity / 2) {
-        long spanMillis =
-            LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
-        startScan(Math.min(now, NEVER - 1 - spanMillis) + spanMillis);
-      } else if (earliestStoredDueTime > now) {
-        leadership.requestTurnAt(earliestStoredDueTime);
-      } else if (!hasDueRun(now)) {
-        // A heap that is full of future entries must not delay overdue ones.
-        startScan(now);
-      }
+  /** Starts scans and sets the alarm, once per turn. Returns whether a run is due. */
+  public boolean refill(long now) {
+    boolean hasDueRun = hasDueRun(now);
+    leadership.requestTurnAt(buffer.findNextReadyTime(now));
+    long scanTime = upcoming.getScanTime();
+    if (scanTime != NEVER && awaitTime(scanTime - LOOKAHEAD_MILLIS, now)) {
+      long spanMillis =
+          LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
+      long horizon = Math.min(now, NEVER - 1 - spanMillis) + spanMillis;
+      startScan(upcoming, now - LOOKAHEAD_MILLIS, horizon);
     }
-    if (!hasDueRun(now)) {
-      leadership.requestTurnAt(getFirstDueTime());
+    boolean hasRoom = buffer.getSize() <= capacity / 2 || !hasDueRun;
+    if (hasRoom && awaitTime(backlog.getScanTime(), now)) {
+      buffer.evictRuns(capacity / 2, backlog::addRun);
+      startScan(backlog, 0, Math.min(now, backlog.lastDueTime));
     }
-  }
-
-  /**
-   * An entry can be added while the partition has no dirty state to cause a checkpoint. And one
-   * that did not fit into the heap must not wait for the periodic checkpoint once the heap has
-   * drained.
-   */
-  private void requestCheckpointIfNeeded(long now) {
-    if (!dirty.isEmpty()
-        && (leadership.getEngine().getDirtyBytes() == 0
-            || (dirty.getEarliestDueTime() <= now
-                && !hasDueRun(now)
-                && !scanInFlight
-                && stored.getEarliestDueTime() > now))) {
+    // Without dirty state no checkpoint follows, and an empty queue must not wait for the next one.
+    if (leadership.getEngine().getDirtyBytes() == 0
+        ? !upcoming.dirty.isEmpty() || !backlog.dirty.isEmpty()
+        : !hasDueRun && !backlog.scanInFlight && backlog.dirty.getEarliestDueTime() <= now) {
       leadership.getReplica().requestCheckpoint();
     }
+    return hasDueRun;
   }
 
-  private void startScan(long horizon) {
-    List<SlotPosition> starts = stored.removeUpTo(horizon);
-    if (needsFullScan) {
-      needsFullScan = false;
-      starts = listSlotStarts();
+  /** Returns whether {@code time} has been reached, and otherwise requests a turn at that time. */
+  private boolean awaitTime(long time, long now) {
+    if (time > now) {
+      leadership.requestTurnAt(time);
     }
-    scanInFlight = true;
-    var scan =
-        new DueIndexScan(
-            table,
-            workflow,
-            starts,
-            Math.min(horizon, lastDueTime),
-            stormDueTime,
-            heapCapacity / 2);
-    leadership.getContext().scanStore(scan::execute, this::completeScan);
+    return time <= now;
   }
 
-  /** Returns a view, because the queues of many workflows can wait for their scans at once. */
-  private List<SlotPosition> listSlotStarts() {
-    return new AbstractList<>() {
-      @Override
-      public SlotPosition get(int offset) {
-        return new SlotPosition(slots.firstSlot() + offset, 0, null);
-      }
-
-      @Override
-      public int size() {
-        return slots.size();
-      }
-    };
+  private void startScan(Cursor cursor, long minDueTime, long maxDueTime) {
+    List<SlotPosition> starts =
+        cursor.unread.isEmpty() ? cursor.stored.removeUpTo(maxDueTime) : cursor.unread;
+    cursor.scanInFlight = true;
+    var scan = new DueIndexScan(table, workflow, starts, minDueTime, maxDueTime, capacity / 2);
+    leadership.getContext().scanStore(scan::execute, _ -> completeScan(cursor, scan));
   }
 
-  private void completeScan(DueIndexScan scan) {
-    scanInFlight = false;
-    for (DueIndex.Entry entry : scan.getEntries()) {
-      heap.add(new DueRun(entry.dueTime(), nextOrder++, entry.runId(), false));
-    }
-    for (SlotPosition remainder : scan.getRemainders()) {
-      if (remainder.dueTime() <= lastDueTime) {
-        stored.lowerPosition(remainder.slot(), remainder.dueTime(), remainder.key());
+  private void completeScan(Cursor cursor, DueIndexScan scan) {
+    cursor.scanInFlight = false;
+    cursor.unread = scan.unread;
+    for (SlotPosition position : scan.laterPositions) {
+      if (position.dueTime() <= cursor.lastDueTime) {
+        cursor.stored.lowerPosition(position.slot(), position.dueTime(), position.key());
       }
     }
-    if (stormQueue != null && heap.size() >= getMinStormSize()) {
-      divertStorm(stormQueue);
+    for (SlotPosition position : scan.earlierPositions) {
+      backlog.stored.lowerPosition(position.slot(), position.dueTime(), position.key());
+      backlog.lastDueTime = Math.max(backlog.lastDueTime, scan.minDueTime);
     }
-    leadership.getContext().turns().requestTurn();
+    scan.runs.forEach(buffer::addRun);
+    buffer.evictRuns(capacity, backlog::addRun);
+    requestTurn();
   }
 
-  /** Returns more than one scan reads, and at most what the heap holds: 2,500 of 4,096. */
-  private int getMinStormSize() {
-    return Math.ceilDiv(heapCapacity * 625, 1_024);
-  }
-
-  private void divertStorm(DueQueue target) {
-    int minStormSize = getMinStormSize();
-    long[] dueTimes =
-        heap.stream().filter(run -> !run.isRetry()).mapToLong(DueRun::dueTime).sorted().toArray();
-    for (int index = 0; index + minStormSize <= dueTimes.length; index++) {
-      if (dueTimes[index] == dueTimes[index + minStormSize - 1]) {
-        stormDueTime = dueTimes[index];
-        heap.removeIf(run -> !run.isRetry() && run.dueTime() == stormDueTime);
-        target.addAllSlots(stormDueTime);
-        return;
-      }
-    }
-  }
-
-  /** Adds every entry with {@code dueTime}. The next checkpoint makes all of them visible. */
-  private void addAllSlots(long dueTime) {
-    lastDueTime = Math.max(lastDueTime, dueTime);
-    for (int slot = slots.firstSlot(); slot < slots.endSlot(); slot++) {
-      dirty.lowerPosition(slot, dueTime, null);
+  /** Yields every entry of the index again, after the next checkpoint. */
+  void rescanIndex() {
+    for (SlotPosition start : DueIndexScan.listSlotStarts(leadership.getReplica().getSlots())) {
+      upcoming.dirty.lowerPosition(start.slot(), 0, null);
     }
     leadership.getReplica().requestCheckpoint();
   }
 
-  /** Yields every entry of the index again, after the next checkpoint. */
-  void rescan() {
-    stormDueTime = -1;
-    addAllSlots(0);
+  public void onCheckpointStart() {
+    upcoming.dirty.moveAllTo(upcoming.inCheckpoint);
+    backlog.dirty.moveAllTo(backlog.inCheckpoint);
   }
 
-  void onCheckpointStart() {
-    dirty.moveAllTo(inCheckpoint);
+  public void onCheckpointStored() {
+    upcoming.inCheckpoint.moveAllTo(upcoming.stored);
+    backlog.inCheckpoint.moveAllTo(backlog.stored);
   }
 
-  void onCheckpointStored() {
-    inCheckpoint.moveAllTo(stored);
+  private void requestTurn() {
+    leadership.getContext().turns().requestTurn();
   }
 }

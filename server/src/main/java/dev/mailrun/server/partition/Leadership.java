@@ -1,7 +1,5 @@
 package dev.mailrun.server.partition;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
@@ -22,62 +20,53 @@ import org.jspecify.annotations.Nullable;
  * committed can mislead a later term. The next leader rebuilds it from the due indexes.
  */
 public final class Leadership {
-  /** More than starts a checkpoint, and well below what pauses the application of live commands. */
-  private static final long MAX_BACKGROUND_DIRTY_BYTES = 6 << 20;
-
-  private static final long RECOVERY_NANOS = SECONDS.toNanos(5);
-  private static final int RECOVERY_QUOTA = 24;
-
-  private final Partitions owner;
+  private final PartitionContext context;
+  private final RunLoader loader;
+  private final Scheduler scheduler;
   private final Replica replica;
   private final PartitionEngine engine;
   private final long term;
-  private final long startNanos;
   private final Proposer proposer;
   private final PartitionReader reader;
   private final List<Service> services = new ArrayList<>();
   private boolean active = true;
-  private boolean recordingTimeout;
   private boolean checkpointInFlight;
   private long checkpointStartNanos;
 
   /** Work that a leader derives from the due indexes. */
   public interface Service {
-    /** Reports an added or changed entry of a due index. */
-    void onDue(Table index, RunHandle run, long dueTime);
+    /**
+     * Reports an added or changed entry of a due index.
+     *
+     * @param expiredDeadline the deadline whose ExpireWait caused that, or {@link Long#MAX_VALUE}
+     */
+    void onDue(Table index, RunHandle run, long expiredDeadline);
 
-    /** Does a bounded amount of work, once per turn. */
+    /** Offers the flows that have due work to the scheduler, once per turn. */
     void poll();
 
-    /** Calls {@code action} for each queue that the service has. */
-    void forEachQueue(Consumer<DueQueue> action);
+    void onCheckpointStart();
 
-    default boolean hasHandlerBacklog() {
-      return false;
-    }
-
-    /** Returns whether many runs of {@code workflow} are waiting for a task, for any reason. */
-    default boolean hasTaskBacklog(String workflow) {
-      return false;
-    }
+    void onCheckpointStored();
 
     default void onLogTime(long logTime) {}
 
     default void onEnd() {}
   }
 
-  Leadership(Partitions owner, Replica replica, PartitionEngine engine, long term) {
-    this.owner = owner;
+  Leadership(PartitionContext context, RunLoader loader, Scheduler scheduler, Replica replica, PartitionEngine engine, long term) {
+    this.context = context;
+    this.loader = loader;
+    this.scheduler = scheduler;
     this.replica = replica;
     this.engine = engine;
     this.term = term;
-    this.startNanos = owner.getContext().loop().getNanoTime();
-    this.proposer = new Proposer(owner.getContext(), replica, engine);
-    this.reader = new PartitionReader(this);
+    this.proposer = new Proposer(context, replica, engine);
+    this.reader = new PartitionReader(replica, engine, this::isActive);
   }
 
   public PartitionContext getContext() {
-    return owner.getContext();
+    return context;
   }
 
   public Replica getReplica() {
@@ -92,41 +81,8 @@ public final class Leadership {
     return reader;
   }
 
-  public Pacer getPacer() {
-    return owner.getPacer();
-  }
-
-  /** Returns {@code quota}, or much less while the store falls behind. */
-  int limitByDirtyBytes(int quota) {
-    return engine.getDirtyBytes() < MAX_BACKGROUND_DIRTY_BYTES ? quota : Math.ceilDiv(quota, 8);
-  }
-
-  /**
-   * Returns this turn's quota of tasks, and of timeouts outside storms. Those that fell due while
-   * the partition had no leader are late already, so a new leader does not yield to live latency.
-   */
-  public int getHandlerQuota() {
-    boolean isRecovering = getContext().loop().getNanoTime() - startNanos < RECOVERY_NANOS;
-    return Math.max(limitByDirtyBytes(getPacer().getQuota()), isRecovering ? RECOVERY_QUOTA : 0);
-  }
-
-  /** Returns whether runs are becoming runnable faster than this node commits their tasks. */
-  boolean hasHandlerBacklog() {
-    for (Service service : services) {
-      if (service.hasHandlerBacklog()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  boolean hasTaskBacklog(String workflow) {
-    for (Service service : services) {
-      if (service.hasTaskBacklog(workflow)) {
-        return true;
-      }
-    }
-    return false;
+  public Scheduler getScheduler() {
+    return scheduler;
   }
 
   public long getTerm() {
@@ -142,32 +98,23 @@ public final class Leadership {
    * applied.
    */
   public long getTime() {
-    return Math.max(engine.getLogTime(), getContext().time().getEarliest())
+    return Math.max(engine.getLogTime(), context.time().getEarliest())
         + engine.getTotalRewindMillis();
   }
 
   /** Ensures that a turn starts when {@link #getTime} reaches {@code dueTime}. */
   void requestTurnAt(long dueTime) {
     if (dueTime != Long.MAX_VALUE) {
-      getContext().time().requestTurnAt(dueTime - engine.getTotalRewindMillis());
+      context.time().requestTurnAt(dueTime - engine.getTotalRewindMillis());
     }
   }
 
   /** Returns a lower bound of true time that is not before any recorded outcome. */
   public long getClusterTime() {
-    NodeTime time = getContext().time();
+    NodeTime time = context.time();
     return proposer.isRewindDue()
         ? time.getEarliest()
         : Math.max(engine.getLogTime(), time.getEarliest());
-  }
-
-  /** Returns whether the command that was applied last came from the timer service. */
-  public boolean isRecordingTimeout() {
-    return recordingTimeout;
-  }
-
-  void setRecordingTimeout(boolean recordingTimeout) {
-    this.recordingTimeout = recordingTimeout;
   }
 
   public void addService(Service service) {
@@ -197,9 +144,9 @@ public final class Leadership {
     if (run.isLoaded()) {
       callback.accept(run);
     } else {
-      owner.getLoader().prefetch(run);
-      owner.getLoader().afterLoads(() -> callback.accept(run));
-      owner.requestLoads();
+      loader.prefetch(run);
+      loader.afterLoads(() -> callback.accept(run));
+      loader.requestLoads();
     }
   }
 
@@ -209,7 +156,6 @@ public final class Leadership {
    * pinned until then, and the leadership may have ended.
    */
   public void loadItems(@Nullable ItemPrefetch prefetch, Runnable action) {
-
     loadItems(
         ReadBudget.Purpose.TASK,
         prefetch,
@@ -224,7 +170,7 @@ public final class Leadership {
       ReadBudget.Purpose purpose,
       @Nullable ItemPrefetch prefetch,
       Consumer<ReadBudget.Reservation> action) {
-    ReadBudget.Share share = getContext().readBudget().getShare(purpose);
+    ReadBudget.Share share = context.readBudget().getShare(purpose);
     if (prefetch == null) {
       action.accept(share.createEmptyReservation());
     } else {
@@ -233,14 +179,14 @@ public final class Leadership {
   }
 
   private void startRead(ItemRead read, Runnable callback) {
-    owner.getLoader().prefetchItems(read);
-    owner.getLoader().afterLoads(callback);
-    owner.requestLoads();
+    loader.prefetchItems(read);
+    loader.afterLoads(callback);
+    loader.requestLoads();
   }
 
   /** Returns false while tasks wait for the read budget. A turn follows when that ends. */
   public boolean canLoadTask() {
-    return !getContext().readBudget().getShare(ReadBudget.Purpose.TASK).hasWaiters();
+    return !context.readBudget().getShare(ReadBudget.Purpose.TASK).hasWaiters();
   }
 
   Proposer getProposer() {
@@ -253,9 +199,9 @@ public final class Leadership {
     }
     Proposer.Proposal proposal = proposer.takeProposal(index);
     if (proposal != null) {
-      long nowNanos = getContext().loop().getNanoTime();
-      getContext().metrics().recordCommit(nowNanos - proposal.proposedNanos());
-      getPacer()
+      long nowNanos = context.loop().getNanoTime();
+      context.metrics().recordCommit(nowNanos - proposal.proposedNanos());
+      scheduler.getBudget()
           .recordEntry(countLiveCommands(proposal.batch()), proposal.proposedNanos(), nowNanos);
     }
     return proposal;
@@ -270,35 +216,34 @@ public final class Leadership {
     return liveCount;
   }
 
-  void onDue(Table index, RunHandle run, long dueTime) {
+  void onDue(Table index, RunHandle run, long expiredDeadline) {
     for (Service service : services) {
-      service.onDue(index, run, dueTime);
+      service.onDue(index, run, expiredDeadline);
     }
   }
 
   void poll() {
     if (checkpointInFlight) {
-      long elapsedNanos = getContext().loop().getNanoTime() - checkpointStartNanos;
-      getPacer().getSpareCapacity().recordCheckpointInFlight(elapsedNanos);
+      long elapsedNanos = context.loop().getNanoTime() - checkpointStartNanos;
+      scheduler.getBudget().recordCheckpointInFlight(elapsedNanos);
     }
     if (!engine.isRestoring()) {
       services.forEach(Service::poll);
     }
-    proposer.proposeQueued();
   }
 
   void onCheckpointStart() {
     checkpointInFlight = true;
-    checkpointStartNanos = getContext().loop().getNanoTime();
-    services.forEach(service -> service.forEachQueue(DueQueue::onCheckpointStart));
+    checkpointStartNanos = context.loop().getNanoTime();
+    services.forEach(Service::onCheckpointStart);
     reader.onCheckpointStart();
   }
 
   void onCheckpointStored() {
     checkpointInFlight = false;
-    services.forEach(service -> service.forEachQueue(DueQueue::onCheckpointStored));
+    services.forEach(Service::onCheckpointStored);
     reader.onCheckpointStored();
-    getContext().turns().requestTurn();
+    context.turns().requestTurn();
   }
 
   void end() {

@@ -13,53 +13,54 @@ import dev.mailrun.protocol.Results;
 /**
  * Delivers the commands that runs address to other runs. A command is repeated until its answer is
  * recorded; the receiver deduplicates it.
+ *
+ * <p>Each destination partition is a group of the queue, so an unavailable one delays no other. A
+ * run is in group 0 until it is loaded, which reveals its destination.
  */
 final class OutboxService extends DueIndexService {
-  private static final int RUNS_PER_TURN = 64;
+  private static final int MAX_TOKENS_IN_FLIGHT = 512;
 
   private final CommandRouter router;
 
   OutboxService(Leadership leadership, CommandRouter router) {
-    super(leadership, Table.OUTBOX);
+    super(leadership, Table.OUTBOX, Scheduler.WorkClass.DELIVERY, MAX_TOKENS_IN_FLIGHT);
     this.router = router;
   }
 
-  /** Deliveries are live traffic, so the pacer does not slow them. */
   @Override
-  public void poll() {
-    if (mainSource.startRuns(RUNS_PER_TURN, TURNS_IN_FLIGHT * RUNS_PER_TURN)) {
-      leadership.getPacer().markQuotaExhausted();
-    }
-  }
-
-  @Override
-  void handle(RunHandle run, Completion onDone) {
+  void handle(RunHandle run, Job job) {
     ItemPrefetch prefetch = leadership.getEngine().createDeliveryPrefetch(run);
     leadership.loadItems(
         ReadBudget.Purpose.DELIVERY,
         prefetch,
-        reservation -> sendDelivery(run, reservation, onDone));
+        reservation -> sendDelivery(run, reservation, job));
   }
 
-  private void sendDelivery(RunHandle run, ReadBudget.Reservation reservation, Completion onDone) {
+  private void sendDelivery(RunHandle run, ReadBudget.Reservation reservation, Job job) {
     Delivery delivery = leadership.isActive() ? leadership.getEngine().getNextDelivery(run) : null;
     if (delivery == null) {
       // The run or the leadership ended while the items were loaded.
       reservation.releaseBytes();
-      onDone.complete(true);
+      job.complete(run, true);
       return;
     }
-    reservation.shrinkTo(delivery.command().getSerializedSize());
+    int sizeBytes = delivery.command().getSerializedSize();
+    int group = 1 + router.getPartitionIndex(delivery.command().getRunId());
+    if (!job.moveToGroup(run, group, sizeBytes)) {
+      reservation.releaseBytes();
+      return;
+    }
+    reservation.shrinkTo(sizeBytes);
     router.submit(
         delivery.command(),
         answer -> {
           reservation.releaseBytes();
           if (!isFinal(answer)) {
-            onDone.complete(false);
+            job.complete(run, false);
           } else {
             leadership.submit(
                 createCompletion(run.getRunId(), delivery, answer),
-                result -> onDone.complete(!Results.isRetryable(result)));
+                result -> job.complete(run, !Results.isRetryable(result)));
           }
         });
   }

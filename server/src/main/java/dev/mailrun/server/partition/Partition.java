@@ -23,7 +23,22 @@ import org.jspecify.annotations.Nullable;
  * ones. Everything that only the leader does belongs to its {@link Leadership}.
  */
 public final class Partition implements StateMachine.Reloadable, RunListener {
-  private final Partitions owner;
+  /** What the node keeps track of. */
+  interface Listener {
+    void onLeadershipStart(Leadership leadership);
+
+    void onLeadershipEnd(Leadership leadership);
+
+    void onCommandsProposed(int count);
+
+    void onCommandsApplied(int count);
+
+    void onClose(Partition partition);
+  }
+
+  private final PartitionContext context;
+  private final Scheduler scheduler;
+  private final Listener listener;
   private final Replica replica;
   private final RunLoader loader;
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
@@ -31,12 +46,15 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   private long cacheBytes;
   private @Nullable Leadership leadership;
   private long commandCount;
+  private long expiredDeadline = Long.MAX_VALUE;
   private boolean closed;
 
-  Partition(Partitions owner, Replica replica, ByteString metadata) {
-    this.owner = owner;
+  Partition(PartitionContext context, RunLoader loader, Scheduler scheduler, Listener listener, Replica replica, ByteString metadata) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.listener = listener;
     this.replica = replica;
-    this.loader = owner.getLoader();
+    this.loader = loader;
     reload(metadata);
   }
 
@@ -47,9 +65,9 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
         new PartitionEngine(
             replica.getSlots(),
             metadata,
-            owner.getContext().store(),
+            context.store(),
             cacheBytes,
-            owner.getContext().limits().inline(),
+            context.limits().inline(),
             this);
   }
 
@@ -87,12 +105,12 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     if (batch == null) {
       batch = parseBatch(data);
     } else {
-      owner.countProposedCommands(batch.getCommandsCount());
+      listener.onCommandsProposed(batch.getCommandsCount());
     }
-    var entry = new AnnouncedEntry(index, batch, engine, loader, owner.getContext().readBudget());
+    var entry = new AnnouncedEntry(index, batch, engine, loader, context.readBudget());
     entry.startLoading();
     announced.add(entry);
-    owner.requestLoads();
+    loader.requestLoads();
   }
 
   @Override
@@ -108,7 +126,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     }
     if (!entry.isLoaded()) {
       loader.afterNextBatch(this::resumeApply);
-      owner.requestLoads();
+      loader.requestLoads();
       return false;
     }
     announced.removeFirst();
@@ -124,20 +142,19 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   private void applyCommands(AnnouncedEntry entry) {
     int entrySize = entry.batch.getCommandsCount();
     commandCount += entrySize;
-    owner.countCommands(entrySize);
+    listener.onCommandsApplied(entrySize);
     engine.beginBatch(entry.batch);
     Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
     for (int position = 0; position < entrySize; position++) {
       RunHandle run = entry.getRun(position);
       Command command = entry.batch.getCommands(position);
-      if (leadership != null) {
-        leadership.setRecordingTimeout(command.hasExpire());
-      }
+      expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
       ItemPrefetch prefetch = entry.getItemPrefetch(position);
       CommandResult result =
           prefetch == null
               ? engine.apply(run, command)
               : prefetch.callWithItems(() -> engine.apply(run, command));
+      expiredDeadline = Long.MAX_VALUE;
       if (proposal != null) {
         proposal.callbacks().get(position).accept(result);
       }
@@ -164,7 +181,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   @Override
   public void onDue(Table index, RunHandle run, long dueTime) {
     if (leadership != null) {
-      leadership.onDue(index, run, dueTime);
+      leadership.onDue(index, run, expiredDeadline);
     }
   }
 
@@ -177,8 +194,8 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
 
   @Override
   public void onLeadershipStart(long term) {
-    leadership = new Leadership(owner, replica, engine, term);
-    owner.addLeadership(leadership);
+    leadership = new Leadership(context, loader, scheduler, replica, engine, term);
+    listener.onLeadershipStart(leadership);
     engine.announceUnstoredRuns();
   }
 
@@ -187,7 +204,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     Leadership ended = leadership;
     leadership = null;
     if (ended != null) {
-      owner.removeLeadership(ended);
+      listener.onLeadershipEnd(ended);
       ended.end();
     }
   }
@@ -217,7 +234,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   public void close() {
     closed = true;
     discardAnnouncedEntries();
-    owner.remove(this);
+    listener.onClose(this);
   }
 
   private void discardAnnouncedEntries() {

@@ -1,30 +1,36 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Notifies the reads on a leader of what they wait for. Every callback runs exactly once. */
 final class PartitionReader {
-  private final Leadership leadership;
+  private final Replica replica;
+  private final PartitionEngine engine;
+  private final BooleanSupplier isLeader;
   private final Map<String, Set<Runnable>> closeListenersByRunId = new LinkedHashMap<>();
   private List<Runnable> awaitingCheckpointStart = new ArrayList<>();
   private List<Runnable> awaitingCheckpointStored = new ArrayList<>();
 
-  PartitionReader(Leadership leadership) {
-    this.leadership = leadership;
+  PartitionReader(Replica replica, PartitionEngine engine, BooleanSupplier isLeader) {
+    this.replica = replica;
+    this.engine = engine;
+    this.isLeader = isLeader;
   }
 
   /** Reports true once every entry that was committed before this call has been applied. */
   void confirmLeadership(Consumer<Boolean> callback) {
-    if (leadership.isActive()) {
-      leadership
-          .getReplica()
-          .confirmRead(confirmed -> callback.accept(confirmed && leadership.isActive()));
+    if (isLeader.getAsBoolean()) {
+      replica
+          .confirmRead(confirmed -> callback.accept(confirmed && isLeader.getAsBoolean()));
     } else {
       callback.accept(false);
     }
@@ -34,8 +40,8 @@ final class PartitionReader {
   void awaitCheckpoint(Consumer<Boolean> callback) {
     confirmLeadership(
         confirmed -> {
-          if (confirmed && !leadership.getEngine().isRestoring()) {
-            afterCheckpoint(() -> callback.accept(leadership.isActive()));
+          if (confirmed && !engine.isRestoring()) {
+            afterCheckpoint(() -> callback.accept(isLeader.getAsBoolean()));
           } else {
             callback.accept(false);
           }
@@ -45,7 +51,7 @@ final class PartitionReader {
   /** Runs {@code action} once a new checkpoint is stored, or the leadership ends. */
   void afterCheckpoint(Runnable action) {
     awaitingCheckpointStart.add(action);
-    leadership.getReplica().requestCheckpoint();
+    replica.requestCheckpoint();
   }
 
   /** Runs {@code listener} when the run closes, or the leadership ends. */

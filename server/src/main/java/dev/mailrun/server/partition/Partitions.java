@@ -16,12 +16,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The partition replicas of one node, by slot. It gives each leadership its share of a turn. */
+/** The partition replicas of one node, by slot. */
 public final class Partitions implements StateMachine.Factory {
   private final PartitionContext context;
   private final RunLoader loader;
-
-  private final Pacer pacer;
+  private final Scheduler scheduler;
   private final long cacheBytes;
   private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
   private final List<Partition> partitions = new ArrayList<>();
@@ -35,14 +34,7 @@ public final class Partitions implements StateMachine.Factory {
   public Partitions(PartitionContext context, long cacheBytes) {
     this.context = context;
     this.loader = new RunLoader(context);
-    this.pacer = new Pacer(context.loop().getNanoTime());
-    context.metrics().addGauge("mailrun.pacer.quota", "Background runs per turn", pacer::getQuota);
-    context
-        .metrics()
-        .addGauge(
-            "mailrun.pacer.storm.quota",
-            "Timeouts of a storm per turn",
-            pacer.getSpareCapacity()::getQuota);
+    this.scheduler = new Scheduler(context);
     context
         .metrics()
         .addGauge(
@@ -119,7 +111,7 @@ public final class Partitions implements StateMachine.Factory {
 
   @Override
   public StateMachine create(Replica replica, ByteString metadata) {
-    var partition = new Partition(this, replica, metadata);
+    var partition = new Partition(context, loader, scheduler, new Registry(), replica, metadata);
     SlotRange slots = replica.getSlots();
     Arrays.fill(partitionsBySlot, slots.firstSlot(), slots.endSlot(), partition);
     partitions.add(partition);
@@ -128,11 +120,10 @@ public final class Partitions implements StateMachine.Factory {
 
   private void pollLeaderships(ClusterClock clock) {
     context.time().sample(clock);
-    // The rotation gives each partition in turn the first choice of worker credits.
-    Collections.rotate(leaderships, 1);
-    for (Leadership leadership : List.copyOf(leaderships)) {
-      leadership.poll();
-    }
+    List<Leadership> polled = List.copyOf(leaderships);
+    polled.forEach(Leadership::poll);
+    scheduler.serveFlows();
+    polled.forEach(leadership -> leadership.getProposer().proposeQueued());
   }
 
   public PartitionContext getContext() {
@@ -143,40 +134,6 @@ public final class Partitions implements StateMachine.Factory {
     return deliveryGate;
   }
 
-  Pacer getPacer() {
-    return pacer;
-  }
-
-  RunLoader getLoader() {
-    return loader;
-  }
-
-  void requestLoads() {
-    if (loader.hasQueuedWork()) {
-      context.turns().requestTurn();
-    }
-  }
-
-  void addLeadership(Leadership leadership) {
-    leaderships.add(leadership);
-    divideCache();
-    leadershipListeners.forEach(listener -> listener.accept(leadership));
-    context.turns().requestTurn();
-  }
-
-  void removeLeadership(Leadership leadership) {
-    leaderships.remove(leadership);
-    divideCache();
-  }
-
-  void countCommands(int count) {
-    commandCount += count;
-  }
-
-  void countProposedCommands(int count) {
-    proposedCommandCount += count;
-  }
-
   /** Followers rarely execute commands, so the leaders share the whole cache. */
   private void divideCache() {
     for (Partition partition : partitions) {
@@ -185,11 +142,38 @@ public final class Partitions implements StateMachine.Factory {
     }
   }
 
-  void remove(Partition partition) {
-    partitions.remove(partition);
-    for (int slot = 0; slot < Slots.COUNT; slot++) {
-      if (partitionsBySlot[slot] == partition) {
-        partitionsBySlot[slot] = null;
+  private final class Registry implements Partition.Listener {
+    @Override
+    public void onLeadershipStart(Leadership leadership) {
+      leaderships.add(leadership);
+      divideCache();
+      leadershipListeners.forEach(listener -> listener.accept(leadership));
+      context.turns().requestTurn();
+    }
+
+    @Override
+    public void onLeadershipEnd(Leadership leadership) {
+      leaderships.remove(leadership);
+      divideCache();
+    }
+
+    @Override
+    public void onCommandsApplied(int count) {
+      commandCount += count;
+    }
+
+    @Override
+    public void onCommandsProposed(int count) {
+      proposedCommandCount += count;
+    }
+
+    @Override
+    public void onClose(Partition partition) {
+      partitions.remove(partition);
+      for (int slot = 0; slot < Slots.COUNT; slot++) {
+        if (partitionsBySlot[slot] == partition) {
+          partitionsBySlot[slot] = null;
+        }
       }
     }
   }

@@ -6,30 +6,21 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Results;
 
-/** Deletes the data of closed runs after their retention, more slowly than timeouts are written. */
+/** Deletes the data of closed runs after their retention. */
 final class RetentionService extends DueIndexService {
+  private static final int MAX_TOKENS_IN_FLIGHT = 512;
+
   RetentionService(Leadership leadership) {
-    super(leadership, Table.RETENTION);
-  }
-
-  /** The guaranteed quota lets purges keep up with the runs that live traffic starts. */
-  @Override
-  public void poll() {
-    Pacer pacer = leadership.getPacer();
-    int quota = Math.max(pacer.getSpareCapacity().getQuota(), pacer.getGuaranteedQuota());
-    int runCount = Math.ceilDiv(leadership.limitByDirtyBytes(quota), 2);
-    if (mainSource.startRuns(runCount, TURNS_IN_FLIGHT * runCount)) {
-      pacer.getSpareCapacity().markBacklog(true);
-    }
+    super(leadership, Table.RETENTION, Scheduler.WorkClass.MAINTENANCE, MAX_TOKENS_IN_FLIGHT);
   }
 
   @Override
-  void handle(RunHandle run, Completion onDone) {
+  void handle(RunHandle run, Job job) {
     leadership.submit(
         Command.newBuilder()
             .setRunId(run.getRunId())
             .setPurge(PurgeRun.getDefaultInstance())
             .build(),
-        result -> onDone.complete(!Results.isRetryable(result)));
+        result -> job.complete(run, !Results.isRetryable(result)));
   }
 }

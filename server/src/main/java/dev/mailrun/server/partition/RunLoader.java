@@ -48,7 +48,14 @@ final class RunLoader {
     (currentBatch == null ? callbacks : currentBatch.batchCallbacks).add(callback);
   }
 
-  boolean hasQueuedWork() {
+  /** Ensures that a turn starts the loads that are queued. */
+  void requestLoads() {
+    if (hasQueuedWork()) {
+      context.turns().requestTurn();
+    }
+  }
+
+  private boolean hasQueuedWork() {
     return currentBatch == null && !(runs.isEmpty() && callbacks.isEmpty());
   }
 

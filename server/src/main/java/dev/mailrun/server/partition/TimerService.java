@@ -1,7 +1,6 @@
 package dev.mailrun.server.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -14,8 +13,7 @@ import java.util.TreeMap;
 /**
  * Records timeouts. The first entry stamped at or after a deadline decides every wait with that
  * deadline; the commands proposed here only write the outcomes, and so can be paced.
- *
- * <p>A storm gets only spare capacity. Other timeouts overtake it, and have a guaranteed share.
+ * Each workflow is a group of the queue.
  *
  * <p>A held timeout is dropped from memory. The release of a run records its timeout itself, and
  * the release of the cluster starts a new scan of the index.
@@ -25,66 +23,41 @@ final class TimerService extends DueIndexService {
   private static final long DECISION_RESOLUTION_MILLIS = 10;
 
   private static final int MAX_DECISION_TIMES = 4_096;
-  private static final long TYPICAL_TURN_NANOS = MILLISECONDS.toNanos(4);
-  private static final int MAX_DROPPED_RUNS_PER_TURN = 256;
-  private static final int MAX_IN_FLIGHT = 2_048;
+
+  /** Keeps up the rate of timeouts while a slow disk or network makes commits take a second. */
+  private static final int MAX_TOKENS_IN_FLIGHT = 4_096;
 
   /** From log time to the latest bound of true time when this leader first applied it. */
   private final NavigableMap<Long, Long> decisionTimes = new TreeMap<>();
 
-  private final Source stormSource = addStormSource();
   private long lastSampledLogTime;
-
-  /** The workflow of the last timeout, which during a storm is nearly always the storm's. */
-  private String lastWorkflow = "";
 
   /** Whether a run was dropped during the cluster's current or last hold, and awaits a scan. */
   private boolean hasDroppedRuns;
 
-  /** The held runs that were dropped since the last turn. */
-  private int droppedRunCount;
-
   private long releaseTime;
 
   TimerService(Leadership leadership) {
-    super(leadership, Table.TIMERS);
+    super(leadership, Table.TIMERS, Scheduler.WorkClass.TIMEOUT, MAX_TOKENS_IN_FLIGHT);
   }
 
   static Command createExpiry(String runId) {
     return Command.newBuilder().setRunId(runId).setExpire(ExpireWait.getDefaultInstance()).build();
   }
 
-  /** A timeout that is recorded long before its task is sent costs another read and write. */
   @Override
   public void poll() {
     if (hasDroppedRuns && !leadership.getEngine().getPolicy().getTimeoutsHeld()) {
       hasDroppedRuns = false;
       releaseTime = leadership.getClusterTime();
-      rescanIndex();
+      queue.rescanIndex();
     }
-    // A held run costs only a read, and sleeps may be queued behind many of them.
-    int extraRunCount = Math.min(droppedRunCount, MAX_DROPPED_RUNS_PER_TURN);
-    droppedRunCount = 0;
-    int runCount =
-        extraRunCount + (leadership.hasHandlerBacklog() ? 1 : leadership.getHandlerQuota());
-    if (mainSource.startRuns(runCount, computeMaxInFlight(runCount))) {
-      leadership.getPacer().markQuotaExhausted();
-    }
-    SpareCapacity spareCapacity = leadership.getPacer().getSpareCapacity();
-    boolean waitsForTasks = leadership.hasTaskBacklog(lastWorkflow);
-    int stormRunCount = waitsForTasks ? 1 : spareCapacity.getQuota();
-    if (stormSource.startRuns(stormRunCount, computeMaxInFlight(stormRunCount))) {
-      spareCapacity.markBacklog(!waitsForTasks);
-    }
+    super.poll();
   }
 
-  /**
-   * While the disk or the network is slow, a commit takes many turns and the CPU is idle. The limit
-   * then grows with the latency, so that the rate of timeouts does not fall.
-   */
-  private int computeMaxInFlight(int runsPerTurn) {
-    long turnCount = leadership.getPacer().getLatencyNanos() / TYPICAL_TURN_NANOS;
-    return (int) Math.min(Math.max(turnCount, TURNS_IN_FLIGHT) * runsPerTurn, MAX_IN_FLIGHT);
+  @Override
+  int getGroup(RunHandle run) {
+    return DueIndex.hashWorkflow(run.getWorkflow());
   }
 
   @Override
@@ -94,13 +67,11 @@ final class TimerService extends DueIndexService {
       return dueTime;
     }
     hasDroppedRuns |= leadership.getEngine().getPolicy().getTimeoutsHeld();
-    droppedRunCount++;
     return Long.MAX_VALUE;
   }
 
   @Override
-  void handle(RunHandle run, Completion onDone) {
-    lastWorkflow = run.getWorkflow();
+  void handle(RunHandle run, Job job) {
     long deadline = Math.max(run.getDeadline(), releaseTime);
     boolean overdue = deadline <= leadership.getClusterTime();
     leadership.submit(
@@ -110,7 +81,7 @@ final class TimerService extends DueIndexService {
           if (applied && overdue) {
             recordLateness(deadline);
           }
-          onDone.complete(applied);
+          job.complete(run, applied);
         });
   }
 

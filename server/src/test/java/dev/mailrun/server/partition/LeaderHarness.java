@@ -62,6 +62,7 @@ public final class LeaderHarness implements Replica {
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
   public final Partitions partitions;
   private final StateMachine machine;
+  final RecordingRouter router = new RecordingRouter(loop);
   Executor scanExecutor = loop;
   boolean refusesProposals;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
@@ -91,9 +92,7 @@ public final class LeaderHarness implements Replica {
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     partitions.start(
         () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis),
-        (_, _) -> {
-          throw new AssertionError("These tests use no outbox");
-        });
+        router);
     turns.setLingerNanos(MILLISECONDS.toNanos(1));
     machine = partitions.create(this, ByteString.EMPTY);
     machine.onLeadershipStart(term);

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
@@ -15,12 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tests the separate queue and pace of waits that share a deadline. */
+/** Tests the order and the rate of timeouts when more are due than a queue keeps in memory. */
 class StormTest {
   private static final int STORM_SIZE = 12_000;
+  private static final int CREDIT_COUNT = 60_000;
 
   private final LeaderHarness harness = new LeaderHarness();
-  private final TestWorker worker = new TestWorker(harness, "build", 60_000);
+  private final TestWorker worker = new TestWorker(harness, "build", CREDIT_COUNT);
   private final long deadline = harness.getTime() + 20_000;
 
   @ParameterizedTest
@@ -34,7 +36,7 @@ class StormTest {
       harness.reelect();
     }
 
-    List<Task> tasks = worker.takeTasksAfter(20);
+    List<Task> tasks = worker.takeTasksAfter(30);
 
     assertThat(tasks).filteredOn(task -> !task.getRunId().startsWith("run-")).hasSize(100);
     assertThat(tasks).hasSizeLessThan(STORM_SIZE / 4);
@@ -48,20 +50,43 @@ class StormTest {
     harness.advanceMillis(1_000);
     long firstCount = countExpiries();
 
-    // A turn takes 1 ms.
     harness.advanceMillis(1_000);
 
-    assertThat(countExpiries() - firstCount).isBetween(500L, 1_100L);
+    // A timeout takes two tokens.
+    assertThat(2.0 * (countExpiries() - firstCount)).isCloseTo(WorkBudget.MIN_RATE, withinPercentage(5));
   }
 
   @Test
-  void stormYieldsWhileItsTasksWaitForWorkers() {
+  void laterTimeoutOvertakesTasksThatWaitForCredits() {
     worker.openWaits(STORM_SIZE, deadline);
-    harness.dispatcher.detach(worker.session);
+    openWaits("later-", 1, deadline + 300);
+    worker.addCredits(STORM_SIZE + 1 - CREDIT_COUNT);
+    assertThat(worker.takeTasksAfter(deadline - harness.getTime() + 400)).isEmpty();
 
+    worker.addCredits(8);
+
+    assertThat(worker.takeTasksAfter(10)).extracting(Task::getRunId).contains("later-0");
+  }
+
+  @Test
+  void liveRunsAndTimeoutsShareScarceCreditsByWeight() {
+    worker.openWaits(1_000, deadline);
+    worker.addCredits(1_000 - CREDIT_COUNT);
+    IntStream.range(0, 1_000)
+        .forEach(index -> harness.submit(TestCommands.createStart("live-" + index)));
     harness.advanceMillis(deadline - harness.getTime() + 1_000);
 
-    assertThat(countExpiries()).isBetween(500L, 1_500L);
+    List<Task> tasks = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      worker.addCredits(5);
+      tasks.addAll(worker.takeTasksAfter(5));
+    }
+
+    assertThat(tasks)
+        .extracting(Task::getRunId)
+        .hasSize(500)
+        .filteredOn(runId -> runId.startsWith("run-"))
+        .hasSizeBetween(75, 175);
   }
 
   /**

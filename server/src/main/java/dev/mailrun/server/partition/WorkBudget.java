@@ -1,0 +1,110 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The token bucket that limits a node's background work. Its rate follows queue delay.
+ *
+ * <p>Live commands share log entries with that work, so the delay is the time from proposing an
+ * entry to applying it, less the same time without a backlog: a slow disk or network is no queue. A
+ * slow checkpoint also counts, because the store's threads have a lower priority than the loop and
+ * run out of CPU first. The minimum rate holds whatever the delay, which P7 needs.
+ */
+final class WorkBudget {
+  /** In tokens per second. A timeout takes two tokens: for its command and for its task. */
+  static final double MIN_RATE = 4_000;
+
+  static final double INITIAL_RATE = 16_000;
+
+  /** Raises the minimum rate, so that timeouts and purges keep up under any overload. */
+  private static final double TOKENS_PER_LIVE_COMMAND = 0.5;
+
+  private static final double GROWTH_FACTOR = 1.08;
+  private static final double SHRINK_FACTOR = 0.8;
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(24);
+  private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(8);
+  private static final long MAX_CHECKPOINT_NANOS = MILLISECONDS.toNanos(100);
+  private static final long BASELINE_TIME_CONSTANT_NANOS = SECONDS.toNanos(2);
+
+  private double rate = INITIAL_RATE;
+  private double tokens = getCapacity();
+  private long refillNanos;
+  private double baselineNanos;
+
+  // The current period.
+  private long periodStartNanos;
+  private long latencySumNanos;
+  private int entryCount;
+  private int liveCommandCount;
+  private boolean wasExhausted;
+  private boolean wasCheckpointSlow;
+
+  WorkBudget(long nowNanos) {
+    refillNanos = nowNanos;
+    periodStartNanos = nowNanos;
+  }
+
+  double getRate() {
+    return rate;
+  }
+
+  private double getCapacity() {
+    return rate * PERIOD_NANOS / 2e9;
+  }
+
+  void refillTokens(long nowNanos) {
+    tokens = Math.min(getCapacity(), tokens + rate * (double) (nowNanos - refillNanos) / 1e9);
+    refillNanos = nowNanos;
+  }
+
+  boolean hasTokens() {
+    return tokens > 0;
+  }
+
+  /** The balance may become negative. */
+  void takeTokens(int tokenCount) {
+    tokens -= tokenCount;
+    wasExhausted |= !hasTokens();
+  }
+
+  /** Notes that a checkpoint has been waiting for the store for {@code elapsedNanos}. */
+  void recordCheckpointInFlight(long elapsedNanos) {
+    wasCheckpointSlow |= elapsedNanos > MAX_CHECKPOINT_NANOS;
+  }
+
+  /** Records an entry with {@code liveCount} sends and starts that is applied now. */
+  void recordEntry(int liveCount, long proposedNanos, long nowNanos) {
+    latencySumNanos += nowNanos - proposedNanos;
+    liveCommandCount += liveCount;
+    entryCount++;
+    if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+      adaptRate((double) latencySumNanos / entryCount, (double) (nowNanos - periodStartNanos));
+      periodStartNanos = nowNanos;
+      latencySumNanos = 0;
+      liveCommandCount = 0;
+      entryCount = 0;
+      wasExhausted = false;
+      wasCheckpointSlow = false;
+    }
+  }
+
+  private void adaptRate(double latencyNanos, double elapsedNanos) {
+    double delayNanos = latencyNanos - baselineNanos;
+    double minRate =
+        Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos);
+    if (wasCheckpointSlow || delayNanos > MAX_QUEUE_DELAY_NANOS) {
+      rate *= SHRINK_FACTOR;
+    } else if (wasExhausted) {
+      rate *= GROWTH_FACTOR;
+    } else {
+      rate = Math.clamp(INITIAL_RATE, rate / GROWTH_FACTOR, rate * GROWTH_FACTOR);
+    }
+    rate = Math.max(rate, minRate);
+    // A backlog must not raise its own baseline, except slowly once it cannot yield any further.
+    if (wasExhausted) {
+      delayNanos = Math.min(delayNanos, rate > minRate ? 0 : (double) MAX_QUEUE_DELAY_NANOS);
+    }
+    baselineNanos += delayNanos * Math.min(1, elapsedNanos / BASELINE_TIME_CONSTANT_NANOS);
+  }
+}

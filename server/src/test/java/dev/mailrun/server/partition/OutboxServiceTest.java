@@ -1,0 +1,52 @@
+package dev.mailrun.server.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.protocol.Task;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutboxServiceTest {
+  private final LeaderHarness harness = new LeaderHarness();
+  private final TestWorker worker = new TestWorker(harness, "build", 60_000);
+
+  /** 10,000 deliveries exceed the memory of the queue, and 40 large ones the read budget. */
+  @ParameterizedTest
+  @CsvSource({"1, 2000, 0", "1, 10000, 0", "12, 300, 0", "1, 40, 500000"})
+  void unavailablePartitionsDoNotDelayDeliveriesToOthers(
+      int partitionCount, int childCount, int inputBytes) {
+    for (int partitionIndex = 1; partitionIndex <= partitionCount; partitionIndex++) {
+      harness.router.unavailablePartitions.add(partitionIndex);
+      startChildren(partitionIndex, childCount, inputBytes);
+    }
+
+    startChildren(0, 3, inputBytes);
+    harness.advanceMillis(50);
+
+    assertThat(harness.router.deliveredRunIds).containsExactlyInAnyOrder("0/0", "0/1", "0/2");
+
+    harness.router.unavailablePartitions.clear();
+    harness.advanceMillis(10_000);
+
+    assertThat(harness.router.deliveredRunIds)
+        .hasSize(3 + partitionCount * childCount)
+        .doesNotHaveDuplicates();
+  }
+
+  /** Starts {@code childCount} runs, and commits the start of one child in each. */
+  private void startChildren(int partitionIndex, int childCount, int inputBytes) {
+    for (int index = 0; index < childCount; index++) {
+      harness.submit(TestCommands.createStart("parent-" + partitionIndex + "/" + index));
+    }
+    for (Task task : worker.takeTasksAfter(2_000)) {
+      CommitTask.Builder commit = CommitTask.newBuilder();
+      StartChildEntry.Builder child = commit.addEntriesBuilder().getStartChildBuilder();
+      child.setRunId(task.getRunId().substring("parent-".length())).setWorkflow("child");
+      child.getInputBuilder().setData(ByteString.copyFrom(new byte[inputBytes]));
+      worker.commit(TestCommands.createCommit(task, commit));
+    }
+  }
+}

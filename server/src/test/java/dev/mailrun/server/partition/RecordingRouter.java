@@ -1,0 +1,45 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Accepts deliveries to runs whose IDs start with a partition index and a slash. */
+final class RecordingRouter implements CommandRouter {
+  final List<String> deliveredRunIds = new ArrayList<>();
+
+  /** Deliveries to these partitions time out after 3 s. */
+  final Set<Integer> unavailablePartitions = new HashSet<>();
+
+  private final EventLoop loop;
+
+  RecordingRouter(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void submit(Command command, Consumer<CommandResult> callback) {
+    if (unavailablePartitions.contains(getPartitionIndex(command.getRunId()))) {
+      loop.schedule(MILLISECONDS.toNanos(3_000), () -> callback.accept(NodeResults.UNAVAILABLE));
+    } else {
+      deliveredRunIds.add(command.getRunId());
+      loop.schedule(
+          MILLISECONDS.toNanos(5),
+          () -> callback.accept(Results.create(ResultCode.RESULT_CODE_OK, "")));
+    }
+  }
+
+  @Override
+  public int getPartitionIndex(String runId) {
+    return Integer.parseInt(runId.substring(0, runId.indexOf('/')));
+  }
+}
