@@ -73,6 +73,7 @@ final class Benchmark {
   private final int liveRunCount;
   private final int stormRunCount;
   private final List<StormMeter> stormMeters = new ArrayList<>();
+  private final UnrelatedTimeouts unrelatedTimeouts;
   private long warmupQueuedCount;
 
   Benchmark(Context context, LoadOptions options, Sender sender) {
@@ -95,6 +96,7 @@ final class Benchmark {
         new TrackingPopulation(
             workload, busyRunCount, plan.hotRunRate() > 0, dispatcher, context.findings);
     timeline = new Timeline(plan.getTotalSeconds());
+    unrelatedTimeouts = new UnrelatedTimeouts(context.client, workload.prefix(), context.timeout);
     hotTimeline = new Timeline(plan.getTotalSeconds());
   }
 
@@ -129,6 +131,7 @@ final class Benchmark {
     verifier.checkJourneys(lastJourneys);
     verifier.finishTrackingRuns(trackingRuns.getLedgers());
     verifier.checkShipments(createProgress("Checking runs", ledger.getRunCount()));
+    unrelatedTimeouts.checkRuns(context.findings, context.summary);
     summarizeTimelines();
   }
 
@@ -137,14 +140,19 @@ final class Benchmark {
     double millisPerRequest = startLiveRuns();
     long startMillis = options.startAtMillis;
     List<Integer> stormSeconds = options.listStormSeconds();
-    if (startMillis == 0 && !stormSeconds.isEmpty()) {
+    int unrelatedCount = options.computeShare(options.unrelatedTimeoutCount);
+    if (startMillis == 0 && (!stormSeconds.isEmpty() || unrelatedCount > 0)) {
       double setupMillis =
-          STORM_SETUP_MARGIN * millisPerRequest * stormRunCount * stormSeconds.size();
+          STORM_SETUP_MARGIN
+              * millisPerRequest
+              * ((double) stormRunCount * stormSeconds.size() + unrelatedCount);
       startMillis = System.currentTimeMillis() + (long) setupMillis + STORM_SETUP_EXTRA_MILLIS;
     }
     for (int second : stormSeconds) {
       startStorm(startMillis, plan.warmupSeconds() + second);
     }
+    unrelatedTimeouts.startRuns(
+        unrelatedCount, startMillis + plan.warmupSeconds() * 1_000L, options.duration.toMillis());
     if (startMillis == 0) {
       return PhaseClock.startingAt(System.currentTimeMillis() + 100);
     }
@@ -176,13 +184,19 @@ final class Benchmark {
   }
 
   private void startStorm(long startMillis, int deadlineSecond) {
-    Storm storm =
-        shipments.startStorm(
-            Summary.formatStormName(stormMeters.size()),
+    int stormIndex = stormMeters.size();
+    var storm =
+        new Storm(
+            Summary.formatStormName(stormIndex),
+            ledger.getRunCount(),
             stormRunCount,
             startMillis + deadlineSecond * 1_000L,
-            context.timeout,
-            createProgress("Starting storm runs", stormRunCount));
+            options
+                .stormSpreads
+                .get(Math.min(stormIndex, options.stormSpreads.size() - 1))
+                .toMillis());
+    shipments.startStorm(
+        storm, context.timeout, createProgress("Starting storm runs", stormRunCount));
     var sample = new RunSample(context.client, workload, storm.firstIndex(), stormRunCount);
     sample.awaitHandlers(context.timeout);
     var meter = new StormMeter(storm, deadlineSecond, sample, context.timeout);

@@ -122,6 +122,21 @@ final class LoadOptions {
   List<Duration> stormOffsets = new ArrayList<>();
 
   @Option(
+      names = "--storm-spread",
+      split = ",",
+      paramLabel = "TIME",
+      defaultValue = "0s",
+      description =
+          "Spreads each storm's deadlines over this time; the last value repeats (default: 0s).")
+  List<Duration> stormSpreads = new ArrayList<>();
+
+  @Option(
+      names = "--unrelated-timeouts",
+      paramLabel = "N",
+      description = "Timeouts of another workflow, spread over the measured phase (default: 0).")
+  int unrelatedTimeoutCount;
+
+  @Option(
       names = "--split-at",
       split = ",",
       paramLabel = "TIME",
@@ -199,6 +214,10 @@ final class LoadOptions {
     requireRange("--shard", shardIndex, 0, shardCount - 1);
     requireRange("--runs", liveRunCount, shardCount, Integer.MAX_VALUE);
     requireRange("--storm-runs", stormRunCount, 0, Integer.MAX_VALUE);
+    requireRange("--unrelated-timeouts", unrelatedTimeoutCount, 0, 10_000);
+    for (Duration spread : stormSpreads) {
+      requireRange("--storm-spread in seconds", spread.toSeconds(), 0, duration.toSeconds());
+    }
     requireRange("--busy-runs", busyRunCount, 1, 10_000);
     requireRange("--rate", rate, 0, MAX_RATE);
     requireRange("--hot-run-rate", hotRunRate, 0, MAX_RATE);

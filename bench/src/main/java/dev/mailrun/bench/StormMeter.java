@@ -27,15 +27,17 @@ final class StormMeter {
     this.sample = sample;
     this.timeout = timeout;
     decisionDelayMillis =
-        measureDelay(storm.deadlineMillis(), () -> sample.awaitDecisions(timeout).join());
+        measureDelay(
+            storm.deadlineMillis() + storm.spreadMillis(),
+            () -> sample.awaitDecisions(timeout).join());
   }
 
   /** Also measures the time from the earliest possible purge until the sample is missing. */
   void schedulePurgeMeasurement(Duration runRetention) {
-    purgeSecond = deadlineSecond + (int) runRetention.toSeconds();
+    purgeSecond = deadlineSecond + (int) runRetention.plusMillis(storm.spreadMillis()).toSeconds();
     purgeDelayMillis =
         measureDelay(
-            storm.deadlineMillis() + runRetention.toMillis(),
+            storm.deadlineMillis() + storm.spreadMillis() + runRetention.toMillis(),
             () -> sample.awaitPurges(timeout).join());
   }
 
@@ -51,7 +53,8 @@ final class StormMeter {
   /** Must be called after the storm's runs were checked. */
   void summarize(Timeline timeline, Summary summary) {
     String prefix = storm.name() + ".";
-    int handledSeconds = (int) (summary.getMaxLatencyMicros(prefix + "handled") / 1_000_000) + 1;
+    long handledMillis = summary.getMaxLatencyMicros(prefix + "handled") / 1_000;
+    int handledSeconds = (int) ((storm.spreadMillis() + handledMillis) / 1_000) + 1;
     timeline.addTotals(summary, prefix, deadlineSecond, deadlineSecond + handledSeconds);
     summary.addCount(prefix + "waits", storm.runCount());
     summary.addMaximum(prefix + "sampleDecidedMillis", decisionDelayMillis.join());

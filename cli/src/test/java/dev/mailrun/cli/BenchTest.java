@@ -87,10 +87,18 @@ class BenchTest {
 
   @Test
   void checksEachStormAgainstItsOwnDeadline() throws Exception {
-    var result = runBench("--steady-state", "--storm-runs=20", "--storm-at=0s,1s", "--split-at=1s");
+    var result =
+        runBench(
+            "--steady-state",
+            "--storm-runs=20",
+            "--storm-at=0s,1s",
+            "--storm-spread=0s,40ms",
+            "--unrelated-timeouts=7",
+            "--split-at=1s");
     assertThat(result.exitCode()).as(result.output()).isZero();
     JsonNode report = result.json();
     assertThat(report.at("/storm.deadlineToHandlerMs/samples").asLong()).isEqualTo(20);
+    assertThat(report.at("/unrelatedTimeouts.deadlineToCloseMs/samples").asLong()).isEqualTo(7);
     assertThat(report.at("/storm2.deadlineToHandlerMs/samples").asLong()).isEqualTo(20);
     assertThat(report.at("/part1/acked").asLong() + report.at("/part2/acked").asLong())
         .isEqualTo(report.at("/sends/acked").asLong());

@@ -109,9 +109,7 @@ public final class Node {
    * @param onServing runs on the loop when the client port is open
    */
   public void start(Runnable onServing) throws IOException {
-    partitions.start(
-        member.getClock(),
-        new DeliveryRouter(client));
+    partitions.start(member.getClock(), new DeliveryRouter(client));
     var lingerPolicy =
         new LingerPolicy(
             environment.loop(), turns, partitions::getCommandCount, config.resources().maxLinger());

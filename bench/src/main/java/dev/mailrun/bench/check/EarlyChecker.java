@@ -84,7 +84,10 @@ public final class EarlyChecker implements AutoCloseable {
   private void startStormChecks(StormCursor cursor) {
     Storm storm = cursor.storm;
     long elapsedMillis =
-        System.currentTimeMillis() - storm.deadlineMillis() - STORM_CHECK_DELAY_MILLIS;
+        System.currentTimeMillis()
+            - storm.deadlineMillis()
+            - storm.spreadMillis()
+            - STORM_CHECK_DELAY_MILLIS;
     int dueCount = Math.clamp(elapsedMillis * STORM_CHECKS_PER_MILLI, 0, storm.runCount());
     if (cursor.startedCount == 0 && dueCount > 0) {
       verifier.resetTimeout();

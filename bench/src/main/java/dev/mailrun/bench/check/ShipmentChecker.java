@@ -156,7 +156,7 @@ public final class ShipmentChecker {
         long deadlineMillis = wait.deadline().orElse(Instant.EPOCH).toEpochMilli();
         Storm storm = ledger.findStorm(runIndex);
         if (storm != null) {
-          requireEqual("the deadline", deadlineMillis, storm.deadlineMillis());
+          requireEqual("the deadline", deadlineMillis, storm.getDeadlineMillis(runIndex));
         } else if (deadlineMillis < previousTime.toEpochMilli() + workload.waitTimeoutMillis()) {
           throw Mismatch.createWrongAnswer("the deadline " + deadlineMillis + " is too early");
         }

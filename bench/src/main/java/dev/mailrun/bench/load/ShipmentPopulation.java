@@ -79,14 +79,17 @@ public final class ShipmentPopulation implements Population {
     }
   }
 
-  /** Starts runs that get no events, and whose first wait ends at {@code deadlineMillis}. */
-  public Storm startStorm(
-      String name, int runCount, long deadlineMillis, Duration timeout, IntConsumer progress) {
-    var storm = new Storm(name, ledger.getRunCount(), runCount, deadlineMillis);
+  /** Starts the runs of {@code storm}, which must be the next ones of the ledger. */
+  public void startStorm(Storm storm, Duration timeout, IntConsumer progress) {
     ledger.addStorm(storm);
-    var stormOrder = new ShipmentOrder(null, deadlineMillis, null, null);
-    runClosedLoop(runCount, timeout, progress, _ -> startRun(stormOrder, () -> {}));
-    return storm;
+    runClosedLoop(
+        storm.runCount(),
+        timeout,
+        progress,
+        offset -> {
+          long deadlineMillis = storm.getDeadlineMillis(storm.firstIndex() + offset);
+          startRun(new ShipmentOrder(null, deadlineMillis, null, null), () -> {});
+        });
   }
 
   private void runClosedLoop(

@@ -39,6 +39,7 @@ public final class Report {
       }
       addLatency("timeouts.deadlineToRecordMs", "timeout.recorded");
       addLatency("timeouts.deadlineToHandlerMs", "timeout.handled");
+      addLatency("unrelatedTimeouts.deadlineToCloseMs", "unrelated.closed");
       addClockOffset();
     }
     addCounts("check", "runs", "events", "timeouts", "unchecked", "wrongAnswers");

@@ -116,7 +116,7 @@ class ShipmentCheckerTest {
 
   @Test
   void allowsAStormRunToExpireOnlyARetentionAfterItsDeadline() {
-    ledger.addStorm(new Storm("storm", runIndex, 1, DEADLINE_MILLIS));
+    ledger.addStorm(new Storm("storm", runIndex, 1, DEADLINE_MILLIS, 0));
     assertMissingRunVerdict(DEADLINE_MILLIS + RETENTION_MILLIS - 1, false);
     assertMissingRunVerdict(DEADLINE_MILLIS + RETENTION_MILLIS, true);
   }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attached worker and its credits, in tasks and in bytes.
  *
- * <p>One workflow of several gets a credit only while it uses
- * less than three times what is left. Alone it thus takes three quarters, and however many workflows
- * are stuck in long steps, the next one finds credits.
+ * <p>One workflow of several gets a credit only while it uses less than three times what is left.
+ * Alone it thus takes three quarters, and however many workflows are stuck in long steps, the next
+ * one finds credits.
  */
 public final class WorkerSession {
   private static final int MAX_CREDITS = 1 << 16;

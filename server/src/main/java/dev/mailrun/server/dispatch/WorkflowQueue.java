@@ -34,7 +34,8 @@ final class WorkflowQueue {
    * @param requeue returns the run to its queue if the credits run out while it loads. A live run
    *     must stay in the live queue, which admission control counts.
    */
-  private record Candidate(String runId, boolean isLive, @Nullable ParkedSweep sweep, Runnable requeue) {}
+  private record Candidate(
+      String runId, boolean isLive, @Nullable ParkedSweep sweep, Runnable requeue) {}
 
   private final Leadership leadership;
   private final TaskRouter router;
@@ -200,7 +201,8 @@ final class WorkflowQueue {
     if (prefetch == null) {
       finishLoad(candidate, run, worker);
     } else {
-      leadership.loadItems(prefetch, () -> finishLoad(candidate, run, findWorkerOrRequeue(candidate, run)));
+      leadership.loadItems(
+          prefetch, () -> finishLoad(candidate, run, findWorkerOrRequeue(candidate, run)));
     }
   }
 

@@ -54,7 +54,13 @@ public final class Leadership {
     default void onEnd() {}
   }
 
-  Leadership(PartitionContext context, RunLoader loader, Scheduler scheduler, Replica replica, PartitionEngine engine, long term) {
+  Leadership(
+      PartitionContext context,
+      RunLoader loader,
+      Scheduler scheduler,
+      Replica replica,
+      PartitionEngine engine,
+      long term) {
     this.context = context;
     this.loader = loader;
     this.scheduler = scheduler;
@@ -201,7 +207,8 @@ public final class Leadership {
     if (proposal != null) {
       long nowNanos = context.loop().getNanoTime();
       context.metrics().recordCommit(nowNanos - proposal.proposedNanos());
-      scheduler.getBudget()
+      scheduler
+          .getBudget()
           .recordEntry(countLiveCommands(proposal.batch()), proposal.proposedNanos(), nowNanos);
     }
     return proposal;

@@ -31,9 +31,7 @@ final class OutboxService extends DueIndexService {
   void handle(RunHandle run, Job job) {
     ItemPrefetch prefetch = leadership.getEngine().createDeliveryPrefetch(run);
     leadership.loadItems(
-        ReadBudget.Purpose.DELIVERY,
-        prefetch,
-        reservation -> sendDelivery(run, reservation, job));
+        ReadBudget.Purpose.DELIVERY, prefetch, reservation -> sendDelivery(run, reservation, job));
   }
 
   private void sendDelivery(RunHandle run, ReadBudget.Reservation reservation, Job job) {

@@ -49,7 +49,13 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   private long expiredDeadline = Long.MAX_VALUE;
   private boolean closed;
 
-  Partition(PartitionContext context, RunLoader loader, Scheduler scheduler, Listener listener, Replica replica, ByteString metadata) {
+  Partition(
+      PartitionContext context,
+      RunLoader loader,
+      Scheduler scheduler,
+      Listener listener,
+      Replica replica,
+      ByteString metadata) {
     this.context = context;
     this.scheduler = scheduler;
     this.listener = listener;

@@ -29,8 +29,7 @@ final class PartitionReader {
   /** Reports true once every entry that was committed before this call has been applied. */
   void confirmLeadership(Consumer<Boolean> callback) {
     if (isLeader.getAsBoolean()) {
-      replica
-          .confirmRead(confirmed -> callback.accept(confirmed && isLeader.getAsBoolean()));
+      replica.confirmRead(confirmed -> callback.accept(confirmed && isLeader.getAsBoolean()));
     } else {
       callback.accept(false);
     }

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 
 /**
  * Records timeouts. The first entry stamped at or after a deadline decides every wait with that
- * deadline; the commands proposed here only write the outcomes, and so can be paced.
- * Each workflow is a group of the queue.
+ * deadline; the commands proposed here only write the outcomes, and so can be paced. Each workflow
+ * is a group of the queue.
  *
  * <p>A held timeout is dropped from memory. The release of a run records its timeout itself, and
  * the release of the cluster starts a new scan of the index.

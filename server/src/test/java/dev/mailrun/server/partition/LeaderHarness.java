@@ -91,8 +91,7 @@ public final class LeaderHarness implements Replica {
     dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     partitions.start(
-        () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis),
-        router);
+        () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis), router);
     turns.setLingerNanos(MILLISECONDS.toNanos(1));
     machine = partitions.create(this, ByteString.EMPTY);
     machine.onLeadershipStart(term);

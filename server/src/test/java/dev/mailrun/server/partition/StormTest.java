@@ -53,7 +53,8 @@ class StormTest {
     harness.advanceMillis(1_000);
 
     // A timeout takes two tokens.
-    assertThat(2.0 * (countExpiries() - firstCount)).isCloseTo(WorkBudget.MIN_RATE, withinPercentage(5));
+    assertThat(2.0 * (countExpiries() - firstCount))
+        .isCloseTo(WorkBudget.MIN_RATE, withinPercentage(5));
   }
 
   @Test

@@ -280,7 +280,9 @@ public final class ClusterClient {
                 && response.getLeaderNodeId() != 0
                 && !operation.lastFailure.isEmpty();
         retryElsewhere(
-            operation, response.getLeaderNodeId(), keepFailure ? operation.lastFailure : getMessage(response));
+            operation,
+            response.getLeaderNodeId(),
+            keepFailure ? operation.lastFailure : getMessage(response));
       }
       case RESULT_CODE_UNKNOWN, RESULT_CODE_UNSPECIFIED, UNRECOGNIZED -> {
         operation.inDoubt = true;
