@@ -90,7 +90,9 @@ final class PartitionRecovery extends GroupRecovery {
 
   private @Nullable String findObstacle() {
     int survivorId = chooseSurvivor();
-    if (survivorId == 0 && group.getParentId() != 0) {
+    // Nodes that have yet to apply the split get a replica later, and could elect another leader.
+    boolean majorityAnswered = inspectionsByNodeId.size() > listLostNodeIds().size();
+    if ((survivorId == 0 || majorityAnswered) && group.getParentId() != 0) {
       return "The slots are still being split off; recover partition %d first"
           .formatted(group.getParentId());
     }

@@ -314,8 +314,10 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     ClockMembers voters = members.get();
     boolean mayUseWallClocks =
         clocks.size() == voters.getCount() || now - resumeTime >= COLD_START_DELAY_NANOS;
+    // Samples of nodes that have just left can outnumber the members.
+    int quorum = Math.max(voters.getQuorum(), clocks.size() / 2 + 1);
     return Agreement.countVotes(
-        clocks, voters.getQuorum(), settings.maxSkew().toNanos(), mayUseWallClocks, now);
+        clocks, quorum, settings.maxSkew().toNanos(), mayUseWallClocks, now);
   }
 
   private void acceptVote(Agreement counted) {

@@ -55,9 +55,10 @@ public final class Auditor {
     this.cluster = cluster;
     this.history = history;
     NodeLimits limits = cluster.getShape().limits().node();
+    // Delayed queries of the workload can still hold some slots of a node.
     maxPendingCount =
         Math.min(
-            MAX_QUERIES_IN_FLIGHT, Math.min(limits.maxQueryCount(), limits.maxLongPollCount()));
+            MAX_QUERIES_IN_FLIGHT, Math.min(limits.maxQueryCount(), limits.maxLongPollCount()) / 2);
   }
 
   /** Fails unless every run closes, and forwards its unread events, within the timeout. */
