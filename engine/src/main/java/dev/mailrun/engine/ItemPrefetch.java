@@ -1,7 +1,6 @@
 package dev.mailrun.engine;
 
 import dev.mailrun.engine.store.KeyValueReader;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -51,9 +50,7 @@ public final class ItemPrefetch {
           Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
-    } catch (UncheckedIOException e) {
-      throw e;
-    } catch (RuntimeException e) {
+    } catch (IllegalStateException | IndexOutOfBoundsException e) {
       // The store is at another checkpoint than the record, so an item may be missing or belong to
       // a later run with the same ID. The values so far are valid, and a real error recurs in the
       // operation itself.

@@ -71,8 +71,12 @@ public final class IdleCheck {
             .flatMap(replica -> replica.followers().stream())
             .anyMatch(follower -> !runningNodeIds.contains(follower.nodeId()));
     long retainedBytes = hasAbsentVoter ? log.maxRetainedBytes() : log.retainedBytes();
+    // One large batch can outgrow a segment, which stays until its last byte may be released.
+    long oldestExcessBytes =
+        Math.max(node.getStorage().getOldestWalSegmentBytes() - log.files().segmentBytes(), 0);
     long maxBytes =
-        retainedBytes
+        oldestExcessBytes
+            + retainedBytes
             + log.flushIntervalBytes()
             + segmentCount * log.files().segmentBytes()
             + oversizedBytes;

@@ -49,6 +49,14 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
     return listFiles().stream().mapToLong(this::getSize).sum();
   }
 
+  long getOldestWalSegmentBytes() {
+    return listFiles().stream()
+        .filter(path -> path.endsWith(".wal"))
+        .min(String::compareTo)
+        .map(this::getSize)
+        .orElse(0L);
+  }
+
   long getRecordLogBytes() {
     return listFiles().stream()
         .filter(path -> path.startsWith(RecordLogStore.DIRECTORY))

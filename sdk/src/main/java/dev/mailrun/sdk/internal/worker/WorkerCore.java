@@ -61,6 +61,7 @@ public final class WorkerCore {
   private @Nullable Runnable onAttached;
   private String clusterId = "";
   private long mapVersion = -1;
+  private Set<String> reclaimAddresses = Set.of();
   private long tickCount;
   private long lastCommitId;
   private int stateMachineVersion = MIN_STATE_MACHINE_VERSION;
@@ -191,7 +192,7 @@ public final class WorkerCore {
     sessions.values().stream()
         .filter(session -> !session.isResponsive())
         .forEach(session -> responsiveAddresses.remove(session.getAddress()));
-    Set<String> reclaimAddresses = tasks.getReclaimer().listReplicaAddresses();
+    updateReclaimAddresses();
     Set<String> selected = new LinkedHashSet<>(reclaimAddresses);
     // A stopping worker stays attached, so that a new leader waits for its tasks.
     selected.addAll(selector.select(responsiveAddresses, loop.getNanoTime()));
@@ -207,6 +208,21 @@ public final class WorkerCore {
     }
     assignCapacityShares(Math.max(1, selected.size()));
     turns.requestTurn();
+  }
+
+  /**
+   * An attempt to connect to a machine that was off can hang for seconds, which is longer than a
+   * new leader waits. So it is restarted once when a task needs that node.
+   */
+  private void updateReclaimAddresses() {
+    Set<String> previous = reclaimAddresses;
+    reclaimAddresses = tasks.getReclaimer().listReplicaAddresses();
+    for (String address : reclaimAddresses) {
+      NodeSession session = sessions.get(address);
+      if (session != null && !session.isResponsive() && !previous.contains(address)) {
+        session.close();
+      }
+    }
   }
 
   /** Shares half of the free capacity evenly, and half by where recent tasks came from. */
