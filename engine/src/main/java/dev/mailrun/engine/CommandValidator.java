@@ -19,6 +19,7 @@ import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
@@ -182,6 +183,9 @@ public final class CommandValidator {
     for (int index = 0; index < commit.getEntriesCount(); index++) {
       HistoryEntry entry = commit.getEntries(index);
       checkEntry(entry);
+      if (entry.getMarker().hasScope()) {
+        checkScope(entry.getMarker().getScope(), commit.getPosition() + index);
+      }
       boolean isLast =
           index == commit.getEntriesCount() - 1
               && commit.getEndCase() == CommitTask.EndCase.END_NOT_SET;
@@ -226,6 +230,15 @@ public final class CommandValidator {
       case CLOSE_MAILBOX -> {}
       case BLOCK, KIND_NOT_SET -> throw createInvalid("A history entry has no known kind");
     }
+  }
+
+  private static void checkScope(ScopeRecord scope, int position) {
+    checkPayload("The value of the scope", scope.getValue());
+    check(
+        scope.getStartPosition() >= 0
+            && scope.getStartPosition() <= scope.getSkipFrom()
+            && scope.getSkipFrom() <= position,
+        "A scope needs 0 <= startPosition <= skipFrom <= the position of its record");
   }
 
   private static void checkWait(WaitEntry wait) {

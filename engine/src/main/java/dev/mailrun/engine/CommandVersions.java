@@ -41,6 +41,7 @@ public final class CommandVersions {
   private static boolean usesVersion2(HistoryEntry entry) {
     return entry.getMarker().getKindValue() > MarkerKind.MARKER_KIND_VERSION_VALUE
         || entry.getMarker().getRetired()
+        || entry.getMarker().hasScope()
         || entry.getWait().getShielded();
   }
 }

@@ -177,6 +177,7 @@ final class History {
     }
     blocks.discardAll();
     record.clearHistoryBytes().clearReadBytes().clearLastOutcomeUncommitted();
+    record.clearSkippedBounds().clearLoops();
   }
 
   boolean hasDiscarded() {
@@ -246,6 +247,16 @@ final class History {
               .getCloseMailboxBuilder()
               .getEventsBuilderList()
               .forEach(MailboxEvent.Builder::clearPayload);
+      case MARKER -> {
+        if (entry.getMarker().hasScope()) {
+          filtered
+              .getMarkerBuilder()
+              .getScopeBuilder()
+              .clearValue()
+              .clearClaimedOutcomes()
+              .clearUnclaimedOutcomes();
+        }
+      }
       case STEP -> filtered.getStepBuilder().clearResult();
       case START_CHILD -> filtered.getStartChildBuilder().clearInput();
       case SEND_EVENT -> filtered.getSendEventBuilder().clearPayload();

@@ -101,6 +101,7 @@ final class RunQueries {
     if (run.record.hasResult()) {
       description.setResult(run.payloads.load(run.record.getResult()));
     }
+    description.addAllLoops(Scopes.describeLoops(run));
     if (run.record.hasStatusValue()) {
       description.setCustomStatus(run.payloads.load(run.record.getStatusValue()));
     }

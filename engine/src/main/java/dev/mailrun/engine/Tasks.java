@@ -34,7 +34,8 @@ final class Tasks {
     boolean cacheUsable =
         cachedGeneration == run.record.getGeneration()
             && cachedPosition >= 0
-            && cachedPosition <= run.history.getLength();
+            && cachedPosition <= run.history.getLength()
+            && !Scopes.getSkippedRanges(run).contains(cachedPosition);
     return cacheUsable ? cachedPosition : 0;
   }
 
@@ -51,7 +52,10 @@ final class Tasks {
             .setKeySchemeValue(record.getKeySchemeValue())
             .setCancelRequested(record.getCancellation() != Cancellation.CANCELLATION_NONE)
             .setFirstPosition(firstPosition)
-            .addAllHistory(run.history.readTaskPage(firstPosition, MAX_TASK_ENTRIES));
+            .addAllHistory(Scopes.readTaskEntries(run, firstPosition, MAX_TASK_ENTRIES));
+    if (record.getSkippedBoundsCount() > 0) {
+      task.addAllSkippedBounds(record.getSkippedBoundsList());
+    }
     if (record.hasInput()) {
       task.setInput(run.payloads.load(record.getInput()));
     }
@@ -164,6 +168,7 @@ final class Tasks {
         run.history.append(entry.toBuilder(), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());
         DeadLetters.recordDecodeFailure(run, entry.getMarker());
+        Scopes.indexRecord(run, entry.getMarker());
       }
     }
     return false;

@@ -17,6 +17,12 @@ public final class ExampleWorkflows {
       WorkflowDefinition.of(TrackingWorkflow.NAME, TrackingResult.class, new TrackingWorkflow())
           .discardUnread(TrackingWorkflow.SCAN);
 
+  public static final WorkflowDefinition<Void> JOURNEY =
+      WorkflowDefinition.of(
+          JourneyWorkflow.NAME,
+          Void.class,
+          (context, input) -> JourneyWorkflow.runRecordedLoop(context));
+
   public static final WorkflowDefinition<Void> PLAIN_JOURNEY =
       WorkflowDefinition.of(
           JourneyWorkflow.PLAIN_NAME,
@@ -24,7 +30,7 @@ public final class ExampleWorkflows {
           (context, input) -> JourneyWorkflow.runPlainLoop(context));
 
   public static final List<WorkflowDefinition<?>> ALL =
-      List.of(SHIPMENT, WAIT_SEQUENCE, TRACKING, PLAIN_JOURNEY);
+      List.of(SHIPMENT, WAIT_SEQUENCE, TRACKING, JOURNEY, PLAIN_JOURNEY);
 
   private ExampleWorkflows() {}
 }

@@ -1,6 +1,7 @@
 package dev.mailrun.examples;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.TimedOut;
 import dev.mailrun.sdk.workflow.WaitOptions;
@@ -16,6 +17,18 @@ public final class JourneyWorkflow {
   private static final WaitOptions INACTIVITY = WaitOptions.timeout(Duration.ofDays(7));
 
   private JourneyWorkflow() {}
+
+  /** Records the totals after each scan, so a replay decodes no earlier scan. */
+  public static Journey runRecordedLoop(WorkflowContext context) {
+    return context.loop(
+        "scans",
+        Journey.class,
+        Journey.EMPTY,
+        previous -> {
+          Journey journey = readScan(context, previous);
+          return journey.ended() ? Loop.exit(journey) : Loop.next(journey);
+        });
+  }
 
   /** Uses an ordinary loop, so a replay decodes every earlier scan again. */
   public static Journey runPlainLoop(WorkflowContext context) {

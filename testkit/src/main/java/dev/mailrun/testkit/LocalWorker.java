@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
@@ -61,12 +62,15 @@ final class LocalWorker {
   void executeTask(String runId) {
     Task task = partition.buildTask(runId);
     WorkflowDefinition<?> workflow = requireNonNull(workflows.get(task.getWorkflow()));
-    List<HistoryEntry> history = new ArrayList<>(partition.readHistory(runId).entries());
+    List<HistoryEntry> history =
+        new ArrayList<>(
+            SkippedRanges.of(task).selectKept(0, partition.readHistory(runId).entries()));
+    int skippedCount = task.getHistoryLength() - history.size();
     boolean reachedStep = false;
     CommandResult result;
     do {
       countExecution(runId);
-      var slice = new HistorySlice(history, history.size(), reachedStep);
+      var slice = new HistorySlice(history, skippedCount + history.size(), reachedStep);
       Decision decision =
           allowsTaskFailures || history.size() > DeterminismCheck.MAX_HISTORY_ENTRIES
               ? InlineExecution.runHandler(workflow, environment, task, slice, true)

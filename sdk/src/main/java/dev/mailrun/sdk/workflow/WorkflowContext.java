@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,46 @@ public interface WorkflowContext {
    * @throws StepFailedException for the first element of {@code steps} that failed
    */
   <T> List<T> parallel(List<? extends Step<? extends T>> steps);
+
+  /**
+   * Repeats {@code body} until it returns {@link Loop#exit}, and records the state that each
+   * iteration passes on. A replay starts at the latest recorded state, so its cost does not grow
+   * with the number of iterations. A state above about 2 KiB is recorded less often.
+   *
+   * <p>{@code body} may use this context. It must not change an object that it captures, because a
+   * replay does not repeat that change. An exception ends the loop, and every replay throws it.
+   *
+   * @return the state of {@link Loop#exit}. The run parks if a state exceeds 1 MiB, or would differ
+   *     after decoding
+   */
+  default <S> S loop(String name, Class<S> stateType, S initialState, Function<S, Loop<S>> body) {
+    return loop(name, TypeToken.of(stateType), initialState, body);
+  }
+
+  /** Does the same as {@link #loop(String, Class, Object, Function)} for a generic state type. */
+  <S> S loop(String name, TypeToken<S> stateType, S initialState, Function<S, Loop<S>> body);
+
+  /**
+   * Runs {@code body} and records its result, which later replays return without running it. The
+   * rules for the body of a {@linkplain #loop(String, Class, Object, Function) loop} apply.
+   */
+  default <T> T scope(String name, Class<T> resultType, Supplier<T> body) {
+    return scope(name, TypeToken.of(resultType), body);
+  }
+
+  /** Does the same as {@link #scope(String, Class, Supplier)} for a generic result type. */
+  <T> T scope(String name, TypeToken<T> resultType, Supplier<T> body);
+
+  /** Does the same as {@link #scope(String, Class, Supplier)} for a body without a result. */
+  default void scope(String name, Runnable body) {
+    scope(
+        name,
+        Boolean.class,
+        () -> {
+          body.run();
+          return true;
+        });
+  }
 
   /**
    * Starts a run as a child of this one, exactly once.

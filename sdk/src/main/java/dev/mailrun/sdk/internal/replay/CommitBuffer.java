@@ -62,8 +62,14 @@ final class CommitBuffer {
     this.statusValue = statusValue;
   }
 
-  boolean isEmpty() {
-    return entries.isEmpty() && statusValue == null;
+  /** Records of scopes can wait for the next commit, because a replay would recompute them. */
+  boolean needsCommitBeforeStep() {
+    for (HistoryEntry entry : entries) {
+      if (!entry.getMarker().hasScope()) {
+        return true;
+      }
+    }
+    return statusValue != null;
   }
 
   /** Empties the buffer into commits, and applies {@code end} to the last one. */

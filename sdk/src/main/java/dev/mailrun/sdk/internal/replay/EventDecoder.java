@@ -6,6 +6,7 @@ import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.Payloads;
@@ -24,20 +25,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A step is not replayed, so an error inside it needs no position. Its marker follows the step,
  * and only makes the event a dead letter.
  */
-final class EventDecoder {
+final class EventDecoder implements ScopedState {
   private static final String KEY_TYPE_MARKER_NAME = "payload";
   private static final String STEP_MARKER_NAME = "in step";
   private static final int MAX_MARKER_NAME_CHARS = 128;
 
   private record Call(long sequence, String markerName) {}
 
+  private record RecordedError(Failure failure, int position) {}
+
   private final ValueConverter values;
   private final HistoryCursor cursor;
   private final HandlerGate gate;
   private final boolean canRecordErrors;
-  private final Map<Call, Failure> recordedErrors = new ConcurrentHashMap<>();
+  private final Map<Call, RecordedError> recordedErrors = new ConcurrentHashMap<>();
   private final Map<Long, Failure> stepErrorsBySequence = new ConcurrentHashMap<>();
-  private int markerCount;
 
   EventDecoder(ValueConverter values, HandlerGate gate, boolean canRecordErrors) {
     this.values = values;
@@ -52,9 +54,13 @@ final class EventDecoder {
         && !isStepMarker(entry.getMarker());
   }
 
-  /** Returns the number of this decoder's markers before the handler's position. */
-  int getMarkerCount() {
-    return markerCount;
+  @Override
+  public void saveState(ScopeRecord.Builder scope) {}
+
+  /** Forgets the errors whose markers a replay may skip, so that the next call records its own. */
+  @Override
+  public void restoreState(ScopeRecord scope) {
+    recordedErrors.values().removeIf(error -> error.position() >= scope.getStartPosition());
   }
 
   /**
@@ -72,7 +78,7 @@ final class EventDecoder {
   /** Replays or records the errors that occurred inside the steps that have just ended. */
   void recordStepErrors() {
     while (isStepMarker(peekMarker())) {
-      passMarker();
+      cursor.advance();
     }
     if (!stepErrorsBySequence.isEmpty() && canRecordErrors && cursor.peek() == null) {
       new TreeMap<>(stepErrorsBySequence)
@@ -82,16 +88,16 @@ final class EventDecoder {
   }
 
   private <T> T replayOrDecode(Call call, Payload payload, TypeToken<T> type, boolean allowsNull) {
-    Failure recordedError = recordedErrors.isEmpty() ? null : recordedErrors.get(call);
+    RecordedError recordedError = recordedErrors.isEmpty() ? null : recordedErrors.get(call);
     if (recordedError != null) {
-      throw raiseError(call, recordedError);
+      throw raiseError(call, recordedError.failure());
     }
     if (!gate.isHandlerActive()) {
       return decodeInStep(call.sequence(), payload, type, allowsNull);
     }
     MarkerEntry marker = peekMarker();
     if (marker != null && call.equals(new Call(marker.getValue(), marker.getName()))) {
-      passMarker();
+      cursor.advance();
       throw raiseError(call, marker.getFailure());
     }
     try {
@@ -99,7 +105,7 @@ final class EventDecoder {
     } catch (PayloadDecodeException e) {
       if (marker != null && marker.getValue() == call.sequence()) {
         // A deploy has renamed the type.
-        passMarker();
+        cursor.advance();
         throw raiseError(call, marker.getFailure());
       }
       if (canRecordErrors && cursor.peek() == null) {
@@ -137,7 +143,7 @@ final class EventDecoder {
   }
 
   private PayloadDecodeException raiseError(Call call, Failure error) {
-    recordedErrors.put(call, error);
+    recordedErrors.putIfAbsent(call, new RecordedError(error, cursor.getPosition() - 1));
     return new PayloadDecodeException(error.getMessage(), null);
   }
 
@@ -152,11 +158,6 @@ final class EventDecoder {
     return marker != null && marker.getName().equals(STEP_MARKER_NAME);
   }
 
-  private void passMarker() {
-    cursor.advance();
-    markerCount++;
-  }
-
   private void appendMarker(Call call, Failure error) {
     var marker =
         MarkerEntry.newBuilder()
@@ -165,7 +166,6 @@ final class EventDecoder {
             .setValue(call.sequence())
             .setFailure(error);
     cursor.append(HistoryEntry.newBuilder().setMarker(marker).build());
-    markerCount++;
   }
 
   private static String formatMarkerName(TypeToken<?> type) {

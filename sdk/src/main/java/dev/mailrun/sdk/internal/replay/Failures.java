@@ -53,6 +53,9 @@ final class Failures {
         String kind = entry.getMarker().getKind().name().replace("MARKER_KIND_", "");
         String marker = kind.toLowerCase(Locale.ROOT) + " marker";
         String name = entry.getMarker().getName();
+        if (entry.getMarker().hasScope()) {
+          yield "the record of %s \"%s\"".formatted(kind.toLowerCase(Locale.ROOT), name);
+        }
         yield name.isEmpty()
             ? marker
             : "%s \"%s\" = %d".formatted(marker, name, entry.getMarker().getValue());

@@ -6,11 +6,14 @@ import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,24 +21,33 @@ import org.jspecify.annotations.Nullable;
  * A handler's position in its history. Below the history length it replays committed entries;
  * beyond it, it buffers new ones. It is confined to the handler's thread.
  *
+ * <p>A page omits the task's skipped ranges. At the start of one, the next entry is therefore the
+ * record at its end, and the position jumps when the handler passes that record.
+ *
  * <p>When the handler needs an answer from the node, it unwinds if a replay is cheap, and blocks
  * its thread otherwise. See journal/replay-and-suspension.md.
  */
-final class HistoryCursor {
+final class HistoryCursor implements ScopedState {
   /** The replay cost from which a handler blocks. An entry, an event and 1 KiB each cost 1. */
   static final int BLOCKING_REPLAY_COST = 64;
+
+  private static final int NO_SCOPE = -1;
 
   private final String runId;
   private final CommitBuffer buffer;
   private final HandlerGate gate;
-  private final Map<String, Integer> skippedVersionsByChangeId = new HashMap<>();
+  private final Map<String, Integer> versionsByChangeId = new TreeMap<>();
   private List<HistoryEntry> page;
   private int pageIndex;
   private int position;
   private int historyLength;
   private boolean reachedStep;
   private long replayCost;
-  private int versionMarkerCount;
+  private SkippedRanges skippedRanges;
+  private long passedBytes;
+  private int scopeStartPosition = NO_SCOPE;
+  private int lastRequiredVersionPosition = -1;
+  private int unkeyedMarkerCount;
   private int trailingMarkerCount;
 
   HistoryCursor(String runId, CommitBuffer buffer, HandlerGate gate, HistorySlice history) {
@@ -43,6 +55,7 @@ final class HistoryCursor {
     this.buffer = buffer;
     this.gate = gate;
     this.page = history.entries();
+    this.skippedRanges = SkippedRanges.of(gate.getTask());
     this.historyLength = history.historyLength();
     this.reachedStep = history.reachedStep();
   }
@@ -55,13 +68,53 @@ final class HistoryCursor {
     return gate.getTask();
   }
 
-  int getVersionMarkerCount() {
-    return versionMarkerCount;
+  /** Returns the position without the markers that idempotency keys do not count. */
+  int getKeyPosition() {
+    return position - unkeyedMarkerCount;
   }
 
-  /** Returns the version of a marker that {@link #peek} has skipped, or null. */
-  @Nullable Integer getSkippedVersion(String changeId) {
-    return skippedVersionsByChangeId.get(changeId);
+  /** Returns the start position of the innermost open scope, or a negative number. */
+  int getScopeStartPosition() {
+    return scopeStartPosition;
+  }
+
+  void setScopeStartPosition(int scopeStartPosition) {
+    this.scopeStartPosition = scopeStartPosition;
+  }
+
+  /** Returns the size of the entries that the handler has passed inside scopes. */
+  long getPassedBytes() {
+    return passedBytes;
+  }
+
+  /** Returns whether a version marker that needs a call is at or after {@code firstPosition}. */
+  boolean hasRequiredVersionFrom(int firstPosition) {
+    return lastRequiredVersionPosition >= firstPosition;
+  }
+
+  @Override
+  public void saveState(ScopeRecord.Builder scope) {
+    scope.setUnkeyedMarkerCount(unkeyedMarkerCount);
+    versionsByChangeId.forEach(
+        (changeId, version) -> scope.addVersionsBuilder().setName(changeId).setNumber(version));
+  }
+
+  @Override
+  public void restoreState(ScopeRecord scope) {
+    unkeyedMarkerCount = scope.getUnkeyedMarkerCount() + 1;
+    for (NamedNumber version : scope.getVersionsList()) {
+      addVersion(version.getName(), version.getNumber());
+    }
+  }
+
+  /** Returns the version that the handler has selected or skipped for a change, or null. */
+  @Nullable Integer getVersion(String changeId) {
+    return versionsByChangeId.get(changeId);
+  }
+
+  /** Sets the version of a change, unless it has one. */
+  void addVersion(String changeId, int version) {
+    versionsByChangeId.putIfAbsent(changeId, version);
   }
 
   /** Returns whether the handler has passed nothing but markers from {@code firstPosition} on. */
@@ -90,7 +143,7 @@ final class HistoryCursor {
         awaitAnswer(List.of(), true);
       } else if (MarkerRecorder.isSkippable(page.get(pageIndex))) {
         MarkerEntry marker = page.get(pageIndex).getMarker();
-        skippedVersionsByChangeId.put(marker.getName(), (int) marker.getValue());
+        addVersion(marker.getName(), (int) marker.getValue());
         advance();
       } else {
         return page.get(pageIndex);
@@ -101,6 +154,7 @@ final class HistoryCursor {
 
   /** Passes the entry that {@link #peek} returned. */
   void advance() {
+    position = skippedRanges.findKeptPosition(position);
     countEntry(page.get(pageIndex++));
   }
 
@@ -114,7 +168,15 @@ final class HistoryCursor {
     replayCost += estimateReplayCost(entry);
     position++;
     trailingMarkerCount = entry.hasMarker() ? trailingMarkerCount + 1 : 0;
-    versionMarkerCount += MarkerRecorder.isVersionMarker(entry) ? 1 : 0;
+    passedBytes += scopeStartPosition == NO_SCOPE ? 0 : entry.getSerializedSize();
+    switch (entry.getMarker().getKind()) {
+      case MARKER_KIND_VERSION, MARKER_KIND_DECODE_FAILURE, MARKER_KIND_SCOPE, MARKER_KIND_LOOP ->
+          unkeyedMarkerCount++;
+      default -> {}
+    }
+    if (MarkerRecorder.isVersionMarker(entry) && !MarkerRecorder.isSkippable(entry)) {
+      lastRequiredVersionPosition = position - 1;
+    }
   }
 
   void setStatusValue(Payload statusValue) {
@@ -139,7 +201,7 @@ final class HistoryCursor {
             && historyLength == 0
             && !reachedStep
             && StepKeys.isSelectingOccurrence(getTask());
-    if (buffer.isEmpty() && !needsKeyScheme) {
+    if (!buffer.needsCommitBeforeStep() && !needsKeyScheme) {
       return false;
     }
     awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
@@ -188,13 +250,15 @@ final class HistoryCursor {
   }
 
   private void awaitAnswer(List<Command> commands, boolean prefersBlocking) {
+    int resumePosition = skippedRanges.findKeptPosition(position);
     if (!prefersBlocking || !gate.canBlock()) {
-      throw gate.unwind(new Decision(commands, position, false));
+      throw gate.unwind(new Decision(commands, resumePosition, false));
     }
     page = List.of();
     pageIndex = 0;
-    HistorySlice answer = gate.block(new Decision(commands, position, true));
+    HistorySlice answer = gate.block(new Decision(commands, resumePosition, true));
     page = answer.entries();
+    skippedRanges = SkippedRanges.of(getTask());
     historyLength = answer.historyLength();
     reachedStep = answer.reachedStep();
   }
@@ -203,7 +267,7 @@ final class HistoryCursor {
     if (entry.hasStep()) {
       return 1L + (entry.getStep().getResult().getData().size() >> 10);
     }
-    long cost = 1;
+    long cost = 1L + (entry.getMarker().getScope().getValue().getData().size() >> 10);
     for (int index = 0; index < entry.getWait().getEventsCount(); index++) {
       cost += 1 + (entry.getWait().getEvents(index).getPayload().getData().size() >> 10);
     }

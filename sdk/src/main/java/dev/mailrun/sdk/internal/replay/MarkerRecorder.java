@@ -6,8 +6,6 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Task;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,7 +17,6 @@ import java.util.function.LongSupplier;
  */
 final class MarkerRecorder {
   private final HistoryCursor cursor;
-  private final Map<String, Integer> versionsByChangeId = new HashMap<>();
 
   MarkerRecorder(HistoryCursor cursor) {
     this.cursor = cursor;
@@ -46,8 +43,7 @@ final class MarkerRecorder {
    */
   int selectVersion(String changeId, int latestVersion, boolean retired) {
     HistoryEntry recorded = cursor.peek();
-    Integer knownVersion =
-        versionsByChangeId.getOrDefault(changeId, cursor.getSkippedVersion(changeId));
+    Integer knownVersion = cursor.getVersion(changeId);
     int oldestVersion = retired ? latestVersion : 0;
     int version = oldestVersion;
     if (knownVersion != null) {
@@ -67,7 +63,7 @@ final class MarkerRecorder {
           (retired ? "retireVersion with version " : "getVersion with latestVersion ")
               + latestVersion);
     }
-    versionsByChangeId.put(changeId, version);
+    cursor.addVersion(changeId, version);
     return version;
   }
 

@@ -12,6 +12,7 @@ import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.TimedOut;
@@ -22,8 +23,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,8 @@ final class ReplayContext implements WorkflowContext {
   private final ValueConverter values;
   private final EventDecoder decoder;
   private final TypeToken<?> inputType;
+  private final RandomGenerators generators;
+  private @Nullable ScopeRunner scopes;
   private @Nullable Logger logger;
 
   ReplayContext(
@@ -70,6 +73,7 @@ final class ReplayContext implements WorkflowContext {
     this.waits = new WaitRunner(run.runId(), cursor);
     this.messenger = new RunMessenger(cursor, waits, values, decoder);
     this.markers = new MarkerRecorder(cursor);
+    this.generators = new RandomGenerators(cursor);
   }
 
   @Override
@@ -126,11 +130,9 @@ final class ReplayContext implements WorkflowContext {
   @Override
   public <T> List<T> parallel(List<? extends Step<? extends T>> steps) {
     gate.checkActive();
-    int keyPosition =
-        cursor.getPosition() - cursor.getVersionMarkerCount() - decoder.getMarkerCount();
     List<StepBranch> branches = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
-      int keyIndex = stepKeys.allocateIndex(steps.get(index).name(), keyPosition + index);
+      long keyIndex = stepKeys.allocateIndex(steps.get(index).name(), index, cursor);
       branches.add(new StepBranch(run, values, steps.get(index), index, keyIndex, 1));
     }
     var runner = new StepRunner(cursor, gate, waits, signals, new AttemptExecutor(environment));
@@ -141,6 +143,19 @@ final class ReplayContext implements WorkflowContext {
       results.add(StepBranch.decodeResult(values, steps.get(index), outcomes[index]));
     }
     return results;
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // The only iteration ignores its state.
+  public <T> T scope(String name, TypeToken<T> resultType, Supplier<T> body) {
+    return runLoop(
+        MarkerKind.MARKER_KIND_SCOPE, name, resultType, null, unused -> Loop.exit(body.get()));
+  }
+
+  @Override
+  public <S> S loop(
+      String name, TypeToken<S> stateType, S initialState, Function<S, Loop<S>> body) {
+    return runLoop(MarkerKind.MARKER_KIND_LOOP, name, stateType, initialState, body);
   }
 
   @Override
@@ -217,8 +232,7 @@ final class ReplayContext implements WorkflowContext {
 
   @Override
   public RandomGenerator newRandom() {
-    // The algorithm of Random is specified, so a replay on another JDK draws the same values.
-    return new Random(recordRandomLong());
+    return generators.createGenerator(recordRandomLong());
   }
 
   @Override
@@ -247,6 +261,17 @@ final class ReplayContext implements WorkflowContext {
       logger = new ReplayLogger(run, () -> gate.isUnwinding() || cursor.isReplaying());
     }
     return logger;
+  }
+
+  private <S> S runLoop(
+      MarkerKind kind, String name, TypeToken<S> type, S initialState, Function<S, Loop<S>> body) {
+    Names.requireValid("name", name);
+    gate.checkActive();
+    if (scopes == null) {
+      List<ScopedState> states = List.of(cursor, stepKeys, waits, messenger, decoder, generators);
+      scopes = new ScopeRunner(cursor, values, stepKeys, states);
+    }
+    return scopes.runLoop(kind, name, type, initialState, body);
   }
 
   private int selectVersion(String changeId, String parameter, int version, boolean retired) {

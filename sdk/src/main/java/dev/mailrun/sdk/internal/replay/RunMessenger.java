@@ -2,12 +2,14 @@ package dev.mailrun.sdk.internal.replay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ChildOutcome;
+import dev.mailrun.protocol.ClaimedOutcome;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEventEntry;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.sdk.EventKey;
@@ -19,10 +21,14 @@ import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Replays or records the operations that reach other runs through the outbox. */
-final class RunMessenger {
+final class RunMessenger implements ScopedState {
+  private record Claim(MailboxEvent event, int position) {}
+
   private final HistoryCursor cursor;
   private final WaitRunner waits;
   private final ValueConverter values;
@@ -30,6 +36,9 @@ final class RunMessenger {
 
   /** Outcomes that a wait for another child with the same run ID has read. */
   private final List<MailboxEvent> unclaimedOutcomes = new ArrayList<>();
+
+  /** Outcomes that were awaited in a scope which began after the start of the child. */
+  private final NavigableMap<Integer, Claim> claimsByChildPosition = new TreeMap<>();
 
   RunMessenger(
       HistoryCursor cursor, WaitRunner waits, ValueConverter values, EventDecoder decoder) {
@@ -58,7 +67,7 @@ final class RunMessenger {
       throw new TerminalException(
           "child run \"" + runId + "\" was not started: " + formatCode(start.getResult()));
     }
-    return new Child<>(runId, start.getInstanceId(), resultType);
+    return new Child<>(runId, start.getInstanceId(), cursor.getPosition() - 1, resultType);
   }
 
   long send(String runId, EventKey<?> key, @Nullable Object payload) {
@@ -81,6 +90,33 @@ final class RunMessenger {
     return send.getSequence();
   }
 
+  @Override
+  public void saveState(ScopeRecord.Builder scope) {
+    scope.addAllUnclaimedOutcomes(unclaimedOutcomes);
+    claimsByChildPosition
+        .headMap(scope.getStartPosition())
+        .forEach(
+            (childPosition, claim) -> {
+              if (claim.position() >= scope.getStartPosition()) {
+                scope
+                    .addClaimedOutcomesBuilder()
+                    .setChildPosition(childPosition)
+                    .setEvent(claim.event());
+              }
+            });
+  }
+
+  @Override
+  public void restoreState(ScopeRecord scope) {
+    unclaimedOutcomes.clear();
+    unclaimedOutcomes.addAll(scope.getUnclaimedOutcomesList());
+    claimsByChildPosition.tailMap(scope.getStartPosition()).clear();
+    for (ClaimedOutcome outcome : scope.getClaimedOutcomesList()) {
+      claimsByChildPosition.put(
+          outcome.getChildPosition(), new Claim(outcome.getEvent(), scope.getStartPosition()));
+    }
+  }
+
   private HistoryEntry replayOrResolve(HistoryEntry attempted) {
     HistoryEntry recorded = cursor.peek();
     return recorded != null ? recorded : cursor.resolve(attempted);
@@ -96,11 +132,13 @@ final class RunMessenger {
     /** 0 if state machine version 1 started the child. */
     private final long instanceId;
 
+    private final int position;
     private final TypeToken<R> resultType;
     private @Nullable ChildOutcome outcome;
     private long outcomeSequence;
 
-    Child(String runId, long instanceId, TypeToken<R> resultType) {
+    Child(String runId, long instanceId, int position, TypeToken<R> resultType) {
+      this.position = position;
       this.runId = runId;
       this.instanceId = instanceId;
       this.resultType = resultType;
@@ -139,7 +177,11 @@ final class RunMessenger {
     }
 
     private ChildOutcome awaitOutcome() {
-      MailboxEvent event = awaitOwnEvent();
+      Claim claim = claimsByChildPosition.get(position);
+      MailboxEvent event = claim == null ? awaitOwnEvent() : claim.event();
+      if (claim == null && position < cursor.getScopeStartPosition()) {
+        claimsByChildPosition.put(position, new Claim(event, cursor.getPosition()));
+      }
       outcomeSequence = event.getSequence();
       try {
         return ChildOutcome.parseFrom(event.getPayload().getData());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the number of the next attempt, from 1
  */
 record StepBranch(
-    RunIdentity run, ValueConverter values, Step<?> step, int index, int keyIndex, int attempt) {
+    RunIdentity run, ValueConverter values, Step<?> step, int index, long keyIndex, int attempt) {
   boolean matches(String name, long branchIndex) {
     return step.name().equals(name) && index == branchIndex;
   }

@@ -3,9 +3,13 @@ package dev.mailrun.sdk.internal.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.protocol.KeyScheme;
+import dev.mailrun.protocol.NamedNumber;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.Task;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.UUID;
 
 /**
@@ -15,10 +19,22 @@ import java.util.UUID;
  * run that has recorded one goes only to workers that support it. Before that commit, a single step
  * has index 0 in both schemes. A parallel group starts only after {@code OCCURRENCE} is durable,
  * and that is not chosen if another worker may have started the group with {@code POSITION}.
+ *
+ * <p>The record of a scope holds the counts of the names that it has used. If those are too many,
+ * all counts restart in a new epoch. That depends only on the handler's calls, so every execution
+ * does it at the same point.
  */
-final class StepKeys {
+final class StepKeys implements ScopedState {
+  private static final int MAX_NAMES_PER_SCOPE = 64;
+
+  private record Counter(String name, int stepCount, int lastUsePosition) {}
+
   private final KeyScheme scheme;
-  private final Map<String, Integer> stepCountsByName = new HashMap<>();
+
+  /** In the order of last use. */
+  private final SequencedMap<String, Counter> countersByName = new LinkedHashMap<>();
+
+  private int epoch;
 
   StepKeys(Task task) {
     this.scheme = selectScheme(task);
@@ -42,13 +58,58 @@ final class StepKeys {
   }
 
   /** Returns the number that distinguishes the next step from the others with {@code name}. */
-  int allocateIndex(String name, int position) {
-    return scheme == KeyScheme.KEY_SCHEME_POSITION
-        ? position
-        : stepCountsByName.merge(name, 1, Integer::sum) - 1;
+  long allocateIndex(String name, int branchIndex, HistoryCursor cursor) {
+    if (scheme == KeyScheme.KEY_SCHEME_POSITION) {
+      return (long) cursor.getKeyPosition() + branchIndex;
+    }
+    Counter counter = countersByName.get(name);
+    int stepCount = counter == null ? 0 : counter.stepCount();
+    countersByName.putLast(name, new Counter(name, stepCount + 1, cursor.getPosition()));
+    return ((long) epoch << Integer.SIZE) + stepCount;
   }
 
-  static String formatKey(RunIdentity run, String name, int index) {
+  /** Starts a new epoch if too many names were used from {@code startPosition} on. */
+  void limitNameCount(int startPosition) {
+    if (countersByName.size() > MAX_NAMES_PER_SCOPE
+        && getCountersUsedFrom(startPosition).size() > MAX_NAMES_PER_SCOPE) {
+      countersByName.clear();
+      epoch++;
+    }
+  }
+
+  @Override
+  public void saveState(ScopeRecord.Builder scope) {
+    scope.setKeyEpoch(epoch);
+    for (Counter counter : getCountersUsedFrom(scope.getStartPosition())) {
+      scope.addStepCounts(
+          NamedNumber.newBuilder().setName(counter.name()).setNumber(counter.stepCount()));
+    }
+  }
+
+  @Override
+  public void restoreState(ScopeRecord scope) {
+    if (epoch != scope.getKeyEpoch()) {
+      countersByName.clear();
+      epoch = scope.getKeyEpoch();
+    }
+    for (NamedNumber count : scope.getStepCountsList()) {
+      String name = count.getName();
+      countersByName.putLast(name, new Counter(name, count.getNumber(), scope.getStartPosition()));
+    }
+  }
+
+  private List<Counter> getCountersUsedFrom(int startPosition) {
+    List<Counter> counters = new ArrayList<>();
+    for (Counter counter : countersByName.sequencedValues().reversed()) {
+      if (counter.lastUsePosition() < startPosition) {
+        break;
+      }
+      counters.add(counter);
+    }
+    return counters;
+  }
+
+  static String formatKey(RunIdentity run, String name, long index) {
     String identity =
         run.instanceId() + "/" + run.generation() + "/" + index + "/" + run.runId().length();
     return UUID.nameUUIDFromBytes((identity + "/" + run.runId() + name).getBytes(UTF_8)).toString();

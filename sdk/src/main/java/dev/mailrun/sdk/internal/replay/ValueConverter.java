@@ -10,6 +10,7 @@ import dev.mailrun.sdk.internal.codec.LenientJson;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import java.lang.reflect.Type;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,28 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
   }
 
   Payload encodeStepResult(String stepName, @Nullable Object result, TypeToken<?> type) {
-    return encodeExactly("the step result", stepName, result, type);
+    return encodeExactly(
+        "the step result", () -> "the result of step \"" + stepName + "\"", result, type);
+  }
+
+  Payload encodeScopeValue(Supplier<String> subject, @Nullable Object value, TypeToken<?> type) {
+    try {
+      return encodeExactly("it", subject, value, type);
+    } catch (TooLargeException e) {
+      throw cursor.crash(
+          new IncompatibleValueException(subject.get() + " cannot be recorded: " + e.getMessage()));
+    } catch (RuntimeException e) {
+      // A replay may not encode the value, so the handler must not be able to catch this.
+      throw cursor.crash(e);
+    }
+  }
+
+  <T> T decodeScopeValue(Supplier<String> subject, Payload value, TypeToken<T> type) {
+    try {
+      return Payloads.decodeRecorded(codec, value, type);
+    } catch (PayloadDecodeException e) {
+      throw parkRun(subject.get(), e);
+    }
   }
 
   /** Checks the round trip if {@code input} is of {@code type}; any other class is converted. */
@@ -55,7 +77,7 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
     String description = "the continueAsNew input";
     try {
       return TypeFactory.rawClass(type.getType()).isInstance(input)
-          ? encodeExactly(description, null, input, type)
+          ? encodeExactly(description, () -> description, input, type)
           : encode(description, input, input == null ? Void.class : Object.class);
     } catch (IncompatibleValueException e) {
       // As every call of the context, this throws instead inside a step or during an unwind.
@@ -70,7 +92,7 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
    * @throws IncompatibleValueException if it does not
    */
   private Payload encodeExactly(
-      String description, @Nullable String stepName, @Nullable Object value, TypeToken<?> type) {
+      String description, Supplier<String> subject, @Nullable Object value, TypeToken<?> type) {
     String reason;
     try {
       Payload payload = encode(description, value, type.getType());
@@ -83,9 +105,8 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
     } catch (IllegalArgumentException | PayloadDecodeException e) {
       reason = e.getMessage();
     }
-    String subject = stepName == null ? description : "the result of step \"" + stepName + "\"";
     throw new IncompatibleValueException(
-        "%s cannot be recorded as %s: %s".formatted(subject, type, reason));
+        "%s cannot be recorded as %s: %s".formatted(subject.get(), type, reason));
   }
 
   <T> T decodeInput(Payload input, TypeToken<T> type) {

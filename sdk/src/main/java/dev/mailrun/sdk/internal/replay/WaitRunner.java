@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.replay;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.protocol.WaitResolution;
 import dev.mailrun.sdk.workflow.RunCancelledException;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Replays or opens waits. A recorded wait matches a call with the same names that can represent its
  * outcome, so new code may change a timeout or a batch size without a version marker.
  */
-final class WaitRunner {
+final class WaitRunner implements ScopedState {
   private final String runId;
   private final HistoryCursor cursor;
   private int shieldDepth;
@@ -26,6 +27,16 @@ final class WaitRunner {
   WaitRunner(String runId, HistoryCursor cursor) {
     this.runId = runId;
     this.cursor = cursor;
+  }
+
+  @Override
+  public void saveState(ScopeRecord.Builder scope) {
+    scope.setCancellationDelivered(cancellationDelivered);
+  }
+
+  @Override
+  public void restoreState(ScopeRecord scope) {
+    cancellationDelivered = scope.getCancellationDelivered();
   }
 
   boolean isCancellationDelivered() {

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerExecution;
@@ -28,6 +29,7 @@ final class TaskHandler {
   private final Task task;
   private final HostedWorkflow workflow;
   private final HandlerCache cache;
+  private final SkippedRanges skippedRanges;
   private int historyLength;
   private boolean reachedStep;
   private boolean cancellationRequested;
@@ -36,7 +38,7 @@ final class TaskHandler {
   /** The size of all that the handler has received or returned, and may still refer to. */
   private long seenBytes;
 
-  /** Committed entries from position 0, for the next replay. It may end before the history. */
+  /** Kept entries from position 0, for the next replay. It may end before the history. */
   private List<HistoryEntry> historyPrefix;
 
   private @Nullable HandlerExecution execution;
@@ -52,17 +54,21 @@ final class TaskHandler {
     this.task = task;
     this.workflow = workflow;
     this.cache = cache;
+    this.skippedRanges = SkippedRanges.of(task);
     this.historyLength = task.getHistoryLength();
     List<HistoryEntry> entries = HistoryBlocks.expand(task.getHistoryList());
     this.historyPrefix = task.getFirstPosition() == 0 ? entries : List.of();
     this.seenBytes = HistoryBlocks.computeExpandedSize(task);
     BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
-    if (cached != null) {
+    if (cached != null && skippedRanges.contains(cached.position())) {
+      // Another worker has finished the scope in which this handler waits.
+      cached.execution().abandon();
+    } else if (cached != null) {
       execution = cached.execution();
       isBlocked = true;
       resumePosition = cached.position();
       seenBytes += cached.sizeBytes() - task.getInput().getSerializedSize();
-      int offset = resumePosition - task.getFirstPosition();
+      int offset = countEntriesBeforeResume(task.getFirstPosition());
       if (offset >= 0 && offset < entries.size()) {
         resumeEntries = entries.subList(offset, entries.size());
       }
@@ -180,19 +186,25 @@ final class TaskHandler {
     addCommittedEntries(commit.getPosition(), entries);
   }
 
-  void addCommittedEntries(int firstPosition, List<HistoryEntry> entries) {
+  void addCommittedEntries(int firstPosition, List<HistoryEntry> consecutiveEntries) {
+    List<HistoryEntry> entries = skippedRanges.selectKept(firstPosition, consecutiveEntries);
     for (HistoryEntry entry : entries) {
       seenBytes += entry.getSerializedSize();
     }
     if (isBlocked) {
-      int offset = Math.min(resumePosition - firstPosition, entries.size());
+      int offset = Math.min(countEntriesBeforeResume(firstPosition), entries.size());
       resumeEntries = entries.subList(offset, entries.size());
-    } else if (firstPosition == historyPrefix.size()) {
+    } else if (skippedRanges.countKeptBefore(firstPosition) == historyPrefix.size()) {
       List<HistoryEntry> extended = new ArrayList<>(historyPrefix.size() + entries.size());
       extended.addAll(historyPrefix);
       extended.addAll(entries);
       historyPrefix = extended;
     }
+  }
+
+  private int countEntriesBeforeResume(int firstPosition) {
+    return skippedRanges.countKeptBefore(resumePosition)
+        - skippedRanges.countKeptBefore(firstPosition);
   }
 
   /** Unwinds the handler if it is blocked and not cached. */

@@ -59,6 +59,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
   private Link link;
   private long taskCounter;
   long taskClusterTime;
+  Task lastTask;
 
   EngineNode(EventLoop loop) {
     this.loop = loop;
@@ -121,6 +122,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
           Task task = assignTask(run);
           link.creditBytes -= task.getSerializedSize();
           frame.addTasks(task);
+          lastTask = task;
         }
       }
     }

@@ -16,6 +16,7 @@ import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
@@ -149,6 +150,10 @@ final class WorkerHarness implements AutoCloseable {
             .setRunId(RUN_ID)
             .setReadHistory(ReadHistory.newBuilder().setLimit(100).setIncludePayloads(true));
     return read(unused -> node.query(query.build())).getHistoryList();
+  }
+
+  Task getLastTask() {
+    return read(unused -> node.lastTask);
   }
 
   List<ClientFrame> getFrames() {

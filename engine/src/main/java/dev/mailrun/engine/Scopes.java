@@ -1,0 +1,101 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.format.LoopPosition;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.LoopState;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.protocol.SkippedRanges;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Indexes the records of scopes and loops, so that tasks and descriptions scan no history. */
+final class Scopes {
+  private static final int MAX_DESCRIBED_LOOPS = 8;
+
+  private Scopes() {}
+
+  static SkippedRanges getSkippedRanges(Run run) {
+    return run.record.getSkippedBoundsCount() == 0
+        ? SkippedRanges.NONE
+        : new SkippedRanges(run.record.getSkippedBoundsList());
+  }
+
+  /** Indexes {@code marker}, which is the last history entry, if it holds a result or a state. */
+  static void indexRecord(Run run, MarkerEntry marker) {
+    if (!marker.hasScope() || marker.hasFailure()) {
+      return;
+    }
+    ScopeRecord scope = marker.getScope();
+    int position = run.history.getLength() - 1;
+    List<Integer> bounds = getSkippedRanges(run).addRecord(scope, position).bounds();
+    List<LoopPosition> loops = new ArrayList<>(run.record.getLoopsList());
+    loops.removeIf(loop -> loop.getStartPosition() >= scope.getStartPosition());
+    if (marker.getKind() == MarkerKind.MARKER_KIND_LOOP) {
+      if (loops.size() == MAX_DESCRIBED_LOOPS) {
+        // The first may be an outer loop that is still open.
+        loops.remove(MAX_DESCRIBED_LOOPS / 2);
+      }
+      loops.add(
+          LoopPosition.newBuilder()
+              .setStartPosition(scope.getStartPosition())
+              .setRecordPosition(position)
+              .build());
+    }
+    run.record.clearSkippedBounds().clearLoops().addAllSkippedBounds(bounds).addAllLoops(loops);
+  }
+
+  /** Returns about a page of the kept entries from {@code firstPosition} on. */
+  static List<HistoryEntry> readTaskEntries(Run run, int firstPosition, int maxEntryCount) {
+    SkippedRanges skipped = getSkippedRanges(run);
+    if (skipped.bounds().isEmpty()) {
+      return run.history.readTaskPage(firstPosition, maxEntryCount);
+    }
+    List<HistoryEntry> elements = new ArrayList<>();
+    int remainingCount = maxEntryCount;
+    long sizeBytes = 0;
+    int position = firstPosition;
+    int keptEnd;
+    do {
+      position = skipped.findKeptPosition(position);
+      keptEnd = skipped.findKeptEnd(position);
+      for (HistoryEntry element :
+          run.history.readTaskPage(position, Math.min(keptEnd - position, remainingCount))) {
+        elements.add(element);
+        position += HistoryBlocks.countPositions(element);
+        remainingCount -= HistoryBlocks.countPositions(element);
+        sizeBytes += Math.max(element.getSerializedSize(), element.getBlock().getContentBytes());
+        if (sizeBytes >= Limits.PAGE_BYTES || remainingCount <= 0) {
+          return elements;
+        }
+      }
+    } while (position == keptEnd);
+    return elements;
+  }
+
+  /** Returns the latest states of the loops outside finished scopes, within about a page. */
+  static List<LoopState> describeLoops(Run run) {
+    List<LoopState> loops = new ArrayList<>();
+    long sizeBytes = 0;
+    for (LoopPosition loop : run.record.getLoopsList().reversed()) {
+      HistoryEntry entry = run.history.getEntry(loop.getRecordPosition(), true);
+      MarkerEntry marker = entry.getMarker();
+      sizeBytes += entry.getSerializedSize();
+      if (sizeBytes > Limits.PAGE_BYTES && !loops.isEmpty()) {
+        break;
+      }
+      loops.addFirst(
+          LoopState.newBuilder()
+              .setName(marker.getName())
+              .setIterationCount(marker.getValue())
+              .setState(marker.getScope().getValue())
+              .setEnded(marker.getScope().getEnded())
+              .setRecordedAt(entry.getRecordedAt())
+              .build());
+    }
+    return loops;
+  }
+}

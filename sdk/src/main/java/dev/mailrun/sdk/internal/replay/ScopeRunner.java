@@ -1,0 +1,199 @@
+package dev.mailrun.sdk.internal.replay;
+
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.workflow.Loop;
+import dev.mailrun.sdk.workflow.RunCancelledException;
+import dev.mailrun.sdk.workflow.TerminalException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays or records loops, and scopes as loops of one iteration. See journal/recorded-scopes.md.
+ *
+ * <p>A record only caches what a replay of the body computes from the entries before it. Three
+ * things follow. A record need not be durable before the next step starts. Any record may be
+ * absent, as for a large state, or where code without the scope wrote the history. And a body can
+ * be replayed where its record is no substitute: if it threw, since only the body can recreate the
+ * exception, and if it recorded a version, since that marker keeps code without the version away.
+ */
+final class ScopeRunner {
+  /** An iteration is recorded if its record exceeds the entries since the last by at most this. */
+  private static final int RECORD_ALLOWANCE_BYTES = 2048;
+
+  /** Keeps a record with a value of the maximum size within one commit. */
+  private static final int MAX_SDK_STATE_BYTES = Limits.MAX_PAYLOAD_BYTES / 2;
+
+  private final HistoryCursor cursor;
+  private final ValueConverter values;
+  private final StepKeys stepKeys;
+  private final List<ScopedState> scopedStates;
+  private final List<String> openNames = new ArrayList<>();
+
+  ScopeRunner(
+      HistoryCursor cursor,
+      ValueConverter values,
+      StepKeys stepKeys,
+      List<ScopedState> scopedStates) {
+    this.cursor = cursor;
+    this.values = values;
+    this.stepKeys = stepKeys;
+    this.scopedStates = scopedStates;
+  }
+
+  <S> S runLoop(
+      MarkerKind kind, String name, TypeToken<S> type, S initialState, Function<S, Loop<S>> body) {
+    var scope = new OpenScope<>(kind, name, type);
+    int outerStartPosition = cursor.getScopeStartPosition();
+    cursor.setScopeStartPosition(scope.startPosition);
+    openNames.add(name);
+    try {
+      Loop<S> outcome = Loop.next(initialState);
+      while (!outcome.isLast()) {
+        Loop<S> recorded = scope.replayOutcome();
+        outcome = recorded != null ? recorded : scope.runIteration(body, outcome.state());
+      }
+      return outcome.state();
+    } finally {
+      openNames.removeLast();
+      cursor.setScopeStartPosition(outerStartPosition);
+    }
+  }
+
+  private boolean canRecord() {
+    return cursor.peek() == null && cursor.getTask().getStateMachineVersion() >= 2;
+  }
+
+  private final class OpenScope<S> {
+    private final MarkerKind kind;
+    private final String name;
+    private final TypeToken<S> type;
+    private final int recursionDepth;
+    private int startPosition;
+    private int skipFrom;
+    private long iterationCount;
+    private long passedBytesAtRecord;
+
+    /** The size of the last record that was built, which saves encoding a state in vain. */
+    private int expectedRecordBytes;
+
+    OpenScope(MarkerKind kind, String name, TypeToken<S> type) {
+      // Passes skippable version markers, so that no execution had a later start position.
+      var unused = cursor.peek();
+      this.kind = kind;
+      this.name = name;
+      this.type = type;
+      this.recursionDepth = Collections.frequency(openNames, name);
+      this.startPosition = cursor.getPosition();
+      this.skipFrom = startPosition;
+      this.passedBytesAtRecord = cursor.getPassedBytes();
+    }
+
+    /** Passes the next entry if it is a result or a state of this scope, or else returns null. */
+    @Nullable Loop<S> replayOutcome() {
+      MarkerEntry marker = peekRecord();
+      if (marker == null || marker.hasFailure()) {
+        return null;
+      }
+      cursor.advance();
+      return applyRecord(marker);
+    }
+
+    Loop<S> runIteration(Function<S, Loop<S>> body, S state) {
+      Loop<S> outcome;
+      try {
+        outcome = body.apply(state);
+      } catch (TerminalException | RunCancelledException e) {
+        recordFailure(e);
+        throw e;
+      }
+      iterationCount++;
+      stepKeys.limitNameCount(startPosition);
+      Loop<S> recorded = canRecord() ? recordOutcome(outcome) : replayOutcome();
+      return recorded == null ? outcome : recorded;
+    }
+
+    private @Nullable MarkerEntry peekRecord() {
+      HistoryEntry entry = cursor.peek();
+      if (entry == null || entry.getMarker().getKind() != kind) {
+        return null;
+      }
+      MarkerEntry marker = entry.getMarker();
+      return marker.getName().equals(name)
+              && marker.getScope().getRecursionDepth() == recursionDepth
+              && marker.getScope().getStartPosition() <= startPosition
+          ? marker
+          : null;
+    }
+
+    /** Returns null if a record would cost more than it saves. */
+    private @Nullable Loop<S> recordOutcome(Loop<S> outcome) {
+      long newBytes = cursor.getPassedBytes() - passedBytesAtRecord;
+      long maxBytes = outcome.isLast() ? Long.MAX_VALUE : newBytes + RECORD_ALLOWANCE_BYTES;
+      if ((newBytes == 0 && !outcome.isLast()) || expectedRecordBytes > maxBytes) {
+        return null;
+      }
+      ScopeRecord.Builder scope = startRecord().setEnded(outcome.isLast());
+      if (!cursor.hasRequiredVersionFrom(skipFrom)) {
+        scope.setSkipFrom(skipFrom);
+      }
+      scopedStates.forEach(state -> state.saveState(scope));
+      scope.setValue(values.encodeScopeValue(this::describeValue, outcome.state(), type));
+      MarkerEntry marker = startMarker().setScope(scope).build();
+      expectedRecordBytes = marker.getSerializedSize();
+      if (expectedRecordBytes > maxBytes
+          || expectedRecordBytes - scope.getValue().getData().size() > MAX_SDK_STATE_BYTES) {
+        return null;
+      }
+      cursor.append(HistoryEntry.newBuilder().setMarker(marker).build());
+      return applyRecord(marker);
+    }
+
+    private void recordFailure(RuntimeException cause) {
+      MarkerEntry recorded = peekRecord();
+      if (recorded != null && recorded.hasFailure()) {
+        cursor.advance();
+      } else if (canRecord()) {
+        MarkerEntry.Builder marker =
+            startMarker()
+                .setFailure(Failures.summarize(cause))
+                .setScope(startRecord().setEnded(true));
+        cursor.append(HistoryEntry.newBuilder().setMarker(marker).build());
+      }
+    }
+
+    private Loop<S> applyRecord(MarkerEntry marker) {
+      ScopeRecord scope = marker.getScope();
+      startPosition = scope.getStartPosition();
+      skipFrom = scope.getSkipFrom();
+      iterationCount = marker.getValue();
+      passedBytesAtRecord = cursor.getPassedBytes();
+      scopedStates.forEach(state -> state.restoreState(scope));
+      return new Loop<>(
+          values.decodeScopeValue(this::describeValue, scope.getValue(), type), scope.getEnded());
+    }
+
+    private MarkerEntry.Builder startMarker() {
+      return MarkerEntry.newBuilder().setKind(kind).setName(name).setValue(iterationCount);
+    }
+
+    private ScopeRecord.Builder startRecord() {
+      return ScopeRecord.newBuilder()
+          .setStartPosition(startPosition)
+          .setSkipFrom(cursor.getPosition())
+          .setRecursionDepth(recursionDepth);
+    }
+
+    private String describeValue() {
+      return (kind == MarkerKind.MARKER_KIND_LOOP ? "the state of loop" : "the result of scope")
+          + (" \"" + name + "\"");
+    }
+  }
+}
