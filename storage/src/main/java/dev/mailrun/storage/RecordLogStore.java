@@ -62,10 +62,12 @@ public final class RecordLogStore implements StateStore {
   /** Bounds the keys that a cursor sorts, and the duration of a resize of the index. */
   private static final int MAX_RECORDS_PER_SLOT = 1 << 14;
 
-  /** Cleaning starts when the log exceeds this multiple of its current records by a segment. */
-  private static final double SPACE_AMPLIFICATION = 1.5;
+  // Beyond one segment, the log keeps as much garbage as the disk has free space, within these
+  // fractions of its current records.
+  private static final double MIN_GARBAGE_RATIO = 0.15;
+  private static final double MAX_GARBAGE_RATIO = 0.5;
 
-  /** The most bytes that a write cleans for each of its own. The long-term need is at most 2. */
+  /** The most bytes that a write copies for each of its own. MAX_GARBAGE_RATIO needs at most 2. */
   private static final int CLEANING_RATIO = 3;
 
   /** A flush copies up to one segment in this many steps, between which writes proceed. */
@@ -92,6 +94,7 @@ public final class RecordLogStore implements StateStore {
 
   private volatile RecordLogState state;
   private volatile boolean cleaningDue;
+  private volatile long freeDiskBytes = Long.MAX_VALUE;
   private @Nullable RuntimeException failure;
 
   private RecordLogStore(
@@ -228,9 +231,13 @@ public final class RecordLogStore implements StateStore {
 
   private boolean isCleaningDue() {
     long logBytes = appender.getTotalBytes() - cleaner.getCleanedBytes();
+    long liveBytes = index.getLiveBytes();
+    double maxGarbageBytes =
+        Math.clamp(
+            (double) freeDiskBytes, MIN_GARBAGE_RATIO * liveBytes, MAX_GARBAGE_RATIO * liveBytes);
     return cleaner.getFirstSegment() < state.tailSegment()
         && (!settings.enabled()
-            || logBytes > SPACE_AMPLIFICATION * index.getLiveBytes() + settings.segmentBytes());
+            || logBytes - liveBytes > maxGarbageBytes + settings.segmentBytes());
   }
 
   private void cleanLog(long budgetBytes, WriteBatch orderedBatch) {
@@ -305,6 +312,8 @@ public final class RecordLogStore implements StateStore {
   /** Also cleans, so that space returns without writes. */
   @Override
   public void flush() {
+    freeDiskBytes = segments.getFreeBytes();
+    runExclusively(() -> cleaningDue = isCleaningDue());
     for (int step = 0; step < FLUSH_CLEANING_STEPS && cleaningDue; step++) {
       runExclusively(
           () -> {

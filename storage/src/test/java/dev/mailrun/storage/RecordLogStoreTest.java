@@ -165,6 +165,21 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   @Test
+  void lowDiskSpaceReducesTheGarbage() {
+    StateStore store = openStore();
+    for (int step = 0; step < 2900; step++) {
+      putRun(store, step % 2000, 1);
+    }
+    store.flush();
+    long logBytes = getLogBytes();
+    disk.setCapacityBytes(logBytes + 2 * SEGMENT_BYTES);
+    for (int flush = 0; flush < 100; flush++) {
+      store.flush();
+    }
+    assertThat(getLogBytes()).isLessThan(logBytes * 9 / 10);
+  }
+
+  @Test
   void disabledLogIsDrainedAndRemoved() {
     StateStore store = openStore();
     for (int key = 0; key < 100; key++) {
