@@ -23,6 +23,7 @@ record IndexEntries(
     long startedAt,
     long deadLetterCount,
     @Nullable ByteString deadLetterValue,
+    boolean timerHasWorkflowHash,
     long timerTime,
     long dispatchTime,
     long outboxTime,
@@ -33,7 +34,8 @@ record IndexEntries(
 
   /** The entries of a run that does not exist. */
   static final IndexEntries NONE =
-      new IndexEntries("", RUN_STATUS_UNSPECIFIED, 0, 0, null, ABSENT, ABSENT, ABSENT, ABSENT);
+      new IndexEntries(
+          "", RUN_STATUS_UNSPECIFIED, 0, 0, null, false, ABSENT, ABSENT, ABSENT, ABSENT);
 
   private static final byte[] EMPTY_VALUE = {};
 
@@ -47,6 +49,7 @@ record IndexEntries(
         run.record.getStartedAt(),
         run.record.getDeadLetterCount(),
         DeadLetterIndex.encodeValue(run),
+        run.record.getTimerHasWorkflowHash(),
         Rewinds.toIndexTime(run, TimerEntry.getDueTime(run)),
         run.hasHandlerWork() ? Rewinds.toIndexTime(run, run.record.getDispatchAt()) : ABSENT,
         Outbox.hasMessage(run) ? Rewinds.toIndexTime(run, run.record.getOutboxSince()) : ABSENT,
@@ -75,12 +78,25 @@ record IndexEntries(
     // The run may have been deleted and started again since the last checkpoint.
     boolean replaced = stored.startedAt != startedAt || !stored.workflow.equals(workflow);
     for (Table index : DUE_INDEXES) {
-      if (replaced || stored.getDueTime(index) != getDueTime(index)) {
-        replaceKey(index, stored.encodeDueKey(index, runKey), encodeDueKey(index, runKey), batch);
+      boolean isTimer = index == Table.TIMERS;
+      if (replaced
+          || stored.getDueTime(index) != getDueTime(index)
+          || (isTimer && stored.timerHasWorkflowHash != timerHasWorkflowHash)) {
+        byte[] value =
+            isTimer && timerHasWorkflowHash
+                ? new byte[] {DueIndex.hashWorkflow(workflow)}
+                : EMPTY_VALUE;
+        replaceKey(
+            index, stored.encodeDueKey(index, runKey), encodeDueKey(index, runKey), value, batch);
       }
     }
     if (replaced || stored.status != status) {
-      replaceKey(Table.LISTING, stored.encodeListingKey(runKey), encodeListingKey(runKey), batch);
+      replaceKey(
+          Table.LISTING,
+          stored.encodeListingKey(runKey),
+          encodeListingKey(runKey),
+          EMPTY_VALUE,
+          batch);
     }
     if (deadLetterValue != null && !deadLetterValue.equals(stored.deadLetterValue)) {
       batch.put(Table.DEAD_LETTERS, runKey, deadLetterValue.toByteArray());
@@ -105,12 +121,16 @@ record IndexEntries(
   }
 
   private static void replaceKey(
-      Table table, byte @Nullable [] oldKey, byte @Nullable [] newKey, WriteBatch batch) {
+      Table table,
+      byte @Nullable [] oldKey,
+      byte @Nullable [] newKey,
+      byte[] value,
+      WriteBatch batch) {
     if (oldKey != null) {
       batch.delete(table, oldKey);
     }
     if (newKey != null) {
-      batch.put(table, newKey, EMPTY_VALUE);
+      batch.put(table, newKey, value);
     }
   }
 }

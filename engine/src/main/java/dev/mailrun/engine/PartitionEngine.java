@@ -421,7 +421,7 @@ public final class PartitionEngine {
   private void commitChange(RunHandle handle, @Nullable Run run) {
     if (run != null) {
       Rewinds.adjustRun(run, context);
-      TimerEntry.updateSchedule(run, context.now());
+      TimerEntry.updateSchedule(run, context);
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);
       Sealer.sealAfterChange(run, context);

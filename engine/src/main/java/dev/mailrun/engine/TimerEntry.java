@@ -35,10 +35,13 @@ final class TimerEntry {
   }
 
   /** Drops an early entry that is unlikely to outlast the run's current or next wait. */
-  static void updateSchedule(Run run, long now) {
+  static void updateSchedule(Run run, LogContext context) {
+    long now = context.now();
     if (isEarly(run) && !isWorthKeeping(run, run.record.getEarlyTimerAt() - now, now)) {
       run.record.clearEarlyTimerAt();
     }
+    run.record.setTimerHasWorkflowHash(
+        context.isVersionAtLeast(2) && getDueTime(run) != Long.MAX_VALUE);
   }
 
   private static boolean isWorthKeeping(Run run, long remainingMillis, long now) {

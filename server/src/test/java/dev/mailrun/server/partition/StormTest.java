@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
 import java.util.ArrayList;
@@ -40,6 +41,41 @@ class StormTest {
 
     assertThat(tasks).filteredOn(task -> !task.getRunId().startsWith("run-")).hasSize(100);
     assertThat(tasks).hasSizeLessThan(STORM_SIZE / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40, 1_000})
+  void stormDoesNotDelayTimeoutsOfAnotherWorkflow(long spreadMillis) {
+    var otherWorker =
+        new TestWorker(harness, TestWorker.createHello("other").setWorkflows(0, "other"), 1_000);
+    otherWorker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+    int otherCount = 50;
+    long intervalMillis = 20;
+    for (int index = 0; index < otherCount; index++) {
+      Command.Builder start = TestCommands.createStart("other-" + index).toBuilder();
+      start.getStartBuilder().setWorkflow("other");
+      harness.submit(start.build());
+      Task task = otherWorker.takeTasksAfter(10).getFirst();
+      otherWorker.commit(TestCommands.createWait(task, deadline + index * intervalMillis));
+    }
+    IntStream.range(0, STORM_SIZE)
+        .forEach(index -> harness.submit(TestCommands.createStart("run-" + index)));
+    List<Task> tasks = worker.takeTasksAfter(5_000);
+    for (int index = 0; index < STORM_SIZE; index++) {
+      worker.commit(
+          TestCommands.createWait(tasks.get(index), deadline + index * spreadMillis / STORM_SIZE));
+    }
+    harness.advanceMillis(deadline - harness.getTime() - 700);
+    // This lowers the budget to its minimum.
+    harness.setCheckpointDelayMillis(3_000);
+    harness.advanceMillis(699);
+
+    for (int index = 0; index < otherCount; index++) {
+      assertThat(otherWorker.takeTasksAfter(intervalMillis))
+          .extracting(Task::getRunId)
+          .containsExactly("other-" + index);
+    }
+    assertThat(countExpiries()).isBetween(1_000L, STORM_SIZE / 2L);
   }
 
   @Test
