@@ -101,6 +101,11 @@ final class Simulation {
   /** Ends all faults. From now on, a timeout may be at most 5 s late. */
   void heal() {
     faults.heal(random.nextInt(3) == 0);
+    allowFailoverDelay();
+  }
+
+  /** From now on, a timeout may be at most 5 s late, also while a minority stays impaired. */
+  void allowFailoverDelay() {
     timeliness = Timeliness.afterFaults(scheduler.getNowNanos());
   }
 

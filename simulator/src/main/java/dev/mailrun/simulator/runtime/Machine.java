@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 
 /** A host on the simulated network, which runs one process at a time. */
 public final class Machine {
+  /** From a fast retransmission to Linux's shortest retransmission timeout. */
+  private static final Latency LOSS_RECOVERY_DELAY = Latency.ofMillis(5, 200);
+
   final SimulatedNetwork network;
   final SplittableRandom random;
 
@@ -16,6 +19,9 @@ public final class Machine {
   boolean powered = true;
   Latency extraNetworkLatency = Latency.NONE;
   double peerFrameFaultProbability;
+  private double packetLossProbability;
+  private long bytesPerSecond = Long.MAX_VALUE;
+  private long linkIdleNanos;
 
   private final Map<String, String> hostOverrides = new HashMap<>();
   private final String name;
@@ -64,6 +70,24 @@ public final class Machine {
   /** Delays every frame that the machine sends. */
   public void setExtraNetworkLatency(Latency latency) {
     extraNetworkLatency = latency;
+  }
+
+  /** Delays this share of the frames that the machine sends until TCP has retransmitted them. */
+  public void setPacketLossProbability(double probability) {
+    packetLossProbability = probability;
+  }
+
+  /** Limits what the machine sends. All its connections share one queue. */
+  public void setBytesPerSecond(long limit) {
+    bytesPerSecond = limit;
+  }
+
+  /** Queues a frame on the machine's link, and returns for how long that delays it. */
+  long enqueueFrame(int sizeBytes) {
+    long nowNanos = network.scheduler.getNowNanos();
+    linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + sizeBytes * 1_000_000_000L / bytesPerSecond;
+    boolean lost = packetLossProbability > 0 && random.nextDouble() < packetLossProbability;
+    return linkIdleNanos - nowNanos + (lost ? LOSS_RECOVERY_DELAY.drawNanos(random) : 0);
   }
 
   /** Drops or repeats this share of the frames that the machine sends between peer ports. */

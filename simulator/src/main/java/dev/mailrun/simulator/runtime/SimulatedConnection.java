@@ -122,7 +122,8 @@ final class SimulatedConnection implements Connection {
 
   private void enqueue(Segment segment) {
     if (!closed) {
-      outbound.add(new QueuedSegment(network.drawArrivalNanos(process.machine), segment));
+      long arrivalNanos = network.drawArrivalNanos(process.machine) + process.machine.enqueueFrame(getSizeBytes(segment));
+outbound.add(new QueuedSegment(arrivalNanos, segment));
       outboundBytes += getSizeBytes(segment);
       startTransmission();
     }
