@@ -13,6 +13,7 @@ import dev.mailrun.cluster.time.ClockSettings;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MajorityClock;
 import dev.mailrun.cluster.wire.Applicant;
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaManager;
@@ -130,6 +131,7 @@ final class JoinedMember {
     NodeInfo listed = topology.findNode(nodeId);
     return caughtUp
         && !isReplaying()
+        && replicas.getFitness() != Fitness.FITNESS_SLOW
         && listed != null
         && listed.getClientAddress().equals(context.self().getClientAddress())
         && clock.isAvailable();

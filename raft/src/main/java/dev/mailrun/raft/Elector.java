@@ -23,6 +23,7 @@ final class Elector {
   private boolean refusedOutdatedCandidate;
 
   private int leaderId;
+  private int distrustedLeaderId;
   private int elapsedTicks;
   private int timeoutTicks;
 
@@ -50,6 +51,20 @@ final class Elector {
     if (!electable) {
       preVotes = null;
       votes = null;
+    }
+  }
+
+  void setDistrustedLeaderId(int nodeId) {
+    distrustedLeaderId = nodeId;
+  }
+
+  /** Handles a message of the current term's leader. */
+  void onLeaderMessage(int senderId) {
+    if (senderId == distrustedLeaderId) {
+      leaderId = senderId;
+      votes = null;
+    } else {
+      follow(senderId);
     }
   }
 
@@ -162,7 +177,10 @@ final class Elector {
 
   void onPreVoteRequest(int candidateId, VoteRequest request) {
     // Two ticks of slack cover the phase difference between the nodes' timers.
-    boolean hasLeader = leaderId != 0 && elapsedTicks < state.settings.minElectionTicks() - 2;
+    boolean hasLeader =
+        leaderId != 0
+            && leaderId != distrustedLeaderId
+            && elapsedTicks < state.settings.minElectionTicks() - 2;
     boolean available = !hasLeader && state.isHardStateDurable();
     boolean logSufficient = compareLogs(request) >= 0;
     boolean granted = available && logSufficient && request.term() > state.getTerm();

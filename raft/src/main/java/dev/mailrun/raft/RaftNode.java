@@ -206,6 +206,14 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Makes the messages of leader {@code nodeId} postpone no election, although they are handled. It
+   * is replaced only if a majority distrusts it or does not hear it. 0 trusts every leader.
+   */
+  public void setDistrustedLeaderId(int nodeId) {
+    elector.setDistrustedLeaderId(nodeId);
+  }
+
   /** A replica that is not electable votes and stores entries, but does not lead. */
   public void setElectable(boolean electable) {
     elector.setElectable(electable);
@@ -306,7 +314,7 @@ public final class RaftNode {
       throw new IllegalStateException(
           "nodes %d and %d both lead term %d".formatted(state.nodeId, leaderId, getTerm()));
     }
-    elector.follow(leaderId);
+    elector.onLeaderMessage(leaderId);
     return follower;
   }
 

@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.raft.RaftNode;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +68,8 @@ final class GracefulShutdown {
         continue;
       }
       if (raft.isLeader()) {
-        if (Successors.transferLeadership(raft, 0)) {
+        if (Successors.transferLeadership(
+            raft, context.peers.fitness, Fitness.FITNESS_NO_CLIENTS)) {
           awaitedGroupIds.add(group.id);
         } else {
           awaitedGroupIds.remove(group.id);

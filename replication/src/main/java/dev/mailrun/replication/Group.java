@@ -14,6 +14,7 @@ import dev.mailrun.raft.RestoredState;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Group implements RaftHost, RaftLog {
   final CheckpointHistory checkpointHistory;
   final CheckpointSender checkpointSender;
   final BacklogHandover handover = new BacklogHandover();
+  final ApplyDelay applyDelay = new ApplyDelay();
 
   /** The slots in which the member has keys, possibly those of a partial snapshot. */
   @Nullable SlotRange slots;
@@ -53,6 +55,7 @@ final class Group implements RaftHost, RaftLog {
   private @Nullable Runnable onRaftStarted;
   private boolean restartPending;
   private int reportedLeaderId;
+  private int lastKnownLeaderId;
 
   /** The last index that the store covers, and the last one that it covers durably. */
   private long storedIndex;
@@ -235,6 +238,19 @@ final class Group implements RaftHost, RaftLog {
     }
     if (raft != null && applier != null) {
       handover.tick(raft, applier.getAppliedIndex());
+    }
+    if (raft != null && raft.isLeader() && applier != null) {
+      applyDelay.tick(raft.getCommitIndex(), applier.getAppliedIndex());
+    } else {
+      applyDelay.reset();
+    }
+  }
+
+  /** Lets the election timer run in spite of the leader's messages if it passes {@code test}. */
+  void distrustLeaderIf(IntPredicate test) {
+    if (raft != null) {
+      lastKnownLeaderId = raft.getLeaderId() == 0 ? lastKnownLeaderId : raft.getLeaderId();
+      raft.setDistrustedLeaderId(test.test(lastKnownLeaderId) ? lastKnownLeaderId : 0);
     }
   }
 

@@ -50,7 +50,9 @@ final class HostContext {
     this.factory = factory;
     this.wal = recovered.wal();
     this.tasks = new BlockingTasks(environment);
-    this.peers = new PeerLinks(environment.messenger(), recovered.ledger());
+    this.peers =
+        new PeerLinks(
+            environment.messenger(), recovered.ledger(), new PeerFitness(environment.loop()));
     this.checkpointPages = new PagePool(settings.apply().historyBytes());
   }
 

@@ -9,14 +9,15 @@ import java.util.List;
  */
 final class LogWriter {
   private final HostContext context;
+  private final OperationTimer syncTimer;
   private final List<Runnable> afterNextBatch = new ArrayList<>();
   private long endPosition;
-  private boolean writing;
-  private long writeStartNanos;
+
   private long syncCount;
 
   LogWriter(HostContext context) {
     this.context = context;
+    this.syncTimer = new OperationTimer(context.environment.loop());
     this.endPosition = context.wal.getEndPosition();
   }
 
@@ -24,9 +25,8 @@ final class LogWriter {
     return syncCount;
   }
 
-  /** Returns for how long the current batch has been in flight, or 0. */
-  long getStallNanos() {
-    return writing ? context.getNanoTime() - writeStartNanos : 0;
+  long getSyncLatencyNanos() {
+    return syncTimer.getLatencyNanos();
   }
 
   /** Rewrites the state of the node and of every group, and then releases older records. */
@@ -42,7 +42,7 @@ final class LogWriter {
 
   /** Starts a batch, unless one is in flight or nothing has changed. */
   void writeBatch() {
-    if (writing) {
+    if (syncTimer.isRunning()) {
       return;
     }
     RecordBatch batch = new RecordBatch(endPosition);
@@ -58,13 +58,12 @@ final class LogWriter {
     completions.addAll(afterNextBatch);
     afterNextBatch.clear();
     endPosition = batch.getEndPosition();
-    writing = true;
-    writeStartNanos = context.getNanoTime();
+    syncTimer.start();
     runOnWriter(
         () -> batch.appendTo(context.wal),
         () -> {
           syncCount++;
-          writing = false;
+          syncTimer.stop();
           completions.forEach(Runnable::run);
           context.requestPartialTurn();
         });

@@ -38,6 +38,7 @@ final class PeerLinks {
   }
 
   final IncarnationLedger ledger;
+  final PeerFitness fitness;
 
   /** Whether this node's disk is nearly full, which every batch tells its receiver. */
   boolean diskNearlyFull;
@@ -50,7 +51,8 @@ final class PeerLinks {
   private long witnessDeadlineTick = Long.MAX_VALUE;
   private int nearlyFullPeerCount;
 
-  PeerLinks(PeerMessenger messenger, IncarnationLedger ledger) {
+  PeerLinks(PeerMessenger messenger, IncarnationLedger ledger, PeerFitness fitness) {
+    this.fitness = fitness;
     this.messenger = messenger;
     this.ledger = ledger;
   }
@@ -139,6 +141,11 @@ final class PeerLinks {
     }
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
     link.heardFrom = true;
+    if (admitted && batch.hasFitness()) {
+      fitness.onReport(nodeId, batch.getFitness());
+    } else {
+      fitness.removePeer(nodeId);
+    }
     witnessDeadlineTick = Math.min(witnessDeadlineTick, tickCount + WITNESS_TIMEOUT_TICKS);
     if (link.diskNearlyFull != batch.getDiskNearlyFull()) {
       link.diskNearlyFull = batch.getDiskNearlyFull();
@@ -175,6 +182,7 @@ final class PeerLinks {
         PeerBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setSender(ledger.getOwnMark())
+            .setFitness(fitness.createReport(nodeId))
             .setDiskNearlyFull(diskNearlyFull);
     SyncMark peerMark = ledger.getPeerMark(nodeId);
     if (peerMark != null) {

@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Membership;
@@ -22,13 +23,12 @@ import org.jspecify.annotations.Nullable;
  * After {@link #open} it is confined to the loop. See docs/replication.md.
  */
 public final class ReplicaHost implements ReplicaManager {
-  /** A leader whose log has been syncing for this long hands over to a faster follower. */
-  private static final int STALL_TICKS = 10;
 
   private static final int SIZE_REFRESH_TICKS = 30;
 
   private final HostContext context;
   private final LogWriter writer;
+  private final FitnessMonitor fitness;
   private final LogTruncator truncator;
   private final GroupLifecycle lifecycle;
   private final SnapshotSender snapshotSender;
@@ -46,6 +46,7 @@ public final class ReplicaHost implements ReplicaManager {
     this.context = context;
     this.recoveredGroups = recoveredGroups;
     writer = new LogWriter(context);
+    fitness = new FitnessMonitor(context, writer);
     truncator = new LogTruncator(context, writer);
     lifecycle = new GroupLifecycle(context, truncator, this::onGroupStarted);
     snapshotSender = new SnapshotSender(context);
@@ -87,9 +88,13 @@ public final class ReplicaHost implements ReplicaManager {
     context.peers.diskNearlyFull = diskNearlyFull;
   }
 
+  public void setFitnessInputs(FitnessInputs inputs) {
+    fitness.setInputs(inputs);
+  }
+
   @Override
-  public boolean isDiskNearlyFull() {
-    return context.peers.diskNearlyFull;
+  public Fitness getFitness() {
+    return fitness.getFitness();
   }
 
   public HostStatistics getStatistics() {
@@ -153,15 +158,12 @@ public final class ReplicaHost implements ReplicaManager {
     }
     long tickNanos = context.settings.tickInterval().toNanos();
     context.environment.loop().schedule(tickNanos, this::tick);
-    boolean stalled = writer.getStallNanos() > STALL_TICKS * tickNanos;
+
     for (Group group : context.groups.values()) {
       group.tick();
       publishMark(group);
-      RaftNode leader = group.getLeader();
-      if (stalled && leader != null) {
-        Successors.transferLeadership(leader, leader.getDurableIndex() + 1);
-      }
     }
+    fitness.tick(isCatchingUp());
     context.peers.tick();
     context.peers.ledger.tick();
     router.tick();

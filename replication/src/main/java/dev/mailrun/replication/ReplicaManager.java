@@ -1,6 +1,7 @@
 package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import java.time.Duration;
 import java.util.List;
@@ -42,8 +43,8 @@ public interface ReplicaManager {
   /** Returns whether any replica is replaying, installing a snapshot or far behind its leader. */
   boolean isCatchingUp();
 
-  /** Returns whether this node's own disk makes {@link Replica#hasDiskSpace} false. */
-  boolean isDiskNearlyFull();
+  /** Returns whether this node should lead, as of the last tick. */
+  Fitness getFitness();
 
   /** Runs {@code listener} after a replica's existence, leader, members or slots changed. */
   void addChangeListener(Runnable listener);

@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.raft.RaftNode;
 import java.util.Comparator;
 
@@ -8,16 +9,21 @@ final class Successors {
   private Successors() {}
 
   /**
-   * Starts or continues a transfer to the responsive voter with the longest log.
+   * Starts or continues a transfer to the fittest responsive voter. Among equals, it prefers the
+   * one that leads the fewest groups, and then the longest log.
    *
-   * @return false if no such voter has acknowledged {@code minMatchIndex}
+   * @param leastFitness the last acceptable state, in the order of their numbers
+   * @return false if there is no such voter
    */
-  static boolean transferLeadership(RaftNode leader, long minMatchIndex) {
+  static boolean transferLeadership(RaftNode leader, PeerFitness peers, Fitness leastFitness) {
     return !leader.canPropose()
         || leader.getMembership().voters().stream()
-            .filter(
-                id -> leader.isFollowerResponsive(id) && leader.getMatchIndex(id) >= minMatchIndex)
-            .max(Comparator.comparingLong(leader::getMatchIndex))
+            .filter(leader::isFollowerResponsive)
+            .filter(id -> peers.getReport(id).getFitness() <= leastFitness.getNumber())
+            .min(
+                Comparator.<Integer>comparingInt(id -> peers.getReport(id).getFitness())
+                    .thenComparingInt(id -> peers.getReport(id).getLeaderCount())
+                    .thenComparingLong(id -> -leader.getMatchIndex(id)))
             .map(leader::transferLeadership)
             .orElse(false);
   }

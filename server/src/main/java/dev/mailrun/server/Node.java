@@ -84,7 +84,7 @@ public final class Node {
             "1 while the cluster's timeouts are held",
             () -> policy.getTimeoutsHeld() ? 1 : 0);
     member = createMember(partitions);
-    member.setLoadSource(new PartitionLoads(partitions, context.metrics()));
+    member.setLoadSource(new PartitionLoads(partitions));
     var dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     clientService =
@@ -96,6 +96,7 @@ public final class Node {
             environment.networks().authorizer(),
             member::getMap,
             member::getForwarderVerifier);
+    clientService.enableRelaying(environment.networks().client());
     client = createClient(clientService);
     workerDiscovery =
         new WorkerDiscovery(
@@ -212,6 +213,8 @@ public final class Node {
     ReplicaHost host =
         ReplicaHost.open(nodeId, config.replication(), hostEnvironment, stateMachines);
     replicaHost = host;
+    host.setFitnessInputs(
+        new NodeFitnessInputs(environment, workerDiscovery, clientService.getReachability()));
     host.start();
     return host;
   }
@@ -274,7 +277,7 @@ public final class Node {
     environment.loop().schedule(DISK_CHECK_PERIOD_NANOS, this::checkFreeDiskSpace);
   }
 
-  private record PartitionLoads(Partitions partitions, NodeMetrics metrics) implements LoadSource {
+  private record PartitionLoads(Partitions partitions) implements LoadSource {
     @Override
     public long getCommandCount(int partitionId) {
       return partitions.getCommandCount(partitionId);
@@ -283,11 +286,6 @@ public final class Node {
     @Override
     public SettingsReport getSettingsReport(int partitionId) {
       return partitions.getSettingsReport(partitionId);
-    }
-
-    @Override
-    public long pollCommitLatencyMicros() {
-      return metrics.pollCommitLatencyMicros();
     }
   }
 }

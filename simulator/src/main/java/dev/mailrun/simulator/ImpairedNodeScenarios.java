@@ -1,8 +1,8 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.Gateway;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
@@ -10,14 +10,16 @@ import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.workload.Auditor;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A leader stays alive, but is slow or partly unreachable for far longer than P7 allows a timeout
- * to be late. P7 must hold throughout, and from 5 s on every send must be answered quickly.
+ * to be late. P7 must hold throughout, and from 5 s on every command must be answered quickly.
  */
 final class ImpairedNodeScenarios {
   /** No such run exists, which only a committed entry of the impaired node's partition can say. */
@@ -36,12 +38,22 @@ final class ImpairedNodeScenarios {
   private ImpairedNodeScenarios(Simulation simulation) {
     this.simulation = simulation;
     this.cluster = simulation.cluster;
+    // A balancing transfer could otherwise relieve the impaired node by chance.
+    new Auditor(cluster, simulation.history).waitUntilPlacementSettles();
     simulation.createWorkloads().planRace(10, 6);
     simulation.scheduler.runFor(Duration.ofMillis(simulation.random.nextInt(1_000, 2_000)));
     node = cluster.findLeader(PROBE_RUN_ID).orElseThrow();
     machine = node.getMachine();
     simulation.allowFailoverDelay();
     simulation.scheduler.trace("FAULT", node, "is impaired");
+  }
+
+  static void slowReads(Simulation simulation) {
+    var scenario = new ImpairedNodeScenarios(simulation);
+    int millis = simulation.random.nextInt(50, 3_000);
+    scenario.node.setSlowReadLatency(Latency.ofMillis(millis, millis));
+    scenario.checkSlowNode();
+    scenario.node.setSlowReadLatency(null);
   }
 
   static void slowLog(Simulation simulation) {
@@ -72,6 +84,8 @@ final class ImpairedNodeScenarios {
     scenario.machine.setBytesPerSecond(simulation.random.nextInt(1_000, 2_500));
     scenario.checkService();
     scenario.machine.setBytesPerSecond(Long.MAX_VALUE);
+    // The queued frames keep their arrival times.
+    Objects.requireNonNull(scenario.node.getProcess()).resetConnections();
   }
 
   static void blockClients(Simulation simulation) {
@@ -135,7 +149,8 @@ final class ImpairedNodeScenarios {
     for (SimulatedNode member : cluster.getNodes()) {
       if (member.isReady() == member.equals(node)) {
         throw new Violation(
-            "fitness", "%s is slow, and %s reports ready=%b".formatted(node, member, member.isReady()));
+            "fitness",
+            "%s is slow, and %s reports ready=%b".formatted(node, member, member.isReady()));
       }
     }
   }
@@ -157,18 +172,29 @@ final class ImpairedNodeScenarios {
     }
   }
 
+  /** Until the leader has changed, an attempt can be lost, and a small admission limit reached. */
+  private static boolean isAcceptable(ResultCode code, boolean recovering) {
+    return switch (code) {
+      case RESULT_CODE_RUN_NOT_FOUND -> true;
+      case RESULT_CODE_UNKNOWN, RESULT_CODE_OVERLOADED -> recovering;
+      default -> false;
+    };
+  }
+
   private void sendProbe(Gateway gateway, Duration timeout) {
     Command command =
         Command.newBuilder()
             .setRunId(PROBE_RUN_ID)
-            .setSend(SendEvent.newBuilder().setName("probe"))
+            .setCancel(CancelRun.getDefaultInstance())
             .build();
     var failure =
         simulation.scheduler.schedule(
             timeout,
             () -> {
               throw new Violation(
-                  "fitness", "a send got no answer within %s while %s was impaired".formatted(timeout, node));
+                  "fitness",
+                  "a command got no answer within %s while %s was impaired"
+                      .formatted(timeout, node));
             });
     gateway.execute(
         client ->
@@ -176,9 +202,7 @@ final class ImpairedNodeScenarios {
                 command,
                 2 * timeout.toNanos(),
                 result -> {
-                  // After a lost attempt, RUN_NOT_FOUND is reported as UNKNOWN.
-                  if (result.getCode() == ResultCode.RESULT_CODE_RUN_NOT_FOUND
-                      || result.getCode() == ResultCode.RESULT_CODE_UNKNOWN) {
+                  if (isAcceptable(result.getCode(), timeout.equals(RECOVERY_TIMEOUT))) {
                     failure.cancel();
                   }
                 }));

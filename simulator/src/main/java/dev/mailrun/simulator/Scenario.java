@@ -34,6 +34,7 @@ enum Scenario {
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   RESTORE(RestoreScenario::run),
   BLOCKED_LOG(BlockedLogScenario::run, BlockedLogScenario::drawShape),
+  SLOW_READS(ImpairedNodeScenarios::slowReads),
   SLOW_LOG(ImpairedNodeScenarios::slowLog),
   DELAYED_LINK(ImpairedNodeScenarios::delayLink),
   LOSSY_LINK(ImpairedNodeScenarios::losePackets),

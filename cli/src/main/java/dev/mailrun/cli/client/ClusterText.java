@@ -49,6 +49,7 @@ final class ClusterText {
         .addField("HTTP ADDRESS", "httpAddress")
         .addField("REPLICAS", "replicaCount")
         .addField("LEADERS", "leaderCount")
+        .addField("FITNESS", "fitness")
         .addField("COMMANDS/S", "replicaLoad")
         .add("SIZE", ClusterText::formatSize)
         .printRows(output, nodes);

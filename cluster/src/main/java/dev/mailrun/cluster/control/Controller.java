@@ -44,7 +44,7 @@ final class Controller {
   private final FailureDetector failureDetector;
   private final MoveTimer moveTimer;
   private final LoadTracker loads = new LoadTracker();
-  private final SlowNodeTracker slowNodes = new SlowNodeTracker();
+
   private final ReportTable reports = new ReportTable();
   private final Map<String, Applicant> applicantsByName = new TreeMap<>();
   private final Set<Integer> bannedNodeIds = new TreeSet<>();
@@ -126,6 +126,7 @@ final class Controller {
     for (NodeStatus.Builder node : status.getNodesBuilderList()) {
       NodeReport report = reports.findReport(node.getInfo().getId());
       node.setConnectionCount(report == null ? 0 : report.getConnectionCount());
+      node.setFitnessValue(report == null ? 0 : report.getFitnessValue());
     }
     boolean settled = settledVersion == history.getVersion() && StatusBuilder.isAtRest(status);
     return status.setControllerAvailable(true).setSettled(settled).build();
@@ -137,9 +138,7 @@ final class Controller {
     }
     reports.tick();
     loads.tick(getTopology(), reports.indexLeaderReports());
-    boolean reconfiguring =
-        machine.getMap().getPartitionsList().stream().anyMatch(Topology::isMovingOrSplitting);
-    slowNodes.tick(reports.indexCommitLatencies(), reconfiguring);
+
     failureDetector.tick(machine.getMap());
     if (!machine.isProposalPending() && !planning && isWarmedUp()) {
       if (canPropose()) {
@@ -182,9 +181,8 @@ final class Controller {
     return new Observations(
         groups,
         loads.indexLoadRatios(),
-        slowNodes.indexLeaderPenalties(),
         reports.indexFreeDiskBytes(),
-        reports.listNearlyFullNodeIds(),
+        reports.listImpairedNodeIds(),
         failureDetector.findLostNodeIds(machine.getMap()),
         moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),
         loads.hasEstimates(),

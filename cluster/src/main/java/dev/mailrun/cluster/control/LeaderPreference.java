@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
@@ -79,7 +80,8 @@ final class LeaderPreference {
     }
     progressByGroupId = next;
     ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
-    boolean canLead = context.clock().isAvailable() && !context.replicas().isCatchingUp();
+    boolean canLead =
+        context.clock().isAvailable() && context.replicas().getFitness() == Fitness.FITNESS_FIT;
     if (ticksUntilRequest == 0 && canLead) {
       requestPreparedGroup(candidates);
       prepareNextGroup(candidates);

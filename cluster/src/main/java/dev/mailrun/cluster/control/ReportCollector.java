@@ -29,10 +29,9 @@ final class ReportCollector {
         NodeReport.newBuilder()
             .setNodeId(context.getNodeId())
             .setConnectionCount(context.messenger().getConnectionCount())
-            .setCommitLatencyMicros(context.loadSource().get().pollCommitLatencyMicros())
             .addAllBannedNodeIds(context.getPeers().listUnpublishedBans())
             .setFreeDiskBytes(freeDiskBytes)
-            .setDiskNearlyFull(context.replicas().isDiskNearlyFull());
+            .setFitness(context.replicas().getFitness());
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());
     if (listed != null
         && !listed.toBuilder().clearState().clearIntent().build().equals(context.self())) {

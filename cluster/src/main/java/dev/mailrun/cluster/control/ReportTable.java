@@ -6,25 +6,22 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The recent reports that a leading controller holds in memory. They are never replicated. */
 final class ReportTable {
   private static final int TTL_TICKS = 5;
 
-  /** Compactions take the free space across the limit and back, and leaders must not follow. */
-  private static final int NEARLY_FULL_TTL_TICKS = 60;
-
   private final Map<Integer, NodeReport> reportsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> receiptTicksByNodeId = new HashMap<>();
-  private final Map<Integer, Long> nearlyFullTicksByNodeId = new HashMap<>();
+
   private long tickCount;
 
   void tick() {
     tickCount++;
     receiptTicksByNodeId.values().removeIf(tick -> tickCount - tick > TTL_TICKS);
     reportsByNodeId.keySet().retainAll(receiptTicksByNodeId.keySet());
-    nearlyFullTicksByNodeId.values().removeIf(tick -> tickCount - tick > NEARLY_FULL_TTL_TICKS);
   }
 
   long getTickCount() {
@@ -34,9 +31,6 @@ final class ReportTable {
   void add(NodeReport report) {
     reportsByNodeId.put(report.getNodeId(), report);
     receiptTicksByNodeId.put(report.getNodeId(), tickCount);
-    if (report.getDiskNearlyFull()) {
-      nearlyFullTicksByNodeId.put(report.getNodeId(), tickCount);
-    }
   }
 
   @Nullable NodeReport findReport(int nodeId) {
@@ -57,16 +51,11 @@ final class ReportTable {
     return leaders;
   }
 
-  /** The latency of a node that has proposed nothing is 0. */
-  Map<Integer, Long> indexCommitLatencies() {
-    Map<Integer, Long> latencies = new HashMap<>();
-    reportsByNodeId.forEach((id, report) -> latencies.put(id, report.getCommitLatencyMicros()));
-    return latencies;
-  }
-
-  /** Returns the nodes that reported a nearly full disk within {@link #NEARLY_FULL_TTL_TICKS}. */
-  Set<Integer> listNearlyFullNodeIds() {
-    return Set.copyOf(nearlyFullTicksByNodeId.keySet());
+  Set<Integer> listImpairedNodeIds() {
+    return reportsByNodeId.values().stream()
+        .filter(report -> StatusBuilder.isImpaired(report.getFitnessValue()))
+        .map(NodeReport::getNodeId)
+        .collect(Collectors.toSet());
   }
 
   /** Omits a node whose report preceded its first measurement. */

@@ -8,12 +8,15 @@ import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionHealth;
 import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a map with leaders' reports into the status that an operator sees. */
@@ -50,10 +53,26 @@ public final class StatusBuilder {
     return status;
   }
 
-  /** Returns whether every group is healthy, unchanging, and led by its preferred leader. */
+  /** Returns whether a node in the state {@code fitnessNumber} transfers its leaderships. */
+  static boolean isImpaired(int fitnessNumber) {
+    return fitnessNumber >= Fitness.FITNESS_SLOW_VALUE;
+  }
+
+  /**
+   * Returns whether every group is healthy, unchanging, and led by its preferred leader unless that
+   * node is impaired or recovering.
+   */
   static boolean isAtRest(ClusterStatusOrBuilder status) {
-    return isAtRest(status.getController())
-        && status.getPartitionsList().stream().allMatch(StatusBuilder::isAtRest)
+    Set<Integer> impairedNodeIds =
+        status.getNodesList().stream()
+            .filter(
+                node ->
+                    isImpaired(node.getFitnessValue())
+                        || node.getFitness() == Fitness.FITNESS_RECOVERING)
+            .map(node -> node.getInfo().getId())
+            .collect(Collectors.toSet());
+    return isAtRest(status.getController(), impairedNodeIds)
+        && status.getPartitionsList().stream().allMatch(group -> isAtRest(group, impairedNodeIds))
         && status.getNodesList().stream()
             .allMatch(
                 node ->
@@ -61,10 +80,11 @@ public final class StatusBuilder {
                         || node.getReplicaCount() == 0);
   }
 
-  private static boolean isAtRest(PartitionStatus group) {
+  private static boolean isAtRest(PartitionStatus group, Set<Integer> impairedNodeIds) {
     return group.getHealth() == PartitionHealth.PARTITION_HEALTH_HEALTHY
         && !Topology.isMovingOrSplitting(group.getInfo())
-        && group.getLeaderNodeId() == group.getInfo().getReplicaNodeIds(0);
+        && (group.getLeaderNodeId() == group.getInfo().getReplicaNodeIds(0)
+            || impairedNodeIds.contains(group.getInfo().getReplicaNodeIds(0)));
   }
 
   private static PartitionHealth assessHealth(

@@ -44,8 +44,6 @@ final class Layout {
     this.controllerCount = controllerIds.size();
     controllerIds.forEach(nodeId -> getNode(nodeId).controller = true);
     addGroups();
-    double meanWeight = 1.0 / topology.getMap().getPartitionsCount();
-    servingNodes.forEach(node -> node.leaderWeight += node.leaderPenalty * meanWeight);
   }
 
   List<PlannedNode> listServingNodes() {

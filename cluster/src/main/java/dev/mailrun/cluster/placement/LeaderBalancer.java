@@ -40,9 +40,9 @@ final class LeaderBalancer {
   /** Unlike balancing, this needs no imbalance and waits for no move or split of another group. */
   static void replaceUnsuitableLeaders(Layout layout) {
     for (PlannedGroup group : layout.listGroups()) {
-      if (!group.isSuitableLeader(group.getLeader()) && !group.splitting) {
+      if (!group.getLeader().isServing() && !group.splitting) {
         group.members.stream()
-            .filter(member -> group.isSuitableLeader(member) && group.isInSync(member))
+            .filter(member -> member.isServing() && group.isInSync(member))
             .min(Comparator.comparingDouble(member -> member.leaderWeight))
             .ifPresent(member -> layout.setPreferredLeader(group, member));
       }
@@ -103,7 +103,7 @@ final class LeaderBalancer {
           incomingCost + computeCost(sender.leaderWeight, incomingWeight - partition.weight);
       for (PlannedNode member : partition.members) {
         if (member != sender
-            && partition.isSuitableLeader(member)
+            && member.isServing()
             && partition.isInSync(member)
             && !visitedNodeIds.contains(member.id)) {
           queue.add(new Transfer(incoming, partition, member, cost));

@@ -9,9 +9,8 @@ import java.util.Set;
  *
  * @param reportsByGroupId the groups that have a leader
  * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
- * @param leaderPenaltiesByNodeId how many more partitions a slow node counts as leading
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
- * @param nearlyFullNodeIds the nodes that would refuse new data as leaders
+ * @param impairedNodeIds the nodes that are unfit to lead; balancing gives them no replica
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
  * @param loadKnown false while {@code loadRatiosByPartitionId} is not yet meaningful
@@ -20,9 +19,8 @@ import java.util.Set;
 public record Observations(
     Map<Integer, GroupReport> reportsByGroupId,
     Map<Integer, Double> loadRatiosByPartitionId,
-    Map<Integer, Integer> leaderPenaltiesByNodeId,
     Map<Integer, Long> freeBytesByNodeId,
-    Set<Integer> nearlyFullNodeIds,
+    Set<Integer> impairedNodeIds,
     Set<Integer> lostNodeIds,
     Set<Integer> stalledGroupIds,
     boolean loadKnown,

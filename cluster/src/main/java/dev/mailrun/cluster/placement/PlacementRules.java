@@ -6,9 +6,6 @@ public final class PlacementRules {
   public static final int DEFAULT_PARTITIONS_PER_NODE = 4;
   public static final int MAX_PARTITIONS_PER_NODE = 64;
 
-  /** A node with this penalty for slowness leads a partition only if no other replica can. */
-  public static final int MAX_LEADER_PENALTY = 8;
-
   /** Balancing starts when a node's weight differs from the mean by more than this fraction. */
   static final double BALANCE_TOLERANCE = 0.08;
 

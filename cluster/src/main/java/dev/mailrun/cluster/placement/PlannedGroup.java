@@ -65,30 +65,6 @@ final class PlannedGroup {
     return !isMoving() && !splitting && members.stream().allMatch(m -> m.alive && isInSync(m));
   }
 
-  /**
-   * Returns whether {@code member} is serving, and no member that could lead is less impaired. The
-   * controller group ignores impairments, since a new leader would forget the penalties.
-   */
-  boolean isSuitableLeader(PlannedNode member) {
-    int impairment = isController() ? 0 : rankImpairment(member);
-    return member.isServing()
-        && (impairment == 0
-            || members.stream()
-                .noneMatch(m -> m.isServing() && isInSync(m) && rankImpairment(m) < impairment));
-  }
-
-  /** Without a majority that has space, any leader refuses new data, so disks do not count. */
-  private int rankImpairment(PlannedNode member) {
-    if (member.diskNearlyFull && hasMajorityWithSpace()) {
-      return 2;
-    }
-    return member.leaderPenalty >= PlacementRules.MAX_LEADER_PENALTY ? 1 : 0;
-  }
-
-  private boolean hasMajorityWithSpace() {
-    return 2 * members.stream().filter(m -> m.alive && !m.diskNearlyFull).count() > members.size();
-  }
-
   boolean isNewMember(PlannedNode node) {
     return !info.getReplicaNodeIdsList().contains(node.id);
   }

@@ -15,8 +15,7 @@ final class PlannedNode {
   final boolean alive;
   final boolean leaving;
   final boolean lost;
-  final boolean diskNearlyFull;
-  final int leaderPenalty;
+  final boolean impaired;
   final List<PlannedGroup> partitions = new ArrayList<>();
   boolean controller;
   double replicaWeight;
@@ -34,8 +33,7 @@ final class PlannedNode {
     this.alive = info.getState() != NodeState.NODE_STATE_DEAD;
     this.leaving = info.getIntent() != NodeIntent.NODE_INTENT_SERVE;
     this.lost = observations.lostNodeIds().contains(id);
-    this.diskNearlyFull = observations.nearlyFullNodeIds().contains(id);
-    this.leaderPenalty = observations.leaderPenaltiesByNodeId().getOrDefault(id, 0);
+    this.impaired = observations.impairedNodeIds().contains(id);
     this.freeBytes = observations.freeBytesByNodeId().getOrDefault(id, -1L);
   }
 

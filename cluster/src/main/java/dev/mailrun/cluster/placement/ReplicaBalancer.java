@@ -92,7 +92,7 @@ final class ReplicaBalancer {
     var move = new Move(partition, source, destination);
     if (computeGap(move) > PlacementRules.MIN_GAP_RATIO * partition.weight
         && !destination.isBusyReceiving()
-        && destination.leaderPenalty == 0
+        && !destination.impaired
         && destination.hasRoomFor(partition)
         && layout.computeViolation(partition, source, destination)
             <= layout.computeViolation(partition, source, source)

@@ -30,7 +30,7 @@ final class ClusterModel {
   final Set<Integer> fullNodeIds = new HashSet<>();
   final Set<Integer> silentNodeIds = new HashSet<>();
   final Set<Integer> stalledGroupIds = new HashSet<>();
-  final Map<Integer, Integer> leaderPenalties = new HashMap<>();
+
   ClusterMap map;
   int moveCount;
   int roundCount;
@@ -101,7 +101,6 @@ final class ClusterModel {
         new Observations(
             reports,
             ratios,
-            leaderPenalties,
             freeBytes,
             fullNodeIds,
             lostNodeIds,

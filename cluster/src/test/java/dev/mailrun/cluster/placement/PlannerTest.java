@@ -1,6 +1,5 @@
 package dev.mailrun.cluster.placement;
 
-import static dev.mailrun.cluster.placement.PlacementRules.MAX_LEADER_PENALTY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.map.Topology;
@@ -8,7 +7,6 @@ import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.Slots;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
@@ -28,58 +26,6 @@ class PlannerTest {
     assertThat(cluster.computeMaxPeerCount()).isLessThanOrEqualTo(2 * (replicationFactor - 1));
     assertThat(cluster.computeLeaderImbalance()).isLessThan(0.07);
     assertThat(cluster.planRound()).isEqualTo(cluster.map);
-  }
-
-  @Example
-  void aSlowNodeGivesUpLeadershipsButNoReplicas() {
-    var cluster = new ClusterModel(12, 1, 3);
-
-    cluster.leaderPenalties.put(5, 3);
-    cluster.runUntilIdle();
-
-    assertThat(cluster.countLeaderships(5)).isEqualTo(2);
-    assertThat(cluster.moveCount).isZero();
-
-    cluster.leaderPenalties.clear();
-    cluster.runUntilIdle();
-    assertThat(cluster.computeLeaderImbalance()).isLessThan(0.07);
-  }
-
-  @Example
-  void aVerySlowNodeGivesUpAPartitionThatOutweighsItsPenalty() {
-    var cluster = new ClusterModel(120, 1, 3);
-    cluster.slotLoads[0] = 1e7;
-    cluster.runUntilIdle();
-    int slowNodeId = cluster.map.getPartitions(0).getReplicaNodeIds(0);
-
-    cluster.leaderPenalties.put(slowNodeId, MAX_LEADER_PENALTY);
-    cluster.runUntilIdle();
-
-    assertThat(cluster.countLeaderships(slowNodeId)).isZero();
-  }
-
-  @Example
-  void aVerySlowNodeLeadsNothingAlthoughItsPeersHavePenaltiesToo() {
-    var cluster = new ClusterModel(120, 1, 3);
-
-    cluster.leaderPenalties.putAll(
-        Map.of(118, MAX_LEADER_PENALTY, 119, 6, 120, MAX_LEADER_PENALTY));
-    cluster.runUntilIdle();
-
-    assertThat(cluster.countLeaderships(118)).isZero();
-  }
-
-  @Example
-  void verySlowNodesShareThePartitionsThatNoOtherNodeCanLead() {
-    var cluster = new ClusterModel(12, 1, 3);
-    cluster.leaderPenalties.putAll(Map.of(5, MAX_LEADER_PENALTY, 6, MAX_LEADER_PENALTY));
-    cluster.runUntilIdle();
-
-    cluster.leaderPenalties.put(7, MAX_LEADER_PENALTY);
-    cluster.runUntilIdle();
-
-    assertThat(IntStream.of(5, 6, 7).mapToLong(cluster::countLeaderships))
-        .containsExactlyInAnyOrder(1L, 1L, 2L);
   }
 
   @Property(tries = 40, seed = "1")

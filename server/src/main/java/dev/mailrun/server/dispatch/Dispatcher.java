@@ -21,6 +21,7 @@ import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class Dispatcher {
   /** Workers reconnect at least once a second, so after this time without one, none is missing. */
   private static final long ATTACHMENT_SETTLE_NANOS = MILLISECONDS.toNanos(1_250);
 
+  /** Workers send a frame at least once a second. */
+  private static final long HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_250);
+
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
@@ -52,6 +56,7 @@ public final class Dispatcher {
 
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
+  private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
   private long turnStartNanos;
   private long lastAttachNanos;
   private int delayedRunCount;
@@ -151,6 +156,7 @@ public final class Dispatcher {
     }
     sessions.add(session);
     lastAttachNanos = loop.getNanoTime();
+    lastFrameNanosBySession.put(session, lastAttachNanos);
     partitionsById.values().forEach(p -> p.getReclaimWindow().addWorker(session));
     hasChangedPoolSizes = true;
     return session;
@@ -161,6 +167,7 @@ public final class Dispatcher {
     session.markDetached();
     session.getWorkflows().forEach(workflow -> getPool(workflow).remove(session));
     sessions.remove(session);
+    lastFrameNanosBySession.remove(session);
     hasChangedPoolSizes = true;
     int lostTaskCount = 0;
     for (PartitionDispatcher partition : partitionsById.values()) {
@@ -177,6 +184,7 @@ public final class Dispatcher {
 
   /** Handles the reports, releases and credits of {@code frame}, after its requests. */
   public void handleWorkerFrame(WorkerSession session, ClientFrame frame) {
+    lastFrameNanosBySession.replace(session, loop.getNanoTime());
     for (TaskToken token : frame.getStartedIsolatedTasksList()) {
       withAssignments(token, table -> table.markStarted(session, token, true));
     }
@@ -263,6 +271,15 @@ public final class Dispatcher {
     return partition != null && partition.getLeadership().getTerm() == token.getTerm()
         ? partition
         : null;
+  }
+
+  /** Returns whether a worker of {@code pool} has not missed its heartbeat. */
+  boolean hasResponsiveWorker(WorkerPool pool) {
+    long nowNanos = loop.getNanoTime();
+    return pool.hasWorker(
+        worker ->
+            nowNanos - requireNonNull(lastFrameNanosBySession.get(worker))
+                < HEARTBEAT_TIMEOUT_NANOS);
   }
 
   @Nullable WorkerPool findPool(String workflow) {

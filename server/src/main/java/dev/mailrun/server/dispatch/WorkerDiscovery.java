@@ -14,9 +14,12 @@ import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,11 +36,19 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private static final int SIGHTINGS_PER_WORKFLOW = 3;
   private static final int MAX_AGE_ROUNDS = 60;
 
+  /** A referred or restarted worker attaches in fewer rounds than this. */
+  private static final int UNREACHABLE_ROUNDS = 3;
+
   private final EventLoop loop;
   private final RandomGenerator random;
   private final PeerMessenger messenger;
   private final Dispatcher dispatcher;
   private final Map<String, List<WorkerSighting>> sightingsByWorkflow = new LinkedHashMap<>();
+  private final Set<String> sightedWorkflows = new HashSet<>();
+
+  /** The recent rounds in which workers answered other nodes, and none answered this one. */
+  private final Map<String, Integer> missedRoundsByWorkflow = new HashMap<>();
+
   private List<NodeInfo> nodes = List.of();
   private List<Integer> gossipPeerIds = List.of();
   private int nodeId;
@@ -70,6 +81,11 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     }
   }
 
+  /** Returns whether the workers of a workflow that this node needs reach only other nodes. */
+  public boolean isUnreachable() {
+    return missedRoundsByWorkflow.values().stream().anyMatch(count -> count >= UNREACHABLE_ROUNDS);
+  }
+
   private void runRound() {
     loop.schedule(ROUND_NANOS, this::runRound);
     var message = DiscoveryMessage.newBuilder();
@@ -78,22 +94,42 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       sightings.replaceAll(old -> old.toBuilder().setAgeRounds(old.getAgeRounds() + 1).build());
       sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
       message.addAllSightings(sightings);
-      if (!pool.getSessions().isEmpty()) {
+      boolean served = dispatcher.hasResponsiveWorker(pool);
+      if (served) {
         message
             .addSightingsBuilder()
             .setWorkflow(pool.workflow)
             .setNodeId(nodeId)
             .setWorkerHash(pickRandom(pool.getSessions()).hello.getWorkerId().hashCode());
       }
-      if (pool.pollStarved()) {
+      boolean starved = pool.pollStarved();
+      if (served) {
+        missedRoundsByWorkflow.remove(pool.workflow);
+      } else {
+        countMissedRound(pool.workflow, starved || !pool.getSessions().isEmpty());
+      }
+      if (starved || missedRoundsByWorkflow.containsKey(pool.workflow)) {
         requestWorker(pool, sightings);
       } else if (sightings.isEmpty() && pool.getSessions().isEmpty() && !pool.hasAssignments()) {
         sightingsByWorkflow.remove(pool.workflow);
         dispatcher.removePool(pool);
       }
     }
+    sightedWorkflows.clear();
     if (message.getSightingsCount() > 0) {
       sendToNodes(gossipPeerIds, message.build());
+    }
+  }
+
+  /** Counting starts only if {@code needsWorker}, but continues after the leaderships have left. */
+  private void countMissedRound(String workflow, boolean needsWorker) {
+    int count = missedRoundsByWorkflow.getOrDefault(workflow, 0);
+    if (sightedWorkflows.contains(workflow) && (needsWorker || count > 0)) {
+      missedRoundsByWorkflow.put(workflow, Math.min(count + 1, 2 * UNREACHABLE_ROUNDS));
+    } else if (count > 1) {
+      missedRoundsByWorkflow.put(workflow, count - 1);
+    } else {
+      missedRoundsByWorkflow.remove(workflow);
     }
   }
 
@@ -132,6 +168,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       return;
     }
     List<WorkerSighting> sightings = getSightings(sighting.getWorkflow());
+    if (sightings.stream().allMatch(old -> old.getAgeRounds() > sighting.getAgeRounds())) {
+      sightedWorkflows.add(sighting.getWorkflow());
+    }
     sightings.removeIf(
         old ->
             old.getNodeId() == sighting.getNodeId()

@@ -54,6 +54,7 @@ final class ClusterJson {
     json.writeStringField("zone", info.getZone());
     Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");
     Json.writeEnum(json, "intent", info.getIntent(), "NODE_INTENT_");
+    Json.writeEnum(json, "fitness", node.getFitness(), "FITNESS_");
     json.writeStringField("httpAddress", info.getHttpAddress());
     json.writeStringField("clientAddress", info.getClientAddress());
     json.writeStringField("peerAddress", info.getPeerAddress());

@@ -34,7 +34,7 @@ final class MonitoringRoutes {
       throw new Problem(
           HttpResponseStatus.SERVICE_UNAVAILABLE,
           "not_ready",
-          "The node is waiting for 'mailrun cluster init', catching up or shutting down");
+          "The node is waiting for 'mailrun cluster init', catching up, much slower than its peers or shutting down");
     }
     sendStatus(exchange, "ready");
   }

@@ -4,12 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.cluster.peer.ForwarderVerifier;
+import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.Network;
 import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.client.FrameBatcher;
+import dev.mailrun.transport.client.NodeConnection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +36,9 @@ public final class ClientService {
   private final Authorizer authorizer;
   private final Supplier<@Nullable ClusterMap> map;
   private final Supplier<ForwarderVerifier> forwarderVerifier;
+  private final ClientReachability reachability = new ClientReachability();
+  private final RequestRelay.Budget relayBudget = new RequestRelay.Budget();
+  private NodeConnection.@Nullable Context relayContext;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
 
@@ -55,6 +62,22 @@ public final class ClientService {
 
   public ConnectionHandler createSession() {
     return new ClientSession(this, dispatcher);
+  }
+
+  /** Lets sessions relay requests through {@code network}, which must reach other nodes. */
+  public void enableRelaying(Network network) {
+    relayContext =
+        new NodeConnection.Context(context.loop(), network, FrameBatcher.attachTo(context.turns()));
+  }
+
+  public ClientReachability getReachability() {
+    return reachability;
+  }
+
+  @Nullable RequestRelay createRelay(ClientSession session, ClientHello hello) {
+    return relayContext == null
+        ? null
+        : new RequestRelay(relayContext, relayBudget, map, session, hello);
   }
 
   private void flushSessions() {

@@ -39,6 +39,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private @Nullable Connection connection;
   private @Nullable Connection dialBack;
   private @Nullable WorkerSession worker;
+  private @Nullable RequestRelay relay;
+  private ClientHello clientHello = ClientHello.getDefaultInstance();
   private Set<Right> rights = Set.of();
   private NodeFrame.@Nullable Builder output;
   private int outputBytes;
@@ -85,7 +87,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     // Payloads are copied: a slice would keep the whole frame on the heap while its command waits.
     ClientFrame frame = ClientFrame.parseFrom(bytes);
     if (!closed && rights.isEmpty()) {
-      authenticate(frame.getHello());
+      clientHello = frame.getHello();
+      authenticate(clientHello);
     }
     if (dialBack != null) {
       return; // A node sends only pings before the first answer.
@@ -98,7 +101,18 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
   }
 
+  /** Returns false if {@code request} was not passed on to the leader that it names. */
+  boolean relayRequest(Request request) {
+    if (relay == null) {
+      relay = service.createRelay(this, clientHello);
+    }
+    return relay != null && relay.relayRequest(request);
+  }
+
   private void handleFrame(ClientFrame frame) {
+    if (worker == null && clientHello.getNodeHello().isEmpty()) {
+      service.getReachability().recordFrame(clientHello.getRelayed(), lastFrameNanos);
+    }
     if (frame.hasKnownMapVersion()) {
       ClusterMap map = service.getMap();
       if (map != null && map.getVersion() > frame.getKnownMapVersion()) {
@@ -119,6 +133,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       QueryExecution query = queriesByRequestId.get(requestId);
       if (query != null) {
         query.cancel();
+      } else if (relay != null) {
+        relay.cancelRequest(requestId);
       }
     }
 
@@ -202,6 +218,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       Objects.requireNonNull(connection).close();
       if (dialBack != null) {
         dialBack.close();
+      }
+      if (relay != null) {
+        relay.close();
       }
       if (worker != null) {
         dispatcher.detach(worker);

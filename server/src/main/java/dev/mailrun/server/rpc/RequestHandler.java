@@ -56,6 +56,9 @@ public final class RequestHandler {
   }
 
   void handle(ClientSession session, Request request) {
+    if (namesLeaderAsUnreachable(request) && session.relayRequest(request)) {
+      return;
+    }
     CommandResult refusal =
         switch (request.getCommand().getKindCase()) {
           case KIND_NOT_SET ->
@@ -76,6 +79,16 @@ public final class RequestHandler {
     if (refusal != null) {
       respond(session, request, refusal);
     }
+  }
+
+  private boolean namesLeaderAsUnreachable(Request request) {
+    Partition partition =
+        request.getUnreachableNodeId() == 0
+                || (request.hasQuery() && CommandValidator.validate(request.getQuery()) != null)
+            ? null
+            : findPartition(request);
+    return partition != null
+        && partition.getReplica().getLeaderNodeId() == request.getUnreachableNodeId();
   }
 
   /** This and the other handlers return a refusal, or null if they will answer later. */

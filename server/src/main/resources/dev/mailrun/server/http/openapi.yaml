@@ -1058,6 +1058,9 @@ components:
         peerAddress: {type: string}
         replicaCount: {type: integer}
         leaderCount: {type: integer}
+        fitness:
+          description: Whether the node should lead. In the last four states it gives up its leaderships.
+          enum: [unknown, fit, recovering, catching_up, slow, disk_full, no_workers, no_clients]
         slotCount: {type: integer}
         replicaLoad: {type: integer}
         leaderLoad: {type: integer}

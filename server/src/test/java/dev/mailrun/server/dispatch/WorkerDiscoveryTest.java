@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
@@ -98,6 +99,16 @@ class WorkerDiscoveryTest {
       hello = WorkerHello.newBuilder().setWorkerId(workerId).addWorkflows(WORKFLOW).build();
       while (sessions.size() < SUBSET_SIZE) {
         attachTo(nodes.get(random.nextInt(nodes.size())));
+      }
+      sendHeartbeats();
+    }
+
+    private void sendHeartbeats() {
+      if (!killed) {
+        sessions.forEach(
+            (node, session) ->
+                node.dispatcher.handleWorkerFrame(session, ClientFrame.getDefaultInstance()));
+        loop.schedule(SECONDS.toNanos(1), this::sendHeartbeats);
       }
     }
 

@@ -47,6 +47,7 @@ public final class SimulatedNode {
   private final Latency healthyDiskLatency;
   private NodeStorage storage = NodeStorage.createEmpty();
   private KeyValueReader store = storage.store();
+  private Latency readLatency = READ_LATENCY;
   private @Nullable Latency slowDiskLatency;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
@@ -166,6 +167,11 @@ public final class SimulatedNode {
     corruptionExpected = true;
   }
 
+  /** Delays every batch of store reads; null restores the healthy latency. */
+  public void setSlowReadLatency(@Nullable Latency latency) {
+    readLatency = latency == null ? READ_LATENCY : latency;
+  }
+
   /** Delays every write; null restores the healthy latency. */
   public void setSlowDiskLatency(@Nullable Latency latency) {
     if (slowDiskLatency != null) {
@@ -245,8 +251,8 @@ public final class SimulatedNode {
                 loop.createThread(() -> READ_LATENCY),
                 loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
-                loop.createThread(() -> READ_LATENCY),
-                loop.createThread(() -> READ_LATENCY)),
+                loop.createThread(() -> readLatency),
+                loop.createThread(() -> readLatency)),
             meters,
             failure -> {
               // Production halts here, so the rest of the current task must not run.

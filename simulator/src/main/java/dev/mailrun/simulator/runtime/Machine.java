@@ -80,6 +80,7 @@ public final class Machine {
   /** Limits what the machine sends. All its connections share one queue. */
   public void setBytesPerSecond(long limit) {
     bytesPerSecond = limit;
+    linkIdleNanos = 0;
   }
 
   /** Queues a frame on the machine's link, and returns for how long that delays it. */

@@ -122,8 +122,10 @@ final class SimulatedConnection implements Connection {
 
   private void enqueue(Segment segment) {
     if (!closed) {
-      long arrivalNanos = network.drawArrivalNanos(process.machine) + process.machine.enqueueFrame(getSizeBytes(segment));
-outbound.add(new QueuedSegment(arrivalNanos, segment));
+      long arrivalNanos =
+          network.drawArrivalNanos(process.machine)
+              + process.machine.enqueueFrame(getSizeBytes(segment));
+      outbound.add(new QueuedSegment(arrivalNanos, segment));
       outboundBytes += getSizeBytes(segment);
       startTransmission();
     }

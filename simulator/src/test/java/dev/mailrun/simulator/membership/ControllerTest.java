@@ -5,7 +5,6 @@ import static dev.mailrun.protocol.NodeIntent.NODE_INTENT_REMOVE;
 import static dev.mailrun.protocol.NodeIntent.NODE_INTENT_SERVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.protocol.ClusterMap;
@@ -45,14 +44,10 @@ class ControllerTest {
   void nodeThatIsSlowOnlyWhileReplicasMoveKeepsItsShare() {
     var cluster = MemberCluster.form(1, 3, 3);
     cluster.addNodes(9);
-    for (MemberNode node : cluster.nodes) {
-      node.reportCommitLatency(
-          () -> {
-            boolean moving =
-                cluster.getMap().getPartitionsList().stream().anyMatch(Topology::isMoving);
-            return moving && node == cluster.nodes.getFirst() ? 100_000 : 5_000;
-          });
-    }
+    cluster.nodes.getFirst().applyDelay = Duration.ofMillis(600);
+    cluster.runSeconds(10);
+    cluster.nodes.getFirst().applyDelay = Duration.ZERO;
+    cluster.runSeconds(30);
 
     cluster.waitUntilSettled();
 

@@ -4,40 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Leaderships leave a node that is slow or whose disk is nearly full. */
 class LeaderHandoverTest {
-  private static final long NORMAL_LATENCY_MICROS = 5_000;
-  private static final long SLOW_LATENCY_MICROS = 2_000_000;
 
   private final MemberCluster cluster = MemberCluster.form(1, 6, 1);
   private final MemberNode faultyNode = cluster.findLeader(cluster.getMap().getPartitionsCount());
 
+  /** A follower applies nothing, so only another leadership shows that the node is still slow. */
   @Test
-  void slowNodeHandsOverAlthoughItsCheckpointsAreSecondsBehindTheLog() {
-    // The delay grows gradually, so no follower times out waiting for a checkpoint.
-    for (int millis = 50; millis <= 3_000; millis += 50) {
-      faultyNode.applyDelay = Duration.ofMillis(millis);
+  void nodeThatIsSlowOnlyAsLeaderLeadsLessAndLessOften() {
+    faultyNode.applyDelay = Duration.ofSeconds(3);
+    cluster.runSeconds(4);
+    assertThat(countLeaderships(faultyNode)).isZero();
+    cluster.runSeconds(90);
+
+    int leadingSeconds = 0;
+    for (int second = 0; second < 100; second++) {
       cluster.runSeconds(1);
+      leadingSeconds += countLeaderships(faultyNode) > 0 ? 1 : 0;
     }
 
-    reportSlowNode(() -> NORMAL_LATENCY_MICROS);
-    cluster.runSeconds(60);
-
-    assertThat(countLeaderships(faultyNode)).isZero();
+    assertThat(leadingSeconds).isLessThan(10);
     cluster.verifyKeys();
-  }
-
-  @Test
-  void slowNodeHandsOverAfterAllOtherNodesHaveBecomeIdle() {
-    long idleMillis = cluster.scheduler.getNowMillis() + 10_000;
-
-    reportSlowNode(() -> cluster.scheduler.getNowMillis() < idleMillis ? NORMAL_LATENCY_MICROS : 0);
-    cluster.runSeconds(60);
-
-    assertThat(countLeaderships(faultyNode)).isZero();
   }
 
   @Test
@@ -57,19 +47,13 @@ class LeaderHandoverTest {
   }
 
   @Test
-  void leadersStayIfNoMajorityHasDiskSpace() {
-    long version = cluster.getMap().getVersion();
+  void leadersStayIfNoNodeHasDiskSpace() {
+    long leadershipCount = countLeaderships(faultyNode);
 
-    cluster.nodes.forEach(node -> node.host.setDiskNearlyFull(node != cluster.getNode(0)));
+    cluster.nodes.forEach(node -> node.host.setDiskNearlyFull(true));
     cluster.runSeconds(30);
 
-    assertThat(cluster.getMap().getVersion()).isEqualTo(version);
-  }
-
-  private void reportSlowNode(LongSupplier otherLatencyMicros) {
-    for (MemberNode node : cluster.nodes) {
-      node.reportCommitLatency(node == faultyNode ? () -> SLOW_LATENCY_MICROS : otherLatencyMicros);
-    }
+    assertThat(countLeaderships(faultyNode)).isEqualTo(leadershipCount);
   }
 
   private static long countLeaderships(MemberNode node) {

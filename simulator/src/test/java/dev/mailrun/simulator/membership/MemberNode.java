@@ -2,7 +2,6 @@ package dev.mailrun.simulator.membership;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClusterMember;
-import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.ReplicaManagerFactory;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 
 /** A machine that runs a {@link ClusterMember} and its replicas, without the rest of the server. */
 final class MemberNode {
@@ -115,21 +113,6 @@ final class MemberNode {
           forgetProcess();
         });
     cluster.waitUntil(name + " stops", () -> !isUp());
-  }
-
-  void reportCommitLatency(LongSupplier latencyMicros) {
-    member.setLoadSource(
-        new LoadSource() {
-          @Override
-          public long getCommandCount(int partitionId) {
-            return 0;
-          }
-
-          @Override
-          public long pollCommitLatencyMicros() {
-            return latencyMicros.getAsLong();
-          }
-        });
   }
 
   void emptyDisk() {

@@ -35,12 +35,21 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
     this.deadlineNanos = deadlineNanos;
   }
 
-  void sendAttempt(int nodeId, NodeConnection target, long nowNanos, boolean isProbe) {
+  void sendAttempt(Route route, NodeConnection target, long nowNanos) {
     detach();
     attemptCount++;
-    lastNodeId = nodeId;
+    lastNodeId = route.targetNodeId;
     connection = target;
-    requestId = target.send(call.createRequest(nowNanos, isProbe), this);
+    requestId =
+        target.send(
+            call.createRequest(nowNanos, route.suspended)
+                .setUnreachableNodeId(route.unreachableNodeId),
+            this);
+  }
+
+  /** Returns the connection on which attempt {@code attemptNumber} is unanswered, if it is. */
+  @Nullable NodeConnection findConnectionOfAttempt(int attemptNumber) {
+    return attemptCount == attemptNumber ? connection : null;
   }
 
   void waitIn(Set<Operation> queue) {

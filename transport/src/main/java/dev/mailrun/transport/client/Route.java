@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client believes about the leader of one partition. While the leader is unknown the route
@@ -19,12 +20,26 @@ final class Route {
 
   private static final long MAX_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
 
+  /** A deposed leader behind a congested link answers too late to name its successor. */
+  private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
   final SequencedSet<Operation> waitingOperations = new LinkedHashSet<>();
   int targetNodeId;
+
+  /** A leader to which this client has no connection, so that the target relays to it, or 0. */
+  int unreachableNodeId;
+
   boolean suspended;
   boolean probeScheduled;
   private List<Integer> replicaNodeIds;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
+
+  /** One command in flight, whose age stands for that of all. */
+  private @Nullable Operation sample;
+
+  private int sampleAttemptNumber;
+  private boolean sampleOverdue;
+  private long sampleDeadlineNanos;
 
   Route(PartitionInfo partition) {
     replicaNodeIds = listCandidates(partition);
@@ -51,6 +66,44 @@ final class Route {
     suspended = false;
     probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
     return wasSuspended;
+  }
+
+  void recordAttempt(Operation operation, long nowNanos) {
+    if (findSampleConnection() == null && !(operation.call instanceof Call.OfQuery)) {
+      sample = operation;
+      sampleAttemptNumber = operation.attemptCount;
+      sampleDeadlineNanos = nowNanos + ANSWER_TIMEOUT_NANOS;
+    }
+  }
+
+  /** Turns to the next replica, which serves or names the leader, while an answer is overdue. */
+  void leaveTargetIfOverdue(long nowNanos) {
+    if (findSampleConnection() != null && nowNanos - sampleDeadlineNanos > 0) {
+      sampleDeadlineNanos = nowNanos + ANSWER_TIMEOUT_NANOS;
+      sampleOverdue = true;
+      selectNextReplica();
+    }
+  }
+
+  /** Returns the connection to a former leader that still owes an overdue answer, if any. */
+  @Nullable NodeConnection findStalledConnection(int leaderNodeId) {
+    NodeConnection connection = findSampleConnection();
+    return sample != null
+            && sampleOverdue
+            && sample.lastNodeId != leaderNodeId
+            && unreachableNodeId == 0
+        ? connection
+        : null;
+  }
+
+  private @Nullable NodeConnection findSampleConnection() {
+    NodeConnection connection =
+        sample == null ? null : sample.findConnectionOfAttempt(sampleAttemptNumber);
+    if (connection == null) {
+      sample = null;
+      sampleOverdue = false;
+    }
+    return connection;
   }
 
   int getReplicaCount() {

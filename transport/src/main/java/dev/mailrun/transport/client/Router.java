@@ -95,9 +95,17 @@ final class Router implements NodeConnection.Listener {
   /** Records that the last attempt of {@code operation} was answered by a leader. */
   void confirmLeader(Operation operation) {
     Route route = findRoute(operation.slot);
-    if (route != null && route.resume()) {
+    if (route == null) {
+      return;
+    }
+    if (route.resume()) {
       route.targetNodeId = operation.lastNodeId;
       List.copyOf(route.waitingOperations).forEach(this::dispatch);
+    }
+    NodeConnection stalled = route.findStalledConnection(operation.lastNodeId);
+    if (stalled != null) {
+      route.targetNodeId = operation.lastNodeId;
+      stalled.close();
     }
   }
 
@@ -112,7 +120,11 @@ final class Router implements NodeConnection.Listener {
     }
     if (hintedNodeId != operation.lastNodeId && findConnection(hintedNodeId) != null) {
       route.targetNodeId = hintedNodeId;
+      route.unreachableNodeId = 0;
       return true;
+    }
+    if (hintedNodeId != 0 && hintedNodeId != operation.lastNodeId) {
+      route.unreachableNodeId = hintedNodeId;
     }
     // A node that names itself has been elected, and serves once it has applied its log.
     if (hintedNodeId != operation.lastNodeId) {
@@ -147,9 +159,15 @@ final class Router implements NodeConnection.Listener {
   }
 
   private boolean trySend(Route route, Operation operation) {
+    long nowNanos = loop.getNanoTime();
+    route.leaveTargetIfOverdue(nowNanos);
+    if (route.unreachableNodeId != 0 && findConnection(route.unreachableNodeId) != null) {
+      route.unreachableNodeId = 0;
+    }
     NodeConnection connection = findConnection(route.targetNodeId);
     if (connection != null) {
-      operation.sendAttempt(route.targetNodeId, connection, loop.getNanoTime(), route.suspended);
+      operation.sendAttempt(route, connection, nowNanos);
+      route.recordAttempt(operation, nowNanos);
     }
     return connection != null;
   }

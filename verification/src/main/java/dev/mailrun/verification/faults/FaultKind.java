@@ -1,5 +1,6 @@
 package dev.mailrun.verification.faults;
 
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The faults that the runner injects. {@code docs/testing.md} describes each. */
@@ -13,6 +14,9 @@ public enum FaultKind {
   PAUSE_FOLLOWERS,
   ISOLATE_LEADER,
   ONE_WAY_PARTITION,
+  DELAYED_LINK,
+  CONGESTED_LINK,
+  NO_CLIENT_PATH,
   DROP_CONNECTIONS,
   EMPTY_DISK,
   RESTORED_DISK,
@@ -24,7 +28,7 @@ public enum FaultKind {
 
   /** Returns whether the fault needs all traffic to pass through the runner's TCP proxy. */
   public boolean needsProxy() {
-    return this == ISOLATE_LEADER || this == ONE_WAY_PARTITION || this == DROP_CONNECTIONS;
+    return EnumSet.range(ISOLATE_LEADER, DROP_CONNECTIONS).contains(this);
   }
 
   @Override

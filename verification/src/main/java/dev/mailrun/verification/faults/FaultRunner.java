@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 
 /**
  * Injects one fault at a time, in rounds that contain each kind once in a seeded order. The cluster
@@ -27,6 +28,7 @@ public final class FaultRunner {
   /** Longer than the 5 s limit, so that the return of a node cannot hide a missed failover. */
   private static final Duration DOWN_TIME = Duration.ofSeconds(6);
 
+  private static final Duration IMPAIRMENT_TIME = Duration.ofSeconds(10);
   private static final Duration WORKER_OUTAGE = Duration.ofSeconds(30);
   private static final Duration WORKER_KILL_INTERVAL = Duration.ofSeconds(3);
   private static final int WORKER_KILL_COUNT = 4;
@@ -95,6 +97,9 @@ public final class FaultRunner {
         boolean outbound = random.nextBoolean();
         partitionLeader(kind + (outbound ? " from" : " to"), outbound, !outbound);
       }
+      case DELAYED_LINK -> slowLeaderLinks(kind, Duration.ofMillis(100), Long.MAX_VALUE);
+      case CONGESTED_LINK -> slowLeaderLinks(kind, Duration.ZERO, 20_000);
+      case NO_CLIENT_PATH -> partitionLeaderFromClients();
       case DROP_CONNECTIONS -> log.recordFault(MINORITY, kind.toString(), this::dropConnections);
       case EMPTY_DISK ->
           crashNode(kind, node, () -> DiskFaults.deleteFiles(node.dataDirectory(), false));
@@ -180,8 +185,39 @@ public final class FaultRunner {
         () -> {
           proxy.blockLinks(
               (sender, receiver) ->
-                  (outbound && sender == index) || (inbound && receiver == index));
+                  sender != NetworkProxy.CLIENT
+                      && receiver != NetworkProxy.CLIENT
+                      && ((outbound && sender == index) || (inbound && receiver == index)));
           Thread.sleep(DOWN_TIME);
+          proxy.unblockLinks();
+        });
+  }
+
+  private void slowLeaderLinks(FaultKind kind, Duration delay, long bytesPerSecond)
+      throws IOException, InterruptedException {
+    LocalNode leader = cluster.findBusiestLeader();
+    int index = cluster.getNodes().indexOf(leader);
+    log.recordFault(
+        MINORITY,
+        kind + " " + leader,
+        () -> {
+          cluster.getProxy().setSlowLink(new NetworkProxy.SlowLink(index, delay, bytesPerSecond));
+          Thread.sleep(IMPAIRMENT_TIME);
+          cluster.getProxy().setSlowLink(NetworkProxy.SlowLink.NONE);
+        });
+  }
+
+  /** The other nodes still reach the leader, so no election timeout replaces it. */
+  private void partitionLeaderFromClients() throws IOException, InterruptedException {
+    LocalNode leader = cluster.findBusiestLeader();
+    Set<Integer> ends = Set.of(cluster.getNodes().indexOf(leader), NetworkProxy.CLIENT);
+    NetworkProxy proxy = cluster.getProxy();
+    log.recordFault(
+        MINORITY,
+        FaultKind.NO_CLIENT_PATH + " " + leader,
+        () -> {
+          proxy.blockLinks((sender, receiver) -> ends.contains(sender) && ends.contains(receiver));
+          Thread.sleep(IMPAIRMENT_TIME);
           proxy.unblockLinks();
         });
   }

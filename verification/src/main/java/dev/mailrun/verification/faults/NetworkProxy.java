@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,17 +24,25 @@ import java.util.stream.IntStream;
  */
 final class NetworkProxy implements Closeable {
   /** The index of an initiator that is not a node. */
-  private static final int CLIENT = -1;
+  static final int CLIENT = -1;
 
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int IDENTIFYING_BYTES = 256;
   private static final int ACCEPT_BACKLOG = 4_096;
+
+  /**
+   * Each read between node {@code nodeIndex} and another node is delayed, and then rate-limited.
+   */
+  record SlowLink(int nodeIndex, Duration delay, long bytesPerSecond) {
+    static final SlowLink NONE = new SlowLink(Integer.MAX_VALUE, Duration.ZERO, Long.MAX_VALUE);
+  }
 
   private final List<String> peerAddresses;
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
   private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
   private boolean heldTraffic;
+  private volatile SlowLink slowLink = SlowLink.NONE;
 
   /** {@code peerAddresses} has the advertised peer address of each node, by node index. */
   NetworkProxy(List<String> peerAddresses) {
@@ -48,7 +57,10 @@ final class NetworkProxy implements Closeable {
     Thread.startVirtualThread(() -> acceptConnections(listener, target, nodeIndex));
   }
 
-  /** Holds what node i sends to node j while {@code links.test(i, j)}. Clients reach all nodes. */
+  /**
+   * Holds what node i sends to node j while {@code links.test(i, j)}. Either may be {@link
+   * #CLIENT}.
+   */
   synchronized void blockLinks(BiPredicate<Integer, Integer> links) {
     blockedLinks = links;
     heldTraffic = false;
@@ -63,6 +75,10 @@ final class NetworkProxy implements Closeable {
     if (!heldTraffic) {
       throw new IllegalStateException("The proxy recognized no connection on the blocked links");
     }
+  }
+
+  void setSlowLink(SlowLink link) {
+    slowLink = link;
   }
 
   /** Closes the connections of senders and workers, and discards their bytes in transit. */
@@ -111,7 +127,7 @@ final class NetworkProxy implements Closeable {
   }
 
   private synchronized void waitUntilOpen(int sender, int receiver) throws InterruptedException {
-    while (sender != CLIENT && receiver != CLIENT && blockedLinks.test(sender, receiver)) {
+    while (blockedLinks.test(sender, receiver)) {
       heldTraffic = true;
       wait();
     }
@@ -135,6 +151,7 @@ final class NetworkProxy implements Closeable {
         for (int length = 0; length >= 0; ) {
           destination.getOutputStream().write(buffer, 0, length);
           length = readBytes(source, buffer);
+          delayIfSlow(length);
           if (fromInitiator) {
             identifyInitiator(buffer, length);
             waitUntilOpen(initiator, acceptor);
@@ -144,6 +161,15 @@ final class NetworkProxy implements Closeable {
         }
       } catch (IOException | InterruptedException _) {
         // The destination is gone. The opposite direction closes the source.
+      }
+    }
+
+    private void delayIfSlow(int length) throws InterruptedException {
+      SlowLink link = slowLink;
+      if (length > 0
+          && initiator != CLIENT
+          && (initiator == link.nodeIndex() || acceptor == link.nodeIndex())) {
+        Thread.sleep(link.delay().plusMillis(length * 1_000L / link.bytesPerSecond()));
       }
     }
 

@@ -55,6 +55,7 @@ const NODE_COLUMNS = {
   Address: (node) => createName(node.httpAddress),
   Replicas: (node) => formatNumber(node.replicaCount),
   Leads: (node) => formatNumber(node.leaderCount),
+  Fitness: (node) => node.fitness,
   'Commands/s led': (node) => formatNumber(node.leaderLoad),
   Size: (node) => formatSize(node.sizeBytes),
 };

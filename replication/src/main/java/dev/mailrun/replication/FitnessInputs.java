@@ -1,0 +1,16 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.protocol.Fitness;
+
+/** What the node knows about its fitness outside of replication. It is polled in every tick. */
+public interface FitnessInputs {
+  /** Returns how long the state machines now wait for a read from the store. */
+  default long pollReadLatencyNanos() {
+    return 0;
+  }
+
+  /** Returns NO_WORKERS or NO_CLIENTS if they reach other nodes but not this one, or else FIT. */
+  default Fitness getReachability() {
+    return Fitness.FITNESS_FIT;
+  }
+}

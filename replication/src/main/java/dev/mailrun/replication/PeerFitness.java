@@ -1,0 +1,109 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.protocol.Fitness;
+import dev.mailrun.replication.proto.FitnessReport;
+import dev.mailrun.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Exchanges a {@link FitnessReport} with every batch. The round trips that it measures therefore
+ * include all queues in which an append waits, and cost no packet.
+ */
+final class PeerFitness {
+  /** Nodes that share a group exchange a batch at least every 10 ticks. */
+  private static final int SILENCE_TIMEOUT_TICKS = 30;
+
+  private static final class Peer {
+    FitnessReport report = FitnessReport.getDefaultInstance();
+
+    /** The peer's clock at a send less this node's clock at the arrival. */
+    long clockOffsetMicros;
+
+    boolean offsetEchoed = true;
+
+    /** The maximum of the last tick that had a sample. */
+    long roundTripMicros;
+
+    int silentTicks;
+  }
+
+  private final EventLoop loop;
+  private final Map<Integer, Peer> peersById = new HashMap<>();
+  private FitnessReport ownReport = FitnessReport.getDefaultInstance();
+
+  PeerFitness(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void setOwnReport(FitnessReport report) {
+    ownReport = report;
+  }
+
+  FitnessReport createReport(int nodeId) {
+    long nowMicros = loop.getNanoTime() / 1_000;
+    FitnessReport.Builder report = ownReport.toBuilder().setSentMicros(nowMicros);
+    Peer peer = peersById.get(nodeId);
+    if (peer != null) {
+      report.setEchoedMicros(nowMicros + peer.clockOffsetMicros);
+      peer.offsetEchoed = true;
+    }
+    return report.build();
+  }
+
+  void onReport(int nodeId, FitnessReport report) {
+    long nowMicros = loop.getNanoTime() / 1_000;
+    Peer peer = peersById.computeIfAbsent(nodeId, _ -> new Peer());
+    long offsetMicros = report.getSentMicros() - nowMicros;
+    peer.clockOffsetMicros =
+        peer.offsetEchoed ? offsetMicros : Math.min(offsetMicros, peer.clockOffsetMicros);
+    peer.offsetEchoed = false;
+    long sampleMicros = report.hasEchoedMicros() ? nowMicros - report.getEchoedMicros() : 0;
+    peer.roundTripMicros = Math.max(sampleMicros, peer.silentTicks == 0 ? peer.roundTripMicros : 0);
+    peer.report = report;
+    peer.silentTicks = 0;
+  }
+
+  /** Forgets a peer after a restart of either node, which may have changed its clock. */
+  void removePeer(int nodeId) {
+    peersById.remove(nodeId);
+  }
+
+  void tick() {
+    peersById.values().removeIf(peer -> ++peer.silentTicks > SILENCE_TIMEOUT_TICKS);
+  }
+
+  /** Returns the default report for a peer that is silent or of the first release. */
+  FitnessReport getReport(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    return peer == null ? FitnessReport.getDefaultInstance() : peer.report;
+  }
+
+  long getRoundTripMicros(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    return peer == null ? 0 : peer.roundTripMicros;
+  }
+
+  boolean hasFitMajority() {
+    long fitCount =
+        peersById.values().stream()
+            .filter(peer -> peer.report.getFitness() == Fitness.FITNESS_FIT_VALUE)
+            .count();
+    return 2 * fitCount > peersById.size();
+  }
+
+  long computeMedianRoundTripMicros() {
+    return computeMedian(peer -> peer.roundTripMicros);
+  }
+
+  long computeMedianLatencyMicros() {
+    return computeMedian(peer -> peer.report.getLatencyMicros());
+  }
+
+  /** Takes the lower of two middle values, so that one slow peer of two has no effect. */
+  private long computeMedian(ToLongFunction<Peer> getValue) {
+    long[] values = peersById.values().stream().mapToLong(getValue).sorted().toArray();
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+  }
+}
