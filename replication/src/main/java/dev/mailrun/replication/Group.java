@@ -41,6 +41,9 @@ final class Group implements RaftHost, RaftLog {
   /** Whether the member is being created, split, installed or destroyed. */
   boolean busy;
 
+  /** Whether the log was already suspect when the process started. */
+  boolean hasUnverifiedLog;
+
   /** The version of the configuration that removed the member, or 0. */
   long removedVersion;
 
@@ -126,6 +129,16 @@ final class Group implements RaftHost, RaftLog {
       restartRaft();
       context.markStatusChanged();
     }
+  }
+
+  /** Empties the log of a member without state. */
+  void clearLog() {
+    durable.resetLog(0, 0);
+    hasUnverifiedLog = false;
+    stateGeneration++;
+    storedIndex = 0;
+    flushedIndex = 0;
+    restartRaft();
   }
 
   /** Stops the core, and starts a new one when all earlier writes are durable. */
@@ -307,6 +320,8 @@ final class Group implements RaftHost, RaftLog {
   @Override
   public void send(int nodeId, Message message) {
     GroupMessage.Builder wire = MessageCodec.encode(id, message);
+    RaftNode leader = getLeader();
+    wire.setToLearner(leader != null && leader.getMembership().learners().contains(nodeId));
     if (wire.hasHeartbeat() || wire.hasVoteRequest()) {
       wire.setOutline(requireNonNull(applier).getOutline());
     } else if (wire.hasHeartbeatReply() && applier != null) {

@@ -45,6 +45,7 @@ final class GroupLifecycle {
     Group group = addGroup(recovered.durable());
     ReplicaRecord record = recovered.record();
     group.removedVersion = record.getRemovedVersion();
+    group.hasUnverifiedLog = group.durable.isSuspect();
     if (record.hasState()) {
       group.attachState(record.getState());
     } else if (recovered.awaitsSplit()) {
@@ -213,6 +214,25 @@ final class GroupLifecycle {
     group.removedVersion = Math.max(configurationVersion, knownVersion);
     discardState(group, null, () -> truncator.requestFlush(() -> {}));
     return true;
+  }
+
+  /**
+   * Makes a suspect learner start again from a snapshot. It had no vote in the leader's election,
+   * so a copy that is newer than the voters' may hold committed entries that the leader lacks.
+   */
+  void resetLearner(Group group) {
+    if (group.busy || group.hasCommittedSplit()) {
+      return;
+    }
+    LOG.info("Discarding the suspect learner state of group {}", group.id);
+    group.removedVersion = 0;
+    Runnable onFlushed =
+        () -> {
+          group.clearLog();
+          group.busy = false;
+        };
+    discardState(group, null, () -> truncator.requestFlush(onFlushed));
+    group.busy = true;
   }
 
   /**

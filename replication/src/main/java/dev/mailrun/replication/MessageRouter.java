@@ -98,6 +98,8 @@ final class MessageRouter implements PeerMessenger.Receiver {
       snapshotSender.onReply(message.getSnapshotReply());
     } else if (group == null || group.getRaft() == null) {
       routeToAbsentMember(senderId, message, group == null);
+    } else if (requiresReset(group, message)) {
+      lifecycle.resetLearner(group);
     } else if (message.hasSnapshotRequest()) {
       snapshotSender.start(new SnapshotSender.Target(group, senderId));
     } else if (group.getApplier() == null) {
@@ -109,6 +111,13 @@ final class MessageRouter implements PeerMessenger.Receiver {
     } else if (!group.getApplier().isBacklogged()) {
       deliver(group, senderId, group.getApplier().isLagging() ? copyMessage(message) : message);
     }
+  }
+
+  private static boolean requiresReset(Group group, GroupMessage message) {
+    return message.getToLearner()
+        && group.hasUnverifiedLog
+        && group.durable.isSuspect()
+        && message.getTerm() >= group.durable.getHardState().term();
   }
 
   /**
