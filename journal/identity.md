@@ -89,8 +89,20 @@ reused like the name. So each forked directory gets its own random token, the co
 carries both ends' tokens. The token is outside the forked map, because equal map versions must have equal contents.
 300 seeds pass, and the real move keeps the last 200 sends and nothing from the rehearsal.
 
+## Copies taken across a move
+
+The copies of nodes 1 to 3 predated a move to node 4, whose later copy had committed entries beyond the fork's
+leader. Node 4 halted when that leader added it: in 4 of 1,000 `fork` seeds with up to 2 s between copies.
+Only voters take part in the unanimous election, so a learner whose log was suspect at its start now discards
+it and takes a snapshot. A leader needs nothing from a learner. Those 1,000 seeds pass.
+
+Refusing all copies whose placements differ would be complete, but was not built: a set of snapshots taken
+during an automatic move would be useless after a disaster.
+
 ## Remaining gaps
 
+- From reading: a later copy that is a voter in its own configuration can still campaign, and can hold a split
+  that no other copy knows. If all replicas moved between the copies, both sets can elect a leader.
 - A copy that runs 7311692 sends no node hello, and passes a client port as a client.
 - A fork that stopped before its controller recorded the tokens is not told from a later one with its name.
 - Nodes that are named as lost but only cut off are a second cluster until they reach a survivor.

@@ -33,4 +33,5 @@ runs. One trace has 64 violations under that rule, 78 under version 1's, and non
 | An unforked copy; the directory of another node or of a fork; `fork` on a running node | Refused |
 | An old snapshot copied over a node while another is down; an emptied node | Nothing lost |
 | All disks nearly full, then full, with restarts | Nothing lost |
+| At a14d289: a fork with overdue waits; a worker that outlives a restore; an upgrade with retention flags | Timeouts stay held until released; it attaches again; the largest values apply |
 | A second fork with the same name | A node halted; see [identity](identity.md#two-forks-with-one-name) |
