@@ -93,6 +93,8 @@ final class BlockList {
           .getSealedBuilder()
           .setFirstBlock(getEndNumber())
           .clearEntryCount()
+          .clearKeptPositions()
+          .clearKeptEntries()
           .clearUnsealedBytes();
     }
   }

@@ -83,7 +83,7 @@ final class CommandItems {
           });
     }
     // Each wait moves the head of a queue, so the last encoding would lead to events already read.
-    return run != null && run.record.getUnreadCount() > 0 && run.hasExternalItems()
+    return run != null && run.record.getUnreadCount() > 0 && run.hasUnsealedItems()
         ? new ItemPrefetch(handle, run.encode(), copy -> readWaitItems(copy.mailbox, wait))
         : null;
   }

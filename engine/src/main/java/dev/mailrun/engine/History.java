@@ -1,12 +1,14 @@
 package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.HistoryPageReader.Format;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredBlock;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.SkippedRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -17,6 +19,7 @@ import java.util.function.IntFunction;
  * Sealer} moves the older entries into blocks.
  */
 final class History {
+  final KeptEntries keptEntries;
   private final RunRecord.Builder record;
   private final RunItems items;
   private final PayloadStore payloads;
@@ -38,6 +41,7 @@ final class History {
     this.payloads = payloads;
     this.mailbox = mailbox;
     this.blocks = blocks;
+    this.keptEntries = new KeptEntries(record, limits.seal());
     this.entries =
         new ItemList(
             record, record.getHistoryBuilder(), items, RunItems.Kind.HISTORY_ENTRY, limits);
@@ -101,14 +105,15 @@ final class History {
 
   /** Returns at most {@code maxEntryCount} entries, and at least one if any exists. */
   List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, boolean includePayloads) {
-    return new HistoryPageReader(this, blocks, items, fromPosition, maxEntryCount, includePayloads)
-        .readPage(false);
+    return new HistoryPageReader(
+            this, blocks, items, includePayloads ? Format.WITH_PAYLOADS : Format.WITHOUT_PAYLOADS)
+        .readPage(fromPosition, maxEntryCount, SkippedRanges.NONE);
   }
 
-  /** Like {@link #readPage} with payloads, but leaves the blocks within the page compressed. */
-  List<HistoryEntry> readTaskPage(int fromPosition, int maxEntryCount) {
-    return new HistoryPageReader(this, blocks, items, fromPosition, maxEntryCount, true)
-        .readPage(true);
+  /** Like {@link #readPage} with payloads, but omits {@code skipped}, and may return blocks. */
+  List<HistoryEntry> readTaskPage(int fromPosition, int maxEntryCount, SkippedRanges skipped) {
+    return new HistoryPageReader(this, blocks, items, Format.WITH_BLOCKS)
+        .readPage(fromPosition, maxEntryCount, skipped);
   }
 
   HistoryEntry resolveEntry(StoredEntry stored, boolean includePayloads) {

@@ -6,6 +6,7 @@ import dev.mailrun.protocol.HistoryBlock;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.SkippedRanges;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,92 +18,100 @@ final class HistoryPageReader {
   /** An entry is stored with its payload, so a page without payloads loads more than it returns. */
   private static final int MAX_PAGE_LOADED_BYTES = 4 * Limits.PAGE_BYTES;
 
+  enum Format {
+    WITHOUT_PAYLOADS,
+    WITH_PAYLOADS,
+    /** With payloads, and a block stays compressed if all its entries belong to the page. */
+    WITH_BLOCKS
+  }
+
   private final History history;
   private final BlockList blocks;
   private final RunItems items;
-  private final int endPosition;
-  private final boolean includePayloads;
+  private final Format format;
   private final List<HistoryEntry> page = new ArrayList<>();
-  private int position;
   private long maxLoadedBytes;
-  private long pageBytes;
-  private int itemCount;
+  private long blockNumber = -1;
+  private StoredBlock block = StoredBlock.getDefaultInstance();
 
-  HistoryPageReader(
-      History history,
-      BlockList blocks,
-      RunItems items,
-      int fromPosition,
-      int maxEntryCount,
-      boolean includePayloads) {
+  /** The entries of {@link #block}, or none if it is not decoded. */
+  private List<HistoryEntry> blockEntries = List.of();
+
+  HistoryPageReader(History history, BlockList blocks, RunItems items, Format format) {
     this.history = history;
     this.blocks = blocks;
     this.items = items;
-    this.position = fromPosition;
-    this.endPosition = fromPosition + Math.min(history.getLength() - fromPosition, maxEntryCount);
-    this.includePayloads = includePayloads;
+    this.format = format;
     this.maxLoadedBytes = items.getLoadedBytes() + MAX_PAGE_LOADED_BYTES;
   }
 
-  /** With {@code keepBlocks}, decodes only a block that lies partly outside the page. */
-  List<HistoryEntry> readPage(boolean keepBlocks) {
-    if (hasNextSealedEntry()) {
-      for (long number = blocks.findBlockNumber(position); hasNextSealedEntry(); number++) {
-        if (!addBlock(blocks.getBlock(number), keepBlocks)) {
-          return page;
-        }
+  List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, SkippedRanges skipped) {
+    int position = skipped.findKeptPosition(fromPosition);
+    int remainingCount = maxEntryCount;
+    long pageBytes = 0;
+    int itemCount = 0;
+    while (position < history.getLength()
+        && remainingCount > 0
+        && pageBytes < Limits.PAGE_BYTES
+        && items.getLoadedBytes() < maxLoadedBytes
+        && itemCount < MAX_PAGE_ITEMS) {
+      HistoryEntry element =
+          position < blocks.getEntryCount()
+              ? readSealedElement(
+                  position, Math.min(remainingCount, skipped.findKeptEnd(position) - position))
+              : history.getEntry(position, includesPayloads());
+      int contentBytes = element.getBlock().getContentBytes();
+      if (!page.isEmpty() && pageBytes + contentBytes > Limits.PAGE_BYTES) {
+        break;
       }
-    }
-    while (hasNextEntry()) {
-      addEntry(history.getEntry(position, includePayloads));
+      page.add(element);
+      pageBytes += Math.max(contentBytes, element.getSerializedSize());
+      itemCount += 1 + History.getEvents(element).size();
+      remainingCount -= HistoryBlocks.countPositions(element);
+      position = skipped.findKeptPosition(position + HistoryBlocks.countPositions(element));
     }
     return page;
   }
 
-  /** Returns false if the page must end before {@code stored}. */
-  private boolean addBlock(StoredBlock stored, boolean keepBlock) {
-    HistoryBlock block = stored.getEntries();
-    int firstPosition = stored.getFirstPosition();
-    int blockEnd = firstPosition + block.getEntryCount();
-    if (position < blockEnd && keepBlock && position == firstPosition && blockEnd <= endPosition) {
-      if (!page.isEmpty() && pageBytes + block.getContentBytes() > Limits.PAGE_BYTES) {
-        return false;
-      }
-      page.add(HistoryEntry.newBuilder().setBlock(block).build());
-      pageBytes += block.getContentBytes();
-      itemCount++;
-      position = blockEnd;
-    } else if (position < blockEnd) {
-      List<HistoryEntry> entries = HistoryBlocks.decodeBlock(block);
-      while (position < blockEnd && hasNextEntry()) {
-        addEntry(History.filterPayloads(entries.get(position - firstPosition), includePayloads));
-      }
-      maxLoadedBytes -= block.getContentBytes();
+  /** Returns the entry at {@code position}, or a block of at most {@code maxEntryCount}. */
+  private HistoryEntry readSealedElement(int position, int maxEntryCount) {
+    HistoryEntry copy = history.keptEntries.findEntry(position);
+    if (copy != null) {
+      return History.filterPayloads(copy, includesPayloads());
     }
-    if (position == blockEnd && !stored.getLastEntry().isEmpty() && hasNextEntry()) {
-      addEntry(
-          history.resolveEntry(
-              StoredMessages.parse(StoredEntry.parser(), stored.getLastEntry()), includePayloads));
+    seekBlock(position);
+    HistoryBlock compressed = block.getEntries();
+    int index = position - block.getFirstPosition();
+    if (index == compressed.getEntryCount()) {
+      return history.resolveEntry(
+          StoredMessages.parse(StoredEntry.parser(), block.getLastEntry()), includesPayloads());
     }
-    return true;
+    if (format == Format.WITH_BLOCKS && index == 0 && compressed.getEntryCount() <= maxEntryCount) {
+      return HistoryEntry.newBuilder().setBlock(compressed).build();
+    }
+    if (blockEntries.isEmpty()) {
+      blockEntries = HistoryBlocks.decodeBlock(compressed);
+      maxLoadedBytes -= compressed.getContentBytes();
+    }
+    return History.filterPayloads(blockEntries.get(index), includesPayloads());
   }
 
-  private void addEntry(HistoryEntry entry) {
-    page.add(entry);
-    pageBytes += entry.getSerializedSize();
-    itemCount += 1 + History.getEvents(entry).size();
-    position++;
+  private void seekBlock(int position) {
+    if (blockNumber >= 0 && position >= BlockList.getEndPosition(block)) {
+      loadBlock(blockNumber + 1);
+    }
+    if (position >= BlockList.getEndPosition(block)) {
+      loadBlock(blocks.findBlockNumber(position));
+    }
   }
 
-  private boolean hasNextSealedEntry() {
-    return position < blocks.getEntryCount() && hasNextEntry();
+  private void loadBlock(long number) {
+    blockNumber = number;
+    block = blocks.getBlock(number);
+    blockEntries = List.of();
   }
 
-  private boolean hasNextEntry() {
-    return position < endPosition
-        && (page.isEmpty()
-            || (pageBytes < Limits.PAGE_BYTES
-                && items.getLoadedBytes() < maxLoadedBytes
-                && itemCount < MAX_PAGE_ITEMS));
+  private boolean includesPayloads() {
+    return format != Format.WITHOUT_PAYLOADS;
   }
 }

@@ -257,8 +257,7 @@ public final class PartitionEngine {
       return null;
     }
     int firstPosition = Tasks.getFirstPosition(run, cachedGeneration, cachedPosition);
-    // The copy's history may end before firstPosition, which then means "no entries".
-    return handle.createPrefetch(copy -> Tasks.buildTask(copy, firstPosition));
+    return Tasks.createPrefetch(handle, run, firstPosition);
   }
 
   /** Returns a prefetch for {@link #query}, or null if the query needs no store read. */

@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.Payload;
@@ -144,6 +145,10 @@ final class PayloadStore {
 
   void deleteExternal(long externalId) {
     items.delete(RunItems.Kind.EXTERNAL_VALUE, externalId);
+    if (record.hasSealed()) {
+      SealedState.Builder state = record.getSealedBuilder();
+      state.setDeletedExternalCount(state.getDeletedExternalCount() + 1);
+    }
   }
 
   /** Compares without a store read, by size and 64-bit digest if the data is not inline. */

@@ -41,6 +41,15 @@ final class RecordCodec {
     return record.build().toByteArray();
   }
 
+  /** Encodes a small record that has only the sealed history of {@code record}. */
+  static byte[] encodeSealedHistory(RunRecord.Builder record) {
+    return encodeRecord(
+        RunRecord.newBuilder()
+            .setFormatVersion(SEALED_FORMAT)
+            .setSealed(record.getSealed())
+            .addAllSkippedBounds(record.getSkippedBoundsList()));
+  }
+
   /** Returns whether {@link #decodeRecord} accepts {@code encoded}. */
   static boolean isSupportedRecord(ByteString encoded) {
     try {

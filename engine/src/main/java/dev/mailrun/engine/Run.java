@@ -51,8 +51,14 @@ final class Run {
 
   /** Returns whether an event, history entry or payload may be outside the record. */
   boolean hasExternalItems() {
-    return record.getLastExternalId() > 0
-        || hasSealedItems()
+    return hasSealedItems() || hasUnsealedItems();
+  }
+
+  /**
+   * Like {@link #hasExternalItems}, but ignores blocks, and the events whose payloads they hold.
+   */
+  boolean hasUnsealedItems() {
+    return record.getLastExternalId() > record.getSealedOrBuilder().getDeletedExternalCount()
         || mailbox.hasSpilled()
         || history.hasSpilled();
   }

@@ -16,6 +16,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.SkippedRanges;
 import java.util.List;
 
 /** Answers the queries that concern one run. */
@@ -132,7 +133,7 @@ final class RunQueries {
     int maxEntryCount = request.getLimit() <= 0 ? Integer.MAX_VALUE : request.getLimit();
     List<HistoryEntry> page =
         request.getAcceptsBlocks() && request.getIncludePayloads()
-            ? run.history.readTaskPage(fromPosition, maxEntryCount)
+            ? run.history.readTaskPage(fromPosition, maxEntryCount, SkippedRanges.NONE)
             : run.history.readPage(fromPosition, maxEntryCount, request.getIncludePayloads());
     result
         .setRun(describeRun(run, request.getIncludePayloads() && fromPosition == 0))

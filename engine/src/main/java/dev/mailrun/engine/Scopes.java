@@ -1,7 +1,6 @@
 package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.LoopPosition;
-import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.LoopState;
@@ -46,34 +45,6 @@ final class Scopes {
               .build());
     }
     run.record.clearSkippedBounds().clearLoops().addAllSkippedBounds(bounds).addAllLoops(loops);
-  }
-
-  /** Returns about a page of the kept entries from {@code firstPosition} on. */
-  static List<HistoryEntry> readTaskEntries(Run run, int firstPosition, int maxEntryCount) {
-    SkippedRanges skipped = getSkippedRanges(run);
-    if (skipped.bounds().isEmpty()) {
-      return run.history.readTaskPage(firstPosition, maxEntryCount);
-    }
-    List<HistoryEntry> elements = new ArrayList<>();
-    int remainingCount = maxEntryCount;
-    long sizeBytes = 0;
-    int position = firstPosition;
-    int keptEnd;
-    do {
-      position = skipped.findKeptPosition(position);
-      keptEnd = skipped.findKeptEnd(position);
-      for (HistoryEntry element :
-          run.history.readTaskPage(position, Math.min(keptEnd - position, remainingCount))) {
-        elements.add(element);
-        position += HistoryBlocks.countPositions(element);
-        remainingCount -= HistoryBlocks.countPositions(element);
-        sizeBytes += Math.max(element.getSerializedSize(), element.getBlock().getContentBytes());
-        if (sizeBytes >= Limits.PAGE_BYTES || remainingCount <= 0) {
-          return elements;
-        }
-      }
-    } while (position == keptEnd);
-    return elements;
   }
 
   /** Returns the latest states of the loops outside finished scopes, within about a page. */

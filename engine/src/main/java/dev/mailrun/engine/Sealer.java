@@ -94,6 +94,7 @@ final class Sealer {
     if (!isSealable(run)) {
       return;
     }
+    run.history.keptEntries.removeSkipped(Scopes.getSkippedRanges(run));
     if (isBlockDue(run)) {
       sealBlock(run, loadEntries(run, mayRead));
     }
@@ -169,6 +170,7 @@ final class Sealer {
       addUnsealedBytes(run.record, -loaded.computeQuotaBytes());
     }
     if (!content.isEmpty()) {
+      run.history.keptEntries.copyFromBlock(content, Scopes.getSkippedRanges(run));
       block.setEntries(HistoryBlocks.encodeBlock(content));
     }
     run.history.replaceFirstUnsealed(entries.size(), block);

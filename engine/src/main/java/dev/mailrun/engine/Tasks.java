@@ -15,6 +15,8 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds tasks and applies what workers report. The instance, generation and history position fence
@@ -52,7 +54,9 @@ final class Tasks {
             .setKeySchemeValue(record.getKeySchemeValue())
             .setCancelRequested(record.getCancellation() != Cancellation.CANCELLATION_NONE)
             .setFirstPosition(firstPosition)
-            .addAllHistory(Scopes.readTaskEntries(run, firstPosition, MAX_TASK_ENTRIES));
+            .addAllHistory(
+                run.history.readTaskPage(
+                    firstPosition, MAX_TASK_ENTRIES, Scopes.getSkippedRanges(run)));
     if (record.getSkippedBoundsCount() > 0) {
       task.addAllSkippedBounds(record.getSkippedBoundsList());
     }
@@ -63,6 +67,18 @@ final class Tasks {
       task.setUnreadEventPolicy(record.getUnreadEventPolicy());
     }
     return task;
+  }
+
+  /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */
+  static @Nullable ItemPrefetch createPrefetch(RunHandle handle, Run run, int firstPosition) {
+    // The copy's history may end before firstPosition, which then means "no entries".
+    Consumer<Run> operation = copy -> buildTask(copy, firstPosition);
+    if (!run.record.hasSealed() || run.hasUnsealedItems()) {
+      return handle.createPrefetch(operation);
+    }
+    return run.history.keptEntries.hasAllFrom(firstPosition, Scopes.getSkippedRanges(run))
+        ? null
+        : new ItemPrefetch(handle, RecordCodec.encodeSealedHistory(run.record), operation);
   }
 
   static CommandResult failTask(Run run, FailTask failure, LogContext context) {

@@ -16,7 +16,11 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import java.util.List;
@@ -103,6 +107,28 @@ class SealingTest {
   }
 
   @Test
+  void taskOfALoopWithStateReadsOnlyTheRecord() {
+    TestRun run = partition.startRun("run");
+    run.commit(createCommit(createStep("before", "true"), createEntry(createWait("scan"))));
+
+    for (int index = 0; index < 100; index++) {
+      evictAll();
+      run.send(createScan(index));
+      assertThat(
+              (Object)
+                  partition.callPinned(
+                      "run", handle -> partition.engine.createTaskPrefetch(handle, 0, 0)))
+          .isNull();
+      List<HistoryEntry> entries = run.buildTask(0, 0).getHistoryList();
+      run.commit(createCommit(createLoopRecord(1), createEntry(createWait("scan"))));
+
+      assertThat(entries).hasSize(index == 0 ? 2 : 3);
+      assertThat(partition.store.readCount).isEqualTo(1);
+    }
+    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isGreaterThan(10);
+  }
+
+  @Test
   void taskIsBoundedByItsUncompressedSize() {
     TestRun run = partition.startRun("run");
     for (int index = 0; index < 600; index++) {
@@ -177,6 +203,9 @@ class SealingTest {
       return run.send(createSend(name, "r" + random.nextInt(300)).setPayload(createPayload(data)));
     } else if (choice < 700) {
       return run.openWait(createWait(name, "a").setMaxEvents(random.nextInt(4)));
+    } else if (choice < 740) {
+      int position = Math.max(run.describe().getHistoryLength() - random.nextInt(8), 0);
+      return run.commit(createCommit(createLoopRecord(position)));
     } else if (choice < 800) {
       return run.commit(createCommit(createStep("step", data)));
     } else if (choice < 900) {
@@ -203,11 +232,30 @@ class SealingTest {
     Task.Builder task = run.buildTask(run.describe().getGeneration(), position);
     if (task != null) {
       assertThat(HistoryBlocks.expandTask(task).getHistoryList())
-          .isEqualTo(history.subList(position, history.size()));
+          .isEqualTo(
+              SkippedRanges.of(task.build())
+                  .selectKept(
+                      task.getFirstPosition(),
+                      history.subList(task.getFirstPosition(), history.size())));
     }
     for (long sequence = expected.describe().getEventCount(); sequence > 0; sequence--) {
       assertThat(run.getEvent(sequence)).isEqualTo(expected.getEvent(sequence));
     }
+  }
+
+  private static HistoryEntry createLoopRecord(int startPosition) {
+    var scope =
+        ScopeRecord.newBuilder()
+            .setStartPosition(startPosition)
+            .setSkipFrom(startPosition)
+            .setValue(createPayload("state"));
+    return HistoryEntry.newBuilder()
+        .setMarker(
+            MarkerEntry.newBuilder()
+                .setKind(MarkerKind.MARKER_KIND_LOOP)
+                .setName("loop")
+                .setScope(scope))
+        .build();
   }
 
   private TestRun startLoop(int eventCount) {
