@@ -131,6 +131,14 @@ public final class NodeProcess implements AutoCloseable {
                 storage,
                 registry,
                 this::halt));
+    newNode
+        .getClusterMember()
+        .addMapListener(
+            map -> {
+              if (map.getStateMachineVersion() >= 2) {
+                storeDirectory.allowRecordLog();
+              }
+            });
     newNode.start(
         () -> {
           startHttpApi(newNode, settings, registry);

@@ -27,6 +27,8 @@ final class StoreDirectory {
   /** It is inside the store's directory, so that one rename removes both. */
   private final Path corruptionMarker;
 
+  private volatile boolean recordLogAllowed;
+
   StoreDirectory(Path dataDirectory) {
     this.directory = dataDirectory.resolve("store");
     this.corruptionMarker = directory.resolve("CORRUPT");
@@ -60,14 +62,30 @@ final class StoreDirectory {
               disk,
               RecordLogSettings.createDefault(settings.recordLog(), maxSegmentCount),
               EncodedRuns::isOpen,
+              () -> tryMarkRecordLog(ordered),
               new SecureRandom());
-      ordered.setRecordLogMarker(store instanceof RecordLogStore);
+      if (!(store instanceof RecordLogStore)) {
+        ordered.setRecordLogMarker(false);
+      }
       return store;
     } catch (RuntimeException e) {
       try (ordered) {
         throw e;
       }
     }
+  }
+
+  /** Lets the store start a record log. Until then, the node can be rolled back to 0.1.0. */
+  void allowRecordLog() {
+    recordLogAllowed = true;
+  }
+
+  private boolean tryMarkRecordLog(RocksStateStore ordered) {
+    if (!recordLogAllowed) {
+      return false;
+    }
+    ordered.setRecordLogMarker(true);
+    return true;
   }
 
   /** Makes the next start replace the store, if {@code failure} reports damaged data. */

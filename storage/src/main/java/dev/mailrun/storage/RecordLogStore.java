@@ -17,6 +17,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -76,6 +77,7 @@ public final class RecordLogStore implements StateStore {
   private final StateStore ordered;
   private final RecordLogSettings settings;
   private final Predicate<byte[]> isOpenRun;
+  private final BooleanSupplier tryActivate;
   private final long salt;
   private final RecordIndex index = new RecordIndex();
   private final RecordSegments segments;
@@ -93,6 +95,7 @@ public final class RecordLogStore implements StateStore {
   private final ReadWriteLock readBarrier = new ReentrantReadWriteLock();
 
   private volatile RecordLogState state;
+  private volatile boolean active;
   private volatile boolean cleaningDue;
   private volatile long freeDiskBytes = Long.MAX_VALUE;
   private @Nullable RuntimeException failure;
@@ -102,10 +105,12 @@ public final class RecordLogStore implements StateStore {
       Disk disk,
       RecordLogSettings settings,
       Predicate<byte[]> isOpenRun,
+      BooleanSupplier tryActivate,
       RecordLogState state) {
     this.ordered = ordered;
     this.settings = settings;
     this.isOpenRun = isOpenRun;
+    this.tryActivate = tryActivate;
     this.state = state;
     this.salt = state.salt();
     this.segments = new RecordSegments(disk, salt);
@@ -118,6 +123,8 @@ public final class RecordLogStore implements StateStore {
    * holds no record.
    *
    * @param isOpenRun returns whether a value of RUNS belongs in the log
+   * @param tryActivate returns whether a new log may be used. It is called before each write until
+   *     it returns true; until then {@code ordered} alone holds everything.
    * @param random the source of a new log's salt
    */
   public static StateStore open(
@@ -125,6 +132,7 @@ public final class RecordLogStore implements StateStore {
       Disk disk,
       RecordLogSettings settings,
       Predicate<byte[]> isOpenRun,
+      BooleanSupplier tryActivate,
       RandomGenerator random) {
     RecordLogState recovered = RecordLogState.read(ordered);
     // Files are deleted below on the evidence of this state.
@@ -132,7 +140,7 @@ public final class RecordLogStore implements StateStore {
     if (recovered != null || settings.enabled()) {
       RecordLogState state =
           recovered == null ? new RecordLogState(random.nextLong(), 0, 0, 0, 0, null) : recovered;
-      var store = new RecordLogStore(ordered, disk, settings, isOpenRun, state);
+      var store = new RecordLogStore(ordered, disk, settings, isOpenRun, tryActivate, state);
       try {
         if (recovered == null) {
           store.createLog(disk);
@@ -161,6 +169,7 @@ public final class RecordLogStore implements StateStore {
   }
 
   private void recoverLog(Disk disk) {
+    active = true;
     appender.recoverEntries(state, index::applyEntry);
     RecordSegments.deleteFiles(disk, segment -> !state.containsSegment(segment));
     if (!settings.enabled() && state.tailBytes() > 0) {
@@ -174,6 +183,10 @@ public final class RecordLogStore implements StateStore {
   public void write(WriteBatch batch) {
     runExclusively(
         () -> {
+          if (!activateIfAllowed()) {
+            ordered.write(batch);
+            return;
+          }
           var orderedBatch = new WriteBatch();
           cleanLog(CLEANING_RATIO * batch.getSizeBytes(), orderedBatch);
           Map<Fingerprint, Mutation> changes = new LinkedHashMap<>();
@@ -189,6 +202,13 @@ public final class RecordLogStore implements StateStore {
           changes.forEach((fingerprint, change) -> routeChange(fingerprint, change, orderedBatch));
           commitWrite(orderedBatch, null);
         });
+  }
+
+  private boolean activateIfAllowed() {
+    if (!active && tryActivate.getAsBoolean()) {
+      active = true;
+    }
+    return active;
   }
 
   /** Returns a put or a delete. {@code previous} is the last one of that key in the same batch. */
@@ -299,6 +319,10 @@ public final class RecordLogStore implements StateStore {
   public void deleteSlots(SlotRange slots) {
     runExclusively(
         () -> {
+          if (!activateIfAllowed()) {
+            ordered.deleteSlots(slots);
+            return;
+          }
           int endSlot = Math.min(slots.endSlot(), Slots.COUNT);
           for (int slot = slots.firstSlot(); slot < endSlot; slot++) {
             if (index.getRecordCount(slot) > 0) {
@@ -350,7 +374,7 @@ public final class RecordLogStore implements StateStore {
 
   @Override
   public boolean prefersPatches() {
-    return false;
+    return !active;
   }
 
   @Override

@@ -25,6 +25,7 @@ class RecordLogStoreTest extends StateStoreContract {
   private static final int SLOT_COUNT = 4;
   private static final RecordLogSettings ENABLED = createSettings(true, Integer.MAX_VALUE);
 
+  private boolean logAllowed = true;
   private MemoryDisk disk = new MemoryDisk();
   private MemoryStateStore ordered = new MemoryStateStore();
 
@@ -34,7 +35,8 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   private StateStore openStore(RecordLogSettings settings) {
-    return RecordLogStore.open(ordered, disk, settings, RecordLogStoreTest::isOpenRun, random);
+    return RecordLogStore.open(
+        ordered, disk, settings, RecordLogStoreTest::isOpenRun, () -> logAllowed, random);
   }
 
   @Test
@@ -180,6 +182,20 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   @Test
+  void orderedStoreHoldsEverythingUntilTheLogIsAllowed() {
+    logAllowed = false;
+    openStore().deleteSlots(new SlotRange(0, 1));
+    putRun(openStore(), 1, 1);
+    StateStore store = openStore();
+    putRun(store, 2, 1);
+    assertThat(readRows(ordered)).hasSize(2);
+    logAllowed = true;
+    putRun(store, 3, 1);
+    assertThat(readRows(ordered)).hasSize(2);
+    assertThat(readRows(store)).hasSize(3);
+  }
+
+  @Test
   void disabledLogIsDrainedAndRemoved() {
     StateStore store = openStore();
     for (int key = 0; key < 100; key++) {
@@ -231,7 +247,12 @@ class RecordLogStoreTest extends StateStoreContract {
     RocksStateStore rocks = RocksStateStore.open(directory, new StoreSettings(8 << 20, 1 << 20));
     rocks.setRecordLogMarker(true);
     return RecordLogStore.open(
-        rocks, new FileSystemDisk(directory), ENABLED, RecordLogStoreTest::isOpenRun, random);
+        rocks,
+        new FileSystemDisk(directory),
+        ENABLED,
+        RecordLogStoreTest::isOpenRun,
+        () -> true,
+        random);
   }
 
   private static void writeVersion(StateStore store, int version) {

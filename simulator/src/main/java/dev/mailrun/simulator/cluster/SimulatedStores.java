@@ -25,7 +25,13 @@ final class SimulatedStores {
             /* maxRecordCount= */ random.nextInt(4) == 0 ? 4 : Integer.MAX_VALUE,
             /* minCompressedBytes= */ 64 << random.nextInt(6));
     StateStore store =
-        RecordLogStore.open(storage.store(), storage.disk(), settings, EncodedRuns::isOpen, random);
+        RecordLogStore.open(
+            storage.store(),
+            storage.disk(),
+            settings,
+            EncodedRuns::isOpen,
+            () -> random.nextInt(10) == 0,
+            random);
     verifyRecords(store);
     return store;
   }
