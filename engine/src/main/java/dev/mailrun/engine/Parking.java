@@ -15,9 +15,15 @@ final class Parking {
 
   private Parking() {}
 
-  static void recordFailure(Run run, Failure cause, boolean parkAtOnce, long now) {
+  static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
+    long now = context.now();
+    // New leaders and builds retry a parked run early, which must not postpone its regular retries.
+    boolean isEarlyRetry =
+        context.isVersionAtLeast(2) && run.record.getParked() && now < run.record.getDispatchAt();
     int failureCount =
-        Math.max(run.record.getTaskFailureCount() + 1, parkAtOnce ? MAX_CONSECUTIVE_FAILURES : 0);
+        Math.max(
+            run.record.getTaskFailureCount() + (isEarlyRetry ? 0 : 1),
+            parkAtOnce ? MAX_CONSECUTIVE_FAILURES : 0);
     int parkedAttemptCount =
         Math.min(failureCount - MAX_CONSECUTIVE_FAILURES, MAX_PARKED_DOUBLINGS);
     boolean parked = parkedAttemptCount >= 0;

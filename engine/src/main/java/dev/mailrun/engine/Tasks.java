@@ -93,7 +93,7 @@ final class Tasks {
     if (context.isVersionAtLeast(2) && run.hasHandlerWork()) {
       run.record.setRunnableSince(getRunnableSince(run));
     }
-    Parking.recordFailure(run, cause, parkAtOnce, context.now());
+    Parking.recordFailure(run, cause, parkAtOnce, context);
   }
 
   /** Returns a log time that is not after any dispatch since the run last suspended. */

@@ -100,6 +100,7 @@ class TaskTest extends EngineTestBase {
           .isEqualTo(parked ? RUN_STATUS_PARKED : RUN_STATUS_RUNNING);
       assertThat(run.getDueTime(parked ? Table.RUNNABLE : Table.PARKED)).isEqualTo(Long.MAX_VALUE);
       delays.add(run.getDueTime(parked ? Table.PARKED : Table.RUNNABLE) - partition.now);
+      partition.now += delays.getLast();
       run.commit(createCommit());
     }
 
@@ -199,5 +200,16 @@ class TaskTest extends EngineTestBase {
     run.openWait(createWait("customs"));
 
     assertThat(run.describe().getCustomStatus()).isEqualTo(createPayload("awaiting customs"));
+  }
+
+  @Test
+  void earlyRetriesDoNotLengthenTheDelayOfAParkedRun() {
+    run.failTask(true);
+    long retryTime = run.getDueTime(Table.PARKED);
+
+    run.failTask(true);
+    run.failTask(true);
+
+    assertThat(run.getDueTime(Table.PARKED)).isEqualTo(retryTime);
   }
 }

@@ -31,6 +31,7 @@ enum Scenario {
   CORRECTED_CLOCKS(ClockScenarios::runCorrectedClocks),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   PIPELINING(PipeliningScenario::run),
+  REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   RESTORE(RestoreScenario::run),
   BLOCKED_LOG(BlockedLogScenario::run, BlockedLogScenario::drawShape),

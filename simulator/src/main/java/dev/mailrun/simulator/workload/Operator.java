@@ -135,7 +135,7 @@ public final class Operator {
     return responses.stream().anyMatch(AdminResponse::hasStatus);
   }
 
-  private QueryResult executeQuery(Query query) {
+  public QueryResult executeQuery(Query query) {
     List<QueryResult> results = new ArrayList<>();
     cluster.waitUntil(
         "a query succeeds: " + query,
