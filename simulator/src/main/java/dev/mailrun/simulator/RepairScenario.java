@@ -19,9 +19,9 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.workload.Operator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A handler's commit is refused while faults strike. Its run must park with the step recorded and
@@ -125,7 +125,11 @@ final class RepairScenario {
   }
 
   private ResultCode executeCommand(Command.Builder command) {
-    return operator.executeCommands(Stream.of(command.build())).getFirst().getCode();
+    List<ResultCode> codes = new ArrayList<>();
+    operator.submitCommand(command.build(), result -> codes.add(result.getCode()));
+    simulation.cluster.waitUntil(
+        "the command is answered", () -> !codes.isEmpty(), Operator.TIMEOUT);
+    return codes.getFirst();
   }
 
   private static Command.Builder createCommand() {
