@@ -188,9 +188,16 @@ final class AssignmentTable {
       assignment.markStarted(getNanoTime(), false);
       if (request.getHandlerCached() && !result.getTaskContinues()) {
         int waitPosition = Math.max(0, commit.getPosition() + commit.getEntriesCount() - 1);
+        assignment.worker.firstCachedHandlerNumber =
+            Math.max(
+                assignment.worker.firstCachedHandlerNumber, request.getFirstCachedHandlerNumber());
         hints.putCachedHandler(
             runId,
-            new RunHints.CachedHandler(assignment.worker, commit.getGeneration(), waitPosition));
+            new RunHints.CachedHandler(
+                assignment.worker,
+                commit.getGeneration(),
+                waitPosition,
+                request.getHandlerNumber()));
       }
     }
     if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING

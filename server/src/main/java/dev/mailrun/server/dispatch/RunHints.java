@@ -16,7 +16,7 @@ final class RunHints {
   private static final int MAX_DECLINING_WORKERS = 16;
 
   /** A worker that keeps a run's suspended handler, which has replayed up to position. */
-  record CachedHandler(WorkerSession worker, int generation, int position) {}
+  record CachedHandler(WorkerSession worker, int generation, int position, long number) {}
 
   /** See {@code Task.worker_loss_count} and {@code Task.worker_survival_micros}. */
   record WorkerLosses(int count, long survivalMicros) {
@@ -41,11 +41,11 @@ final class RunHints {
   private final SequencedMap<String, Declines> declines = new LinkedHashMap<>();
 
   @Nullable CachedHandler getCachedHandler(String runId) {
-    return cachedHandlers.get(runId);
+    return filterEvicted(cachedHandlers.get(runId));
   }
 
   @Nullable CachedHandler removeCachedHandler(String runId) {
-    return cachedHandlers.remove(runId);
+    return filterEvicted(cachedHandlers.remove(runId));
   }
 
   void putCachedHandler(String runId, CachedHandler handler) {
@@ -79,6 +79,12 @@ final class RunHints {
       known.workerIds().add(worker.getWorkerId());
     }
     putBounded(declines, runId, known);
+  }
+
+  private static @Nullable CachedHandler filterEvicted(@Nullable CachedHandler handler) {
+    return handler != null && handler.number() >= handler.worker().firstCachedHandlerNumber
+        ? handler
+        : null;
   }
 
   private static <V> void putBounded(SequencedMap<String, V> map, String runId, V value) {

@@ -84,6 +84,6 @@ record TaskRouter(Leadership leadership, RunHints hints) {
       WorkerSession worker, RunHints.@Nullable CachedHandler cached) {
     return cached != null && cached.worker() == worker
         ? cached
-        : new RunHints.CachedHandler(worker, 0, 0);
+        : new RunHints.CachedHandler(worker, 0, 0, 0);
   }
 }

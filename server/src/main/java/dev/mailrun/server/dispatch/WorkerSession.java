@@ -45,6 +45,10 @@ public final class WorkerSession {
 
   final Link link;
   final WorkerHello hello;
+
+  /** The highest {@code Request.first_cached_handler_number} so far. */
+  long firstCachedHandlerNumber;
+
   private final Map<String, Usage> usageByWorkflow = new LinkedHashMap<>();
   private final Usage totalUsage = new Usage();
   private boolean attached = true;

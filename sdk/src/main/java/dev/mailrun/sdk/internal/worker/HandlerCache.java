@@ -11,18 +11,23 @@ import org.jspecify.annotations.Nullable;
  * The blocked handlers of suspended runs with long histories, bounded in number and in bytes, and
  * evicted oldest first. A cached handler has seen only committed entries, so it stays valid if
  * another worker extends the history.
+ *
+ * <p>Handlers are numbered, so that a node learns of evictions from one number in later commits. It
+ * then sends the whole history at once, instead of a suffix that the worker cannot use.
  */
 final class HandlerCache {
   /** A handler rarely retains its whole history, so a few of any size are kept. */
   private static final int MIN_HANDLER_COUNT = 4;
 
   /** A handler that waits for the entry at {@code position}, and has seen {@code sizeBytes}. */
-  record BlockedHandler(HandlerExecution execution, int position, long sizeBytes) {}
+  record BlockedHandler(HandlerExecution execution, int position, long sizeBytes, long number) {}
 
   private final int maxCount;
   private final long maxBytes;
   private final SequencedMap<RunIdentity, BlockedHandler> handlers = new LinkedHashMap<>();
   private long chargedBytes;
+  private long firstNumber;
+  private long nextNumber;
 
   HandlerCache(int maxCount, long maxBytes) {
     this.maxCount = maxCount;
@@ -37,11 +42,21 @@ final class HandlerCache {
     return handlers.isEmpty();
   }
 
+  long allocateNumber() {
+    return nextNumber++;
+  }
+
+  /** Returns a number above those of all handlers that were evicted for lack of space. */
+  long getFirstNumber() {
+    return firstNumber;
+  }
+
   void put(RunIdentity run, BlockedHandler handler) {
     evict(run);
     handlers.put(run, handler);
     chargedBytes += computeCharge(handler);
     while (handlers.size() > maxCount || chargedBytes > maxBytes) {
+      firstNumber = Math.max(firstNumber, handlers.firstEntry().getValue().number() + 1);
       evict(handlers.firstEntry().getKey());
     }
   }

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
@@ -44,6 +45,7 @@ final class TaskHandler {
   private @Nullable HandlerExecution execution;
   private boolean isBlocked;
   private int resumePosition;
+  private long cacheNumber;
 
   /** Committed entries from {@link #resumePosition}, for a blocked handler. */
   private List<HistoryEntry> resumeEntries = List.of();
@@ -152,12 +154,23 @@ final class TaskHandler {
    * Returns whether the handler stays in memory if the pending command suspends the run. One that
    * is blocked before a step never does, since another worker may record that step.
    */
-  boolean isCacheable() {
+  private boolean isCacheable() {
     if (!isBlocked || !cache.isEnabled() || pendingCommands.size() != 1) {
       return false;
     }
     List<HistoryEntry> entries = pendingCommands.getFirst().getCommit().getEntriesList();
     return !entries.isEmpty() && !entries.getLast().hasStep() && !entries.getLast().hasMarker();
+  }
+
+  /** Tells the node, in the request of the pending command, whether the handler will be cached. */
+  void announceCaching(Request.Builder request) {
+    if (isCacheable()) {
+      cacheNumber = cache.allocateNumber();
+      request
+          .setHandlerCached(true)
+          .setHandlerNumber(cacheNumber)
+          .setFirstCachedHandlerNumber(cache.getFirstNumber());
+    }
   }
 
   /** Handles a commit after which the task does not continue. */
@@ -167,7 +180,7 @@ final class TaskHandler {
       long sizeBytes = seenBytes + pendingCommands.getFirst().getSerializedSize();
       cache.put(
           RunIdentity.of(task),
-          new BlockedHandler(requireNonNull(execution), resumePosition, sizeBytes));
+          new BlockedHandler(requireNonNull(execution), resumePosition, sizeBytes, cacheNumber));
     }
   }
 

@@ -312,8 +312,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       var request =
           Request.newBuilder()
               .setCommand(requireNonNull(handler.getPendingCommand()))
-              .setTaskToken(assignment.token())
-              .setHandlerCached(handler.isCacheable() && !stopping);
+              .setTaskToken(assignment.token());
+      if (!stopping) {
+        handler.announceCaching(request);
+      }
       assignment.session().sendRequest(request, callback);
     } else if (task.getState() == State.READING_HISTORY) {
       task.pager.readPage(

@@ -1,0 +1,75 @@
+package dev.mailrun.server.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.mailrun.protocol.CancelRun;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.server.partition.LeaderHarness;
+import dev.mailrun.server.partition.TestCommands;
+import dev.mailrun.server.partition.TestWorker;
+import org.junit.jupiter.api.Test;
+
+class TaskHistoryTest {
+  private static final int STEP_COUNT = 200;
+
+  private final LeaderHarness harness = new LeaderHarness();
+
+  @Test
+  void runWhoseHandlerWasEvictedGetsItsWholeHistory() {
+    var worker = new TestWorker(harness, "build", 10);
+    worker.commit(createLongCommit(worker, "evicted").setHandlerCached(true).build());
+    worker.commit(
+        createLongCommit(worker, "cached")
+            .setHandlerCached(true)
+            .setHandlerNumber(1)
+            .setFirstCachedHandlerNumber(1)
+            .build());
+
+    cancelRun("evicted");
+    cancelRun("cached");
+
+    assertThat(worker.takeTasksAfter(50))
+        .extracting(Task::getRunId, Task::getFirstPosition, task -> task.getHistory(0).hasBlock())
+        .containsExactly(tuple("evicted", 0, true), tuple("cached", STEP_COUNT, false));
+  }
+
+  @Test
+  void workerOfProtocol1GetsNoBlocks() {
+    var worker =
+        new TestWorker(harness, TestWorker.createHello("build").clearProtocolVersion(), 10);
+    worker.commit(createLongCommit(worker, "run").build());
+
+    cancelRun("run");
+
+    assertThat(worker.takeTasksAfter(50).getFirst().getHistoryList())
+        .hasSize(STEP_COUNT + 1)
+        .noneMatch(HistoryEntry::hasBlock);
+  }
+
+  private Request.Builder createLongCommit(TestWorker worker, String runId) {
+    harness.submit(TestCommands.createStart(runId));
+    Task task = worker.takeTasksAfter(50).getFirst();
+    Request.Builder request =
+        TestCommands.createWait(task, task.getClusterTime() + 3_600_000).toBuilder();
+    var step = StepEntry.newBuilder().setName("step").setResult(Payload.getDefaultInstance());
+    for (int index = 0; index < STEP_COUNT; index++) {
+      request
+          .getCommandBuilder()
+          .getCommitBuilder()
+          .addEntries(0, HistoryEntry.newBuilder().setStep(step));
+    }
+    return request;
+  }
+
+  private void cancelRun(String runId) {
+    harness.advanceMillis(50);
+    harness.submit(
+        Command.newBuilder().setRunId(runId).setCancel(CancelRun.getDefaultInstance()).build());
+  }
+}
