@@ -18,12 +18,10 @@ import org.jspecify.annotations.Nullable;
  * a backlog. The backlog cursor reads evicted and long overdue entries when the buffer has room.
  */
 public final class DueQueue {
-  private static final long LOOKAHEAD_MILLIS = 1_000;
+  /** A scan reads this far, and starts when half is left, so one seek yields several entries. */
+  private static final long LOOKAHEAD_MILLIS = 1_500;
 
-  /**
-   * A scan of the retention index reads this much further, so that one seek yields several entries
-   * of a slot. Other indexes often gain entries that near, and would be scanned twice.
-   */
+  /** Other indexes often gain entries that near, and would be scanned twice. */
   private static final long RETENTION_EXTRA_LOOKAHEAD_MILLIS = 5_000;
 
   /**
@@ -127,7 +125,7 @@ public final class DueQueue {
     boolean hasDueRun = hasDueRun(now);
     leadership.requestTurnAt(buffer.findNextReadyTime(now));
     long scanTime = upcoming.getScanTime();
-    if (scanTime != NEVER && awaitTime(scanTime - LOOKAHEAD_MILLIS, now)) {
+    if (scanTime != NEVER && awaitTime(scanTime - LOOKAHEAD_MILLIS / 2, now)) {
       long spanMillis =
           LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
       long horizon = Math.min(now, NEVER - 1 - spanMillis) + spanMillis;
