@@ -5,7 +5,6 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
-import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
 import com.google.protobuf.ByteString;
@@ -26,8 +25,11 @@ import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,6 @@ public final class PartitionEngine {
 
   private final SlotRange slots;
   private final RunCache cache;
-  private final RunListener listener;
   private final Restore restore;
   private final CatchUpCounter catchUp;
   private final BuildLedger builds;
@@ -68,12 +69,8 @@ public final class PartitionEngine {
    * @param cacheBytes the heap for runs that are neither pinned nor dirty
    */
   public PartitionEngine(
-      SlotRange slots,
-      ByteString metadata,
-      KeyValueReader store,
-      long cacheBytes,
-      RunListener listener) {
-    this(slots, metadata, store, cacheBytes, InlineLimits.DEFAULT, listener);
+      SlotRange slots, ByteString metadata, KeyValueReader store, long cacheBytes) {
+    this(slots, metadata, store, cacheBytes, InlineLimits.DEFAULT);
   }
 
   /** Opens a partition with {@code limits}, which must be equal on all its replicas. */
@@ -82,17 +79,15 @@ public final class PartitionEngine {
       ByteString metadata,
       KeyValueReader store,
       long cacheBytes,
-      InlineLimits limits,
-      RunListener listener) {
-    this(slots, metadata, new RunCache(store, cacheBytes, limits), listener);
+      InlineLimits limits) {
+    this(slots, metadata, new RunCache(store, cacheBytes, limits));
   }
 
-  PartitionEngine(SlotRange slots, ByteString metadata, RunCache cache, RunListener listener) {
+  PartitionEngine(SlotRange slots, ByteString metadata, RunCache cache) {
     PartitionMetadata stored = StoredMessages.parse(PartitionMetadata.parser(), metadata);
     PartitionPolicy policy = stored.hasPolicy() ? checkVersion(stored.getPolicy()) : INITIAL_POLICY;
     this.slots = slots;
     this.cache = cache;
-    this.listener = listener;
     this.restore = new Restore(slots, cache, stored.getRestore());
     this.catchUp = new CatchUpCounter(stored.getCatchUp());
     long logTime = stored.getLogTime();
@@ -192,9 +187,9 @@ public final class PartitionEngine {
   }
 
   /** Applies a command of the current batch to the pinned handle of its run. */
-  public CommandResult apply(RunHandle handle, Command command) {
+  public CommandEffects apply(RunHandle handle, Command command) {
     if (!slots.contains(handle.getSlot())) {
-      return RunResults.SLOT_MOVED;
+      return new CommandEffects(RunResults.SLOT_MOVED, Set.of(), false);
     }
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
@@ -211,8 +206,7 @@ public final class PartitionEngine {
     } else {
       result = applyToRun(handle, run, command);
     }
-    notifyListener(handle, previous, command, result);
-    return result;
+    return deriveEffects(previous, handle.getIndexEntries(), command, result);
   }
 
   private CommandResult applyRestoreStep(RunHandle handle, RestoreStep step) {
@@ -316,13 +310,12 @@ public final class PartitionEngine {
     cache.onWritesStored();
   }
 
-  /** Calls {@link RunListener#onDue} for every entry that a scan of the store could miss. */
-  public void announceUnstoredRuns() {
+  /** Calls {@code action} for every due index entry that a scan of the store could miss. */
+  public void forEachUnstoredEntry(BiConsumer<Table, RunHandle> action) {
     for (RunHandle handle : cache.getUnstoredRuns()) {
       for (Table index : IndexEntries.DUE_INDEXES) {
-        long dueTime = handle.getDueTime(index);
-        if (dueTime != IndexEntries.ABSENT) {
-          listener.onDue(index, handle, dueTime);
+        if (handle.getDueTime(index) != IndexEntries.ABSENT) {
+          action.accept(index, handle);
         }
       }
     }
@@ -408,12 +401,10 @@ public final class PartitionEngine {
 
   /** Records the timeout of the open wait if it is due and not held. Returns whether it did. */
   private boolean expireOpenWait(Run run) {
-    long latenessMillis = context.now() - Waits.getDeadline(run);
-    if (latenessMillis < 0 || TimeoutHolds.isOpenWaitHeld(run, context)) {
+    if (context.now() < Waits.getDeadline(run) || TimeoutHolds.isOpenWaitHeld(run, context)) {
       return false;
     }
     Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
-    listener.onTimeout(latenessMillis);
     return true;
   }
 
@@ -429,26 +420,18 @@ public final class PartitionEngine {
     handle.update(run);
   }
 
-  private void notifyListener(
-      RunHandle handle, IndexEntries previous, Command command, CommandResult result) {
-    IndexEntries current = handle.getIndexEntries();
+  private static CommandEffects deriveEffects(
+      IndexEntries previous, IndexEntries current, Command command, CommandResult result) {
+    Set<Table> dueIndexes = EnumSet.noneOf(Table.class);
     for (Table index : IndexEntries.DUE_INDEXES) {
       long dueTime = current.getDueTime(index);
       if (dueTime != IndexEntries.ABSENT
           && (dueTime != previous.getDueTime(index) || endsWorkOfIndex(index, command, result))) {
-        listener.onDue(index, handle, dueTime);
+        dueIndexes.add(index);
       }
     }
-    if (current.deadLetterCount() != previous.deadLetterCount()) {
-      listener.onDeadLetters(current.deadLetterCount() - previous.deadLetterCount());
-    }
-    if (current.status() != previous.status()) {
-      if (current.status() == RUN_STATUS_PARKED) {
-        listener.onParked(handle);
-      } else if (current.isClosed()) {
-        listener.onClosed(handle);
-      }
-    }
+    return new CommandEffects(
+        result, dueIndexes, current.status() != previous.status() && current.isClosed());
   }
 
   /** Returns whether the command ended one unit of the work that an entry of the index requests. */

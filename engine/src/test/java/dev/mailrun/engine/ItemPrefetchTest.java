@@ -189,7 +189,7 @@ class ItemPrefetchTest {
       partition.writeCheckpoint();
     }
 
-    assertThat(prefetch.callWithItems(() -> partition.engine.apply(handle, send)).getCode())
+    assertThat(prefetch.callWithItems(() -> partition.applyToHandle(handle, send)).getCode())
         .isEqualTo(ResultCode.RESULT_CODE_DUPLICATE);
   }
 
@@ -232,7 +232,7 @@ class ItemPrefetchTest {
     partition.writeCheckpoint();
 
     prefetch.readItems(partition.store, sizeBytes -> true);
-    prefetch.callWithItems(() -> partition.engine.apply(handle, PURGE));
+    prefetch.callWithItems(() -> partition.applyToHandle(handle, PURGE));
     partition.runBackgroundWork();
 
     assertThat(partition.store.dumpContents()).isEmpty();
@@ -286,7 +286,7 @@ class ItemPrefetchTest {
     ItemPrefetch prefetch = loadAndPrefetch(handle, command);
     partition.store.readCount = 0;
     partition.beginBatch();
-    return prefetch.callWithItems(() -> partition.engine.apply(handle, command));
+    return prefetch.callWithItems(() -> partition.applyToHandle(handle, command));
   }
 
   private ItemPrefetch loadAndPrefetch(RunHandle handle, Command command) {

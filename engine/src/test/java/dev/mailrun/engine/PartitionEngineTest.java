@@ -82,7 +82,7 @@ class PartitionEngineTest {
     partition.startRun("dirty");
     partition.notifications.clear();
 
-    partition.engine.announceUnstoredRuns();
+    partition.engine.forEachUnstoredEntry(partition::recordNotification);
 
     assertThat(partition.notifications)
         .containsExactlyInAnyOrder(

@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** An engine with its store, a manual log time, and the leader's background work on demand. */
-final class TestPartition implements RunListener {
+final class TestPartition {
   static final long START_TIME = 1_800_000_000_000L;
 
   /** Spills nearly everything, so that short tests reach the paths of long runs. */
@@ -63,19 +63,20 @@ final class TestPartition implements RunListener {
         PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(stateMachineVersion));
   }
 
-  @Override
-  public void onDue(Table index, RunHandle run, long dueTime) {
-    notifications.add(new Notification(index, run.getRunId(), dueTime));
+  void recordNotification(Table index, RunHandle run) {
+    notifications.add(new Notification(index, run.getRunId(), run.getDueTime(index)));
   }
 
-  @Override
-  public void onClosed(RunHandle run) {
-    closedRunIds.add(run.getRunId());
-  }
-
-  @Override
-  public void onDeadLetters(long countDelta) {
-    deadLetterCount += countDelta;
+  /** Applies a command of the current batch, and records its effects. */
+  CommandResult applyToHandle(RunHandle run, Command command) {
+    deadLetterCount -= run.getIndexEntries().deadLetterCount();
+    CommandEffects effects = engine.apply(run, command);
+    deadLetterCount += run.getIndexEntries().deadLetterCount();
+    effects.dueIndexes().forEach(index -> recordNotification(index, run));
+    if (effects.closedRun()) {
+      closedRunIds.add(run.getRunId());
+    }
+    return effects.result();
   }
 
   TestRun getRun(String runId) {
@@ -98,7 +99,7 @@ final class TestPartition implements RunListener {
       restart(SlotRange.ALL);
     }
     beginBatch();
-    return callPinned(command.getRunId(), handle -> engine.apply(handle, command));
+    return callPinned(command.getRunId(), handle -> applyToHandle(handle, command));
   }
 
   void beginBatch() {
@@ -216,6 +217,6 @@ final class TestPartition implements RunListener {
   }
 
   private void openEngine(SlotRange slots) {
-    engine = new PartitionEngine(slots, metadata, new RunCache(store, 1 << 20, limits), this);
+    engine = new PartitionEngine(slots, metadata, new RunCache(store, 1 << 20, limits));
   }
 }

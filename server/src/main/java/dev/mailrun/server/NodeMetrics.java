@@ -30,8 +30,6 @@ public final class NodeMetrics {
   private final Counter lostTasks;
   private final Counter cancellationRetries;
   private final Map<ResultCode, Counter> sendCounters = new EnumMap<>(ResultCode.class);
-  private long commitLatencySumNanos;
-  private long commitCount;
 
   public NodeMetrics(MeterRegistry registry) {
     this.registry = registry;
@@ -61,20 +59,6 @@ public final class NodeMetrics {
     if (code == ResultCode.RESULT_CODE_ACCEPTED || code == ResultCode.RESULT_CODE_DUPLICATE) {
       ackLatency.record(latencyNanos, NANOSECONDS);
     }
-  }
-
-  /** Records the time from the proposal of an entry to its application. */
-  public void recordCommit(long latencyNanos) {
-    commitLatencySumNanos += latencyNanos;
-    commitCount++;
-  }
-
-  /** Returns the mean of {@link #recordCommit} since the previous call, or 0 without a value. */
-  long pollCommitLatencyMicros() {
-    long meanNanos = commitLatencySumNanos / Math.max(1, commitCount);
-    commitLatencySumNanos = 0;
-    commitCount = 0;
-    return NANOSECONDS.toMicros(meanNanos);
   }
 
   public void recordTimeout(long decisionLatenessMillis, long recordLatenessMillis) {

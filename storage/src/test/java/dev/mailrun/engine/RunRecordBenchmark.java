@@ -28,7 +28,7 @@ import java.util.SplittableRandom;
  * <p>Arguments: a new directory, the live run count, the send count, the payload bytes, and the
  * percentage of a payload that is compressible.
  */
-final class RunRecordBenchmark implements RunListener {
+final class RunRecordBenchmark {
   private static final List<String> EVENT_NAMES = List.of("payment", "customs", "delivered");
   private static final int COMMANDS_PER_CHECKPOINT = 2_000;
   private static final int COMMANDS_PER_FLUSH = 90_000;
@@ -67,7 +67,7 @@ final class RunRecordBenchmark implements RunListener {
   private RunRecordBenchmark(RocksStateStore store, String[] arguments) {
     int liveRunCount = Integer.parseInt(arguments[1]);
     this.store = store;
-    this.engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, CACHE_BYTES, this);
+    this.engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, CACHE_BYTES);
     this.directory = Path.of(arguments[0]);
     this.payloadTemplate = new byte[Integer.parseInt(arguments[3])];
     this.compressibleFieldBytes = PAYLOAD_FIELD_BYTES * Integer.parseInt(arguments[4]) / 100;
@@ -83,12 +83,6 @@ final class RunRecordBenchmark implements RunListener {
     }
     RocksStateStore.destroy(directory);
   }
-
-  @Override
-  public void onDue(Table index, RunHandle run, long dueTime) {}
-
-  @Override
-  public void onClosed(RunHandle run) {}
 
   private void measureSends(int sendCount) {
     for (int index = 0; index < runNumbers.length; index++) {
@@ -218,7 +212,7 @@ final class RunRecordBenchmark implements RunListener {
     commandCount++;
     engine.beginBatch(
         CommandBatch.newBuilder().setEarliest(getTime()).setLatest(getTime()).build());
-    CommandResult result = engine.apply(run, command);
+    CommandResult result = engine.apply(run, command).result();
     if (!result.getMessage().isEmpty()) {
       throw new IllegalStateException("A command was refused: " + result.getMessage());
     }

@@ -4,12 +4,12 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.CommandEffects;
 import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.Delivery;
 import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
-import dev.mailrun.engine.RunListener;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -33,7 +33,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An engine for all slots, with a manual clock and a queue of the work that is due. */
-final class LocalPartition implements RunListener {
+final class LocalPartition {
   /** An entry of a due index. Entries with one due time are ordered by {@code sequence}. */
   record DueWork(long dueTime, long sequence, Table index, String runId) {}
 
@@ -46,17 +46,9 @@ final class LocalPartition implements RunListener {
   private volatile long time;
 
   LocalPartition(long startTime) {
-    engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, 0, this);
+    engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, 0);
     time = startTime;
   }
-
-  @Override
-  public void onDue(Table index, RunHandle run, long dueTime) {
-    schedule(index, run.getRunId(), dueTime);
-  }
-
-  @Override
-  public void onClosed(RunHandle run) {}
 
   long getTime() {
     return time;
@@ -93,7 +85,13 @@ final class LocalPartition implements RunListener {
             .setLatest(time)
             .setPolicy(PartitionEngine.DEFAULT_POLICY)
             .build());
-    return callPinned(command.getRunId(), run -> engine.apply(run, command));
+    return callPinned(command.getRunId(), run -> applyToHandle(run, command));
+  }
+
+  private CommandResult applyToHandle(RunHandle run, Command command) {
+    CommandEffects effects = engine.apply(run, command);
+    effects.dueIndexes().forEach(index -> schedule(index, run.getRunId(), run.getDueTime(index)));
+    return effects.result();
   }
 
   QueryResult query(Query query) {

@@ -79,7 +79,7 @@ public final class Dispatcher {
     turnStartNanos = nowNanos;
     if (needsUnstoredRuns) {
       needsUnstoredRuns = false;
-      partitionsById.values().forEach(p -> p.getLeadership().getEngine().announceUnstoredRuns());
+      partitionsById.values().forEach(p -> p.getLeadership().announceUnstoredRuns());
     }
     if (hasChangedPoolSizes) {
       hasChangedPoolSizes = false;

@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.CommandEffects;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
@@ -206,7 +207,6 @@ public final class Leadership {
     Proposer.Proposal proposal = proposer.takeProposal(index);
     if (proposal != null) {
       long nowNanos = context.loop().getNanoTime();
-      context.metrics().recordCommit(nowNanos - proposal.proposedNanos());
       scheduler
           .getBudget()
           .recordEntry(countLiveCommands(proposal.batch()), proposal.proposedNanos(), nowNanos);
@@ -223,7 +223,21 @@ public final class Leadership {
     return liveCount;
   }
 
-  void onDue(Table index, RunHandle run, long expiredDeadline) {
+  void handleEffects(RunHandle run, CommandEffects effects, long expiredDeadline) {
+    for (Table index : effects.dueIndexes()) {
+      announceEntry(index, run, expiredDeadline);
+    }
+    if (effects.closedRun()) {
+      reader.onRunClosed(run.getRunId());
+    }
+  }
+
+  /** Reports every due index entry that a scan of the store could miss to the services. */
+  public void announceUnstoredRuns() {
+    engine.forEachUnstoredEntry((index, run) -> announceEntry(index, run, Long.MAX_VALUE));
+  }
+
+  private void announceEntry(Table index, RunHandle run, long expiredDeadline) {
     for (Service service : services) {
       service.onDue(index, run, expiredDeadline);
     }

@@ -2,15 +2,13 @@ package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import dev.mailrun.engine.CommandEffects;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
-import dev.mailrun.engine.RunListener;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
-import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
 import java.io.IOException;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of a partition: it prefetches the runs of appended entries and applies committed
  * ones. Everything that only the leader does belongs to its {@link Leadership}.
  */
-public final class Partition implements StateMachine.Reloadable, RunListener {
+public final class Partition implements StateMachine.Reloadable {
   /** What the node keeps track of. */
   interface Listener {
     void onLeadershipStart(Leadership leadership);
@@ -46,7 +44,6 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   private long cacheBytes;
   private @Nullable Leadership leadership;
   private long commandCount;
-  private long expiredDeadline = Long.MAX_VALUE;
   private boolean closed;
 
   Partition(
@@ -69,12 +66,7 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     discardAnnouncedEntries();
     engine =
         new PartitionEngine(
-            replica.getSlots(),
-            metadata,
-            context.store(),
-            cacheBytes,
-            context.limits().inline(),
-            this);
+            replica.getSlots(), metadata, context.store(), cacheBytes, context.limits().inline());
   }
 
   public Replica getReplica() {
@@ -154,15 +146,17 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
     for (int position = 0; position < entrySize; position++) {
       RunHandle run = entry.getRun(position);
       Command command = entry.batch.getCommands(position);
-      expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
+      long expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
       ItemPrefetch prefetch = entry.getItemPrefetch(position);
-      CommandResult result =
+      CommandEffects effects =
           prefetch == null
               ? engine.apply(run, command)
               : prefetch.callWithItems(() -> engine.apply(run, command));
-      expiredDeadline = Long.MAX_VALUE;
+      if (leadership != null) {
+        leadership.handleEffects(run, effects, expiredDeadline);
+      }
       if (proposal != null) {
-        proposal.callbacks().get(position).accept(result);
+        proposal.callbacks().get(position).accept(effects.result());
       }
       run.unpin();
     }
@@ -185,24 +179,10 @@ public final class Partition implements StateMachine.Reloadable, RunListener {
   }
 
   @Override
-  public void onDue(Table index, RunHandle run, long dueTime) {
-    if (leadership != null) {
-      leadership.onDue(index, run, expiredDeadline);
-    }
-  }
-
-  @Override
-  public void onClosed(RunHandle run) {
-    if (leadership != null) {
-      leadership.getReader().onRunClosed(run.getRunId());
-    }
-  }
-
-  @Override
   public void onLeadershipStart(long term) {
     leadership = new Leadership(context, loader, scheduler, replica, engine, term);
     listener.onLeadershipStart(leadership);
-    engine.announceUnstoredRuns();
+    leadership.announceUnstoredRuns();
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.Delivery;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
-import dev.mailrun.engine.RunListener;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ClientFrame;
@@ -45,7 +44,7 @@ import java.util.function.Supplier;
  * A node for one worker connection at a time: the real state machine without replication, with a
  * manual log time. It is confined to the worker's loop.
  */
-final class EngineNode implements Network, RunListener, KeyValueReader {
+final class EngineNode implements Network, KeyValueReader {
   static final long START_MILLIS = 1_800_000_000_000L;
 
   final List<ClientFrame> receivedFrames = new ArrayList<>();
@@ -53,7 +52,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
 
   private final EventLoop loop;
   private final PartitionEngine engine =
-      new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, this, 1 << 20, this);
+      new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, this, 1 << 20);
   private final Map<String, RunHandle> runs = new LinkedHashMap<>();
   private final Map<String, CommitTask> cachedCommits = new HashMap<>();
   private Link link;
@@ -81,7 +80,7 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
 
   CommandResult apply(Command command) {
     CommandResult refusal = CommandValidator.validate(command);
-    return refusal != null ? refusal : engine.apply(getRun(command.getRunId()), command);
+    return refusal != null ? refusal : engine.apply(getRun(command.getRunId()), command).result();
   }
 
   QueryResult query(Query query) {
@@ -181,12 +180,6 @@ final class EngineNode implements Network, RunListener, KeyValueReader {
   public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory) {
     throw new UnsupportedOperationException("a worker does not listen");
   }
-
-  @Override
-  public void onDue(Table index, RunHandle run, long dueTime) {}
-
-  @Override
-  public void onClosed(RunHandle run) {}
 
   /** The store is empty, because the engine's writes are never drained. */
   @Override
