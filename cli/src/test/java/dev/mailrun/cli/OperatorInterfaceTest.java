@@ -70,6 +70,21 @@ class OperatorInterfaceTest {
   }
 
   @Test
+  void describeAndHistoryShowTheStateOfALoop() throws Exception {
+    String scan = "{\"sentAtMicros\": 0, \"delivered\": %s, \"parcels\": []}";
+    run("send", "parcel", "scan", scan.formatted(false), "--start-workflow=journey");
+    run("send", "parcel", "scan", scan.formatted(true));
+    assertThat(run("describe", "parcel", "--wait=90s"))
+        .contains("scans after iteration 2: {\"scanCount\":2");
+    assertThat(run("history", "parcel").lines())
+        .hasSize(7)
+        .anyMatch(line -> line.matches("2 +loop +scans after iteration 1 +continued .*"));
+    JsonNode history = cluster.runCommand("history", "parcel", "--json", "--payloads").json();
+    assertThat(history.at("/entries/2/state/scanCount").asInt()).isEqualTo(1);
+    assertThat(run("history", "parcel", "--json")).doesNotContain("scanCount");
+  }
+
+  @Test
   void commandsCloseRunsAndHandleDeadLetters() throws Exception {
     run("send", "letters", "a", "1", "--start-workflow=idle");
     run("send", "letters", "a", "2");

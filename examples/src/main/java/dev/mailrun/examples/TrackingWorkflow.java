@@ -1,6 +1,7 @@
 package dev.mailrun.examples;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -31,21 +32,35 @@ public final class TrackingWorkflow implements Workflow<TrackingResult, Tracking
   public record Batch(
       int scanCount, long firstSequence, long lastSequence, long checksum, long handledAtMicros) {}
 
+  private record Progress(TrackingResult totals, boolean delivered) {}
+
   @Override
   public TrackingResult run(WorkflowContext context, @Nullable TrackingResult input) {
     TrackingResult initial = input == null ? new TrackingResult(0, 0, 0, 0) : input;
-    TrackingResult totals = initial;
-    while (totals.batchCount() - initial.batchCount() < MAX_BATCHES_PER_GENERATION
-        && totals.scanCount() - initial.scanCount() < MAX_SCANS_PER_GENERATION) {
-      List<Received<byte[]>> events =
-          context.waitForBatch(KEYS, MAX_BATCH_EVENTS, WaitOptions.NO_TIMEOUT);
-      Batch batch = context.step("store-scans", Batch.class, step -> summarizeBatch(events));
-      totals = totals.add(batch);
-      if (batch.scanCount() < events.size()) {
-        return totals;
-      }
-    }
-    return context.continueAsNew(totals);
+    Progress end =
+        context.loop(
+            "scans",
+            Progress.class,
+            new Progress(initial, false),
+            previous -> {
+              Progress next = readBatch(context, previous.totals());
+              return next.delivered() || isGenerationFull(initial, next.totals())
+                  ? Loop.exit(next)
+                  : Loop.next(next);
+            });
+    return end.delivered() ? end.totals() : context.continueAsNew(end.totals());
+  }
+
+  private static Progress readBatch(WorkflowContext context, TrackingResult totals) {
+    List<Received<byte[]>> events =
+        context.waitForBatch(KEYS, MAX_BATCH_EVENTS, WaitOptions.NO_TIMEOUT);
+    Batch batch = context.step("store-scans", Batch.class, step -> summarizeBatch(events));
+    return new Progress(totals.add(batch), batch.scanCount() < events.size());
+  }
+
+  private static boolean isGenerationFull(TrackingResult initial, TrackingResult totals) {
+    return totals.batchCount() - initial.batchCount() >= MAX_BATCHES_PER_GENERATION
+        || totals.scanCount() - initial.scanCount() >= MAX_SCANS_PER_GENERATION;
   }
 
   private static Batch summarizeBatch(List<Received<byte[]>> events) {

@@ -1,6 +1,8 @@
 package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
 import java.time.Instant;
@@ -72,6 +74,24 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   /** A recorded value. {@code kind} is "time", "random" or "version". */
   public record Marker(String kind, String name, long value) implements Operation {}
 
+  /**
+   * The end of a scope, or of an iteration of a loop, with either a value or a failure.
+   *
+   * @param kind "scope" or "loop"
+   * @param startPosition the index in the history at which the scope or the whole loop began
+   * @param value the result of the scope, or the state of the loop
+   * @param ended false if another iteration follows
+   */
+  public record ScopeEnd(
+      String kind,
+      String name,
+      int startPosition,
+      long iterationCount,
+      Optional<EncodedValue> value,
+      Optional<FailureInfo> failure,
+      boolean ended)
+      implements Operation {}
+
   /** The handler closed its mailbox and read {@code events}. */
   public record MailboxClose(List<EventInfo> events) implements Operation {}
 
@@ -81,21 +101,28 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   /** The handler sent an event to another run. */
   public record EventSend(String runId, String name) implements Operation {}
 
+  private static Operation convertMarker(MarkerEntry marker) {
+    String kind = marker.getKind().name().replace("MARKER_KIND_", "").toLowerCase(Locale.ROOT);
+    if (!marker.hasScope()) {
+      return new Marker(kind, marker.getName(), marker.getValue());
+    }
+    ScopeRecord scope = marker.getScope();
+    return new ScopeEnd(
+        kind,
+        marker.getName(),
+        scope.getStartPosition(),
+        marker.getValue(),
+        EncodedValue.fromProto(scope.hasValue(), scope.getValue()),
+        FailureInfo.fromProto(marker.hasFailure(), marker.getFailure()),
+        scope.getEnded());
+  }
+
   static HistoryItem fromProto(HistoryEntry entry) {
     Operation operation =
         switch (entry.getKindCase()) {
           case WAIT -> Wait.fromProto(entry.getWait());
           case STEP -> StepAttempt.fromProto(entry.getStep());
-          case MARKER ->
-              new Marker(
-                  entry
-                      .getMarker()
-                      .getKind()
-                      .name()
-                      .replace("MARKER_KIND_", "")
-                      .toLowerCase(Locale.ROOT),
-                  entry.getMarker().getName(),
-                  entry.getMarker().getValue());
+          case MARKER -> convertMarker(entry.getMarker());
           case CLOSE_MAILBOX ->
               new MailboxClose(EventInfo.fromProtos(entry.getCloseMailbox().getEventsList()));
           case START_CHILD ->

@@ -2,6 +2,7 @@ package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.RunDescription;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Optional;
  * @param failure why the run failed, was cancelled or is parked
  * @param cancelRequested also true while the run is parked, and after it has closed
  * @param statusValue the value that the handler last published
+ * @param loops up to 8 loops that are not inside a finished scope or iteration, in history order
  * @param eventCount the number of accepted events, which is also the highest sequence
  */
 public record RunInfo(
@@ -24,6 +26,7 @@ public record RunInfo(
     Optional<FailureInfo> failure,
     Optional<HistoryItem.Wait> openWait,
     Optional<EncodedValue> statusValue,
+    List<LoopInfo> loops,
     int historyLength,
     long eventCount,
     long unreadCount,
@@ -44,6 +47,7 @@ public record RunInfo(
             ? Optional.of(HistoryItem.Wait.fromProto(run.getOpenWait()))
             : Optional.empty(),
         EncodedValue.fromProto(run.hasCustomStatus(), run.getCustomStatus()),
+        run.getLoopsList().stream().map(LoopInfo::fromProto).toList(),
         run.getHistoryLength(),
         run.getEventCount(),
         run.getUnreadCount(),

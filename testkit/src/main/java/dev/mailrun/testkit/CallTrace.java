@@ -7,14 +7,21 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that one execution of a handler makes on its context, followed by its result. */
 final class CallTrace {
   /** The arguments include the functions of steps, with the variables that they capture. */
   record Call(String name, List<?> arguments) {
+    boolean hasEntry() {
+      return !UNRECORDED_CALLS.contains(name) && !List.of().equals(arguments.getFirst());
+    }
+
     String describe() {
       return !name.equals(RESULT) && arguments.getFirst() instanceof String subject
           ? name + "(\"" + subject + "\")"
@@ -34,11 +41,17 @@ final class CallTrace {
   private static final String RESULT = "the result";
   private static final int NO_INDEX = -1;
 
+  /** The calls that may have no history entry. A replay always skips a body with only these. */
+  private static final Set<String> UNRECORDED_CALLS =
+      Set.of("scope", "loop", "shield", "setStatusValue", "getVersion", "retireVersion");
+
+  private final BitSet indexesInFinishedBodies = new BitSet();
   private final List<Call> calls = new ArrayList<>();
   private final int stopIndex;
   private int suspendingIndex = NO_INDEX;
   private boolean unwinding;
   private boolean stopped;
+  private boolean hasScopes;
 
   CallTrace() {
     this(NO_INDEX);
@@ -48,13 +61,23 @@ final class CallTrace {
     this.stopIndex = stopIndex;
   }
 
-  /** Returns an empty trace whose handler stops where this one's suspended. */
+  /**
+   * Returns an empty trace whose handler stops where this one's suspended, if both count the calls
+   * alike.
+   */
   CallTrace createReplayTrace() {
-    return new CallTrace(suspendingIndex);
+    return new CallTrace(hasScopes ? NO_INDEX : suspendingIndex);
   }
 
-  List<Call> getCalls() {
-    return calls;
+  /** Returns the calls that a replay repeats, depending on whether it skips finished bodies. */
+  List<Call> getCalls(boolean skipsBodies) {
+    return IntStream.range(0, calls.size())
+        .filter(
+            index ->
+                !indexesInFinishedBodies.get(index)
+                    || (!skipsBodies && calls.get(index).hasEntry()))
+        .mapToObj(calls::get)
+        .toList();
   }
 
   boolean isStopped() {
@@ -73,6 +96,23 @@ final class CallTrace {
         });
   }
 
+  /** Returns a {@code body} that marks its calls as finished when it returns. */
+  private Object traceBody(Method contextMethod, Object body) {
+    return Proxy.newProxyInstance(
+        WorkflowContext.class.getClassLoader(),
+        new Class<?>[] {contextMethod.getParameterTypes()[contextMethod.getParameterCount() - 1]},
+        (proxy, method, arguments) -> {
+          int firstIndex = calls.size();
+          try {
+            Object result = method.invoke(body, arguments);
+            indexesInFinishedBodies.set(firstIndex, calls.size());
+            return result;
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        });
+  }
+
   private WorkflowContext createProxy(WorkflowContext context) {
     return (WorkflowContext)
         Proxy.newProxyInstance(
@@ -85,7 +125,16 @@ final class CallTrace {
       WorkflowContext context, Method method, Object @Nullable [] arguments) throws Throwable {
     int index = calls.size();
     if (arguments != null && !unwinding) {
-      calls.add(new Call(method.getName(), Arrays.asList(arguments)));
+      List<Object> compared = new ArrayList<>(Arrays.asList(arguments));
+      if (method.getName().equals("loop")) {
+        // The first iteration may change the initial state.
+        compared.remove(arguments.length - 2);
+      }
+      if (method.getName().equals("loop") || method.getName().equals("scope")) {
+        hasScopes = true;
+        arguments[arguments.length - 1] = traceBody(method, arguments[arguments.length - 1]);
+      }
+      calls.add(new Call(method.getName(), compared));
       stopped = index == stopIndex;
     }
     if (stopped) {

@@ -6,15 +6,16 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
-import dev.mailrun.sdk.internal.replay.HistorySlice;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Executes a handler, replays what it has just recorded as another worker would, and compares the
  * calls of the two executions. An object from outside the handler, such as a mock, is the same
  * instance in both, so only what the handler itself creates can differ.
+ *
+ * <p>If the handler has finished a scope or an iteration, one replay enters it and another skips
+ * it.
  */
 record DeterminismCheck(WorkflowDefinition<?> workflow, HandlerEnvironment environment, Task task) {
   /** A replay of a longer history does not wait for the system clock, to keep tests fast. */
@@ -24,32 +25,34 @@ record DeterminismCheck(WorkflowDefinition<?> workflow, HandlerEnvironment envir
   static final int MAX_HISTORY_ENTRIES = 1_000;
 
   /** Returns the decision of the first execution, or throws {@link AssertionError}. */
-  Decision runHandler(HistorySlice history) {
+  Decision runHandler(KeptHistory history, boolean reachedStep) {
     var trace = new CallTrace();
     Decision decision =
         InlineExecution.runHandler(
-            trace.instrumentWorkflow(workflow), environment, task, history, true);
+            trace.instrumentWorkflow(workflow), environment, task, history, reachedStep, true);
     if (decision.commands().stream().noneMatch(Command::hasFailTask)) {
-      List<HistoryEntry> entries = new ArrayList<>(history.entries());
-      decision.commands().stream()
-          .flatMap(command -> command.getCommit().getEntriesList().stream())
-          .filter(entry -> entry.hasStep() || entry.hasMarker())
-          .forEach(entries::add);
-      checkReplay(trace, entries);
+      List<HistoryEntry> newEntries =
+          decision.commands().stream()
+              .flatMap(command -> command.getCommit().getEntriesList().stream())
+              .filter(entry -> entry.hasStep() || entry.hasMarker())
+              .toList();
+      checkReplay(trace, history.addUnskippedEntries(newEntries), false);
+      if (newEntries.stream().anyMatch(entry -> entry.getMarker().hasScope())) {
+        checkReplay(trace, history.addEntries(newEntries), true);
+      }
     }
     return decision;
   }
 
-  private void checkReplay(CallTrace expected, List<HistoryEntry> entries) {
-    if (entries.size() <= MAX_ENTRIES_FOR_CLOCK_WAIT) {
+  private void checkReplay(CallTrace expected, KeptHistory history, boolean skipsNewScopes) {
+    if (history.length() <= MAX_ENTRIES_FOR_CLOCK_WAIT) {
       awaitNextMillisecond();
     }
     CallTrace actual = expected.createReplayTrace();
-    var history = new HistorySlice(entries, entries.size(), true);
     Decision decision =
         InlineExecution.runHandler(
-            actual.instrumentWorkflow(workflow), environment, task, history, false);
-    compareCalls(expected.getCalls(), actual.getCalls());
+            actual.instrumentWorkflow(workflow), environment, task, history, true, false);
+    compareCalls(expected.getCalls(skipsNewScopes), actual.getCalls(skipsNewScopes));
     for (Command command : decision.commands()) {
       if (command.hasFailTask() && !actual.isStopped()) {
         throw InlineExecution.createFailureError(command);
@@ -68,7 +71,7 @@ record DeterminismCheck(WorkflowDefinition<?> workflow, HandlerEnvironment envir
       if (difference != null) {
         throw new AssertionError(
             ("The handler of run \"%s\" is not deterministic. A replay differs in %s: %s. Return a"
-                    + " value from a step instead of changing a captured variable, and take times and"
+                    + " value from a step, scope or loop instead of changing a captured variable, and take times and"
                     + " random numbers from the WorkflowContext")
                 .formatted(task.getRunId(), expected.describe(), difference));
       }

@@ -11,7 +11,6 @@ import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
-import dev.mailrun.sdk.internal.replay.HistorySlice;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +23,8 @@ import java.util.SplittableRandom;
 
 /**
  * Checks that workflow code can take over a run that other code began, by replaying the output of
- * {@code mailrun history --export}. No step is executed.
+ * {@code mailrun history --export}. No step is executed. Each finished scope and iteration is
+ * replayed too, since a live run may be inside it.
  *
  * <pre>{@code
  * new HistoryReplayer(SHIPMENT).replay(Path.of("src/test/resources/order-17.json"));
@@ -52,8 +52,8 @@ public final class HistoryReplayer {
    * @throws IllegalArgumentException if the export is incomplete or of another workflow
    */
   public void replayJson(String exportJson) {
-    RunHistory history = RunHistory.parseJson(exportJson);
-    RunDescription run = history.run();
+    RunHistory export = RunHistory.parseJson(exportJson);
+    RunDescription run = export.run();
     WorkflowDefinition<?> workflow = workflows.get(run.getWorkflow());
     if (workflow == null) {
       throw new IllegalArgumentException(
@@ -63,24 +63,40 @@ public final class HistoryReplayer {
       throw new IllegalArgumentException(
           "The history of run \"" + run.getRunId() + "\" was past its retention");
     }
-    List<HistoryEntry> entries = new ArrayList<>(history.entries());
+    List<HistoryEntry> entries = new ArrayList<>(export.entries());
     boolean endsOpen = !entries.isEmpty() && entries.getLast().getRecordedAt() == 0;
     if (endsOpen) {
       entries.add(addPlaceholderOutcome(entries.removeLast()));
     }
-    Decision decision = runHandler(workflow, run, entries);
+    KeptHistory history = KeptHistory.EMPTY;
+    for (int position = 0; position < entries.size(); position++) {
+      if (entries.get(position).getMarker().hasScope()) {
+        List<HistoryEntry> section = entries.subList(history.length(), position + 1);
+        checkReplay(workflow, run, history.addUnskippedEntries(section), true);
+        history = history.addEntries(section);
+      }
+    }
+    history = history.addEntries(entries.subList(history.length(), entries.size()));
     // No handler ever saw such a last outcome, so what follows it says nothing about the run.
-    boolean passedUnseenOutcome =
-        (endsOpen || run.getTerminated()) && decision.resumePosition() >= entries.size();
+    checkReplay(workflow, run, history, endsOpen || run.getTerminated());
+  }
+
+  private static void checkReplay(
+      WorkflowDefinition<?> workflow,
+      RunDescription run,
+      KeptHistory history,
+      boolean ignoresLaterFailure) {
+    Decision decision = runHandler(workflow, run, history);
+    boolean isIgnored = ignoresLaterFailure && decision.resumePosition() >= history.length();
     for (Command command : decision.commands()) {
-      if (command.hasFailTask() && !passedUnseenOutcome) {
+      if (command.hasFailTask() && !isIgnored) {
         throw InlineExecution.createFailureError(command);
       }
     }
   }
 
   private static Decision runHandler(
-      WorkflowDefinition<?> workflow, RunDescription run, List<HistoryEntry> entries) {
+      WorkflowDefinition<?> workflow, RunDescription run, KeptHistory history) {
     Task task =
         Task.newBuilder()
             .setRunId(run.getRunId())
@@ -89,13 +105,12 @@ public final class HistoryReplayer {
             .setGeneration(run.getGeneration())
             .setStartedAt(run.getStartedAt())
             .setInput(run.getInput())
-            .setHistoryLength(entries.size())
+            .setHistoryLength(history.length())
             .setKeyScheme(run.getKeyScheme())
             .setStateMachineVersion(PartitionEngine.DEFAULT_POLICY.getStateMachineVersion())
             .build();
     var environment = HandlerEnvironment.createInline(run::getStartedAt, new SplittableRandom(0));
-    return InlineExecution.runHandler(
-        workflow, environment, task, new HistorySlice(entries, entries.size(), false), false);
+    return InlineExecution.runHandler(workflow, environment, task, history, false, false);
   }
 
   /** Closes an open entry, so that the replay compares the handler's call with it. */

@@ -9,7 +9,6 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.internal.replay.HandlerExecution;
-import dev.mailrun.sdk.internal.replay.HistorySlice;
 import dev.mailrun.sdk.internal.replay.TaskOwner;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +31,12 @@ final class InlineExecution implements TaskOwner {
       WorkflowDefinition<?> workflow,
       HandlerEnvironment environment,
       Task task,
-      HistorySlice history,
+      KeptHistory history,
+      boolean reachedStep,
       boolean executesSteps) {
-    var owner = new InlineExecution(task, executesSteps);
-    new HandlerExecution(workflow, environment, task, history, owner).run();
+    var owner = new InlineExecution(history.addRangesTo(task), executesSteps);
+    new HandlerExecution(workflow, environment, owner.task, history.toSlice(reachedStep), owner)
+        .run();
     return requireNonNull(owner.decision);
   }
 

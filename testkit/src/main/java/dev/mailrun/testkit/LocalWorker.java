@@ -11,7 +11,6 @@ import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
-import dev.mailrun.sdk.internal.replay.HistorySlice;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,22 +61,29 @@ final class LocalWorker {
   void executeTask(String runId) {
     Task task = partition.buildTask(runId);
     WorkflowDefinition<?> workflow = requireNonNull(workflows.get(task.getWorkflow()));
-    List<HistoryEntry> history =
-        new ArrayList<>(
-            SkippedRanges.of(task).selectKept(0, partition.readHistory(runId).entries()));
-    int skippedCount = task.getHistoryLength() - history.size();
+    KeptHistory history = readKeptHistory(task);
     boolean reachedStep = false;
     CommandResult result;
     do {
       countExecution(runId);
-      var slice = new HistorySlice(history, skippedCount + history.size(), reachedStep);
       Decision decision =
-          allowsTaskFailures || history.size() > DeterminismCheck.MAX_HISTORY_ENTRIES
-              ? InlineExecution.runHandler(workflow, environment, task, slice, true)
-              : new DeterminismCheck(workflow, environment, task).runHandler(slice);
-      result = applyCommands(decision.commands(), history);
+          allowsTaskFailures || history.entries().size() > DeterminismCheck.MAX_HISTORY_ENTRIES
+              ? InlineExecution.runHandler(workflow, environment, task, history, reachedStep, true)
+              : new DeterminismCheck(workflow, environment, task).runHandler(history, reachedStep);
+      List<HistoryEntry> committed = new ArrayList<>();
+      result = applyCommands(decision.commands(), committed);
+      history = history.addEntries(committed);
       reachedStep = !result.hasResolvedEntry();
     } while (result.getTaskContinues());
+  }
+
+  private KeptHistory readKeptHistory(Task task) {
+    SkippedRanges ranges = SkippedRanges.of(task);
+    List<HistoryEntry> entries =
+        task.getHistoryCount() == ranges.countKeptBefore(task.getHistoryLength())
+            ? task.getHistoryList()
+            : ranges.selectKept(0, partition.readHistory(task.getRunId()).entries());
+    return new KeptHistory(ranges, entries, task.getHistoryLength());
   }
 
   private void countExecution(String runId) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.HistoryItem;
+import dev.mailrun.sdk.LoopInfo;
+import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.TerminalException;
@@ -104,6 +108,89 @@ final class DeterminismCheckTest {
     assertThat(environment.getClient().awaitResult("run", String.class, Duration.ZERO))
         .isEqualTo("done");
     assertThat(calls).containsExactly("Rotterdam", StepFailedException.class);
+  }
+
+  @Test
+  @SuppressWarnings("ModifiedButNotUsed")
+  void reportsAListThatAnIterationFills() {
+    startRun(
+        (context, input) -> {
+          List<String> scans = new ArrayList<>();
+          return context.loop(
+              "track",
+              Integer.class,
+              0,
+              count -> {
+                scans.add(context.waitFor(SCAN).payload());
+                return Loop.next(count + 1);
+              });
+        });
+    assertThatThrownBy(() -> environment.getClient().send("run", SCAN, "Rotterdam"))
+        .hasMessageContainingAll("not deterministic", "loop(\"track\")");
+  }
+
+  @Test
+  void reportsAReferenceThatAScopeSets() {
+    assertDiffers(
+        (context, input) -> {
+          var time = new AtomicReference<Instant>();
+          context.scope("prepare", () -> time.set(context.currentTime()));
+          return time.get();
+        },
+        "scope(\"prepare\")");
+  }
+
+  @Test
+  void reportsARandomValueThatAStepOfAFinishedScopeUses() {
+    assertDiffers(
+        (context, input) ->
+            context.scope(
+                "pay",
+                Boolean.class,
+                () -> {
+                  UUID paymentId = UUID.randomUUID();
+                  return context.step("charge", Boolean.class, step -> calls.add(paymentId));
+                }),
+        "java.util.UUID");
+  }
+
+  @Test
+  void acceptsAMutableLoopStateWhichReadersAndTheReplayerSee() {
+    var listType = new TypeToken<List<String>>() {};
+    Workflow<Void, Object> handler =
+        (context, input) ->
+            context.loop(
+                "track",
+                listType,
+                new ArrayList<>(),
+                scans -> {
+                  scans.add(context.waitFor(SCAN).payload());
+                  context.scope("publish", () -> context.setStatusValue(scans.size()));
+                  context.step("notify", step -> calls.add(scans.size()));
+                  return Loop.next(scans);
+                });
+    startRun(handler);
+    environment.getClient().send("run", SCAN, "Rotterdam");
+    environment.getClient().send("run", SCAN, "Basel");
+    assertThat(calls).containsExactly(1, 2);
+    LoopInfo loop = environment.getClient().describe("run").orElseThrow().loops().getFirst();
+    assertThat(loop.state().decode(listType)).containsExactly("Rotterdam", "Basel");
+    assertThat(environment.getClient().readHistory("run").map(HistoryItem::operation))
+        .filteredOn(HistoryItem.ScopeEnd.class::isInstance)
+        .extracting("name")
+        .containsExactly("publish", "track", "publish", "track");
+    new HistoryReplayer(WorkflowDefinition.of("order", Void.class, handler))
+        .replayJson(environment.exportHistory("run"));
+    Workflow<Void, Object> withoutStep =
+        (context, input) ->
+            context.loop(
+                "track",
+                listType,
+                List.of(),
+                scans -> Loop.next(List.of(context.waitFor(SCAN).payload())));
+    var replayer = new HistoryReplayer(WorkflowDefinition.of("order", Void.class, withoutStep));
+    assertThatThrownBy(() -> replayer.replayJson(environment.exportHistory("run")))
+        .hasMessageContaining("departs from its history at position 1");
   }
 
   private void assertDiffers(Workflow<Void, Object> handler, String expectedText) {

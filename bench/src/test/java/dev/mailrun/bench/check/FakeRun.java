@@ -65,6 +65,7 @@ final class FakeRun implements RunSource {
             Optional.empty(),
             openWait,
             Optional.empty(),
+            List.of(),
             history.size(),
             eventCount,
             0,

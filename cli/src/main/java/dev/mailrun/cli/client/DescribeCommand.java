@@ -4,12 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mailrun describe}. */
-@Command(description = "Show a run's status, open wait and result.")
+@Command(description = "Show a run's status, open wait, loop state and result.")
 public final class DescribeCommand extends ClientCommand {
   @Parameters(paramLabel = "RUN_ID")
   private String runId = "";
@@ -38,6 +39,7 @@ public final class DescribeCommand extends ClientCommand {
         .add("Events", DescribeCommand::formatEventCounts)
         .add("Input", run -> formatJson(run, "input"))
         .add("Status value", run -> formatJson(run, "statusValue"))
+        .add("Loops", DescribeCommand::formatLoops)
         .add("Result", run -> formatJson(run, "result"))
         .add("Failure", DescribeCommand::formatFailure)
         .addField("Parent", "parentRunId")
@@ -74,6 +76,18 @@ public final class DescribeCommand extends ClientCommand {
       return "held for this run" + (clusterHeld ? " and for the cluster" : "");
     }
     return clusterHeld ? "held for the cluster" : "";
+  }
+
+  private static String formatLoops(JsonNode run) {
+    var loops = new StringJoiner("; ");
+    for (JsonNode loop : run.path("loops")) {
+      loops.add(formatIteration(loop) + ": " + formatJson(loop, "state"));
+    }
+    return loops.toString();
+  }
+
+  static String formatIteration(JsonNode loop) {
+    return loop.path("name").asText() + " after iteration " + loop.path("iterationCount");
   }
 
   private static String formatEventCounts(JsonNode run) {

@@ -67,6 +67,7 @@ public final class HistoryCommand extends ClientCommand {
   private static String formatSubject(JsonNode entry) {
     return switch (entry.path("type").asText()) {
       case "wait" -> DescribeCommand.formatWait(entry);
+      case "loop" -> DescribeCommand.formatIteration(entry);
       case "marker" -> entry.path("kind").asText() + " " + entry.path("name").asText();
       case "start_child" -> entry.path("workflow").asText() + " " + entry.path("runId").asText();
       case "send_event" -> entry.path("name").asText() + " to " + entry.path("runId").asText();

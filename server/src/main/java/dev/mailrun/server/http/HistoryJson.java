@@ -3,8 +3,10 @@ package dev.mailrun.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEventEntry;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StepEntry;
@@ -41,12 +43,23 @@ final class HistoryJson {
   }
 
   private static void writeEntry(JsonGenerator json, HistoryEntry entry) throws IOException {
-    Json.writeEnum(json, "type", entry.getKindCase(), "");
+    boolean isScope = entry.getMarker().hasScope();
+    if (isScope) {
+      Json.writeEnum(json, "type", entry.getMarker().getKind(), "MARKER_KIND_");
+    } else {
+      Json.writeEnum(json, "type", entry.getKindCase(), "");
+    }
     RunJson.writeTime(json, "recordedAt", entry.getRecordedAt() != 0, entry.getRecordedAt());
     switch (entry.getKindCase()) {
       case WAIT -> writeWait(json, entry.getWait());
       case STEP -> writeStep(json, entry.getStep());
-      case MARKER -> writeMarker(json, entry.getMarker());
+      case MARKER -> {
+        if (isScope) {
+          writeScope(json, entry.getMarker());
+        } else {
+          writeMarker(json, entry.getMarker());
+        }
+      }
       case CLOSE_MAILBOX ->
           Json.writeList(
               json, "events", entry.getCloseMailbox().getEventsList(), RunJson::writeEvent);
@@ -84,6 +97,25 @@ final class HistoryJson {
     Json.writeEnum(json, "kind", marker.getKind(), "MARKER_KIND_");
     json.writeStringField("name", marker.getName());
     json.writeNumberField("value", marker.getValue());
+  }
+
+  private static void writeScope(JsonGenerator json, MarkerEntry marker) throws IOException {
+    ScopeRecord scope = marker.getScope();
+    boolean isLoop = marker.getKind() == MarkerKind.MARKER_KIND_LOOP;
+    json.writeStringField("name", marker.getName());
+    json.writeNumberField("startPosition", scope.getStartPosition());
+    if (isLoop) {
+      json.writeNumberField("iterationCount", marker.getValue());
+    }
+    if (marker.hasFailure()) {
+      json.writeStringField("outcome", "failed");
+      RunJson.writeFailure(json, marker.getFailure());
+    } else {
+      json.writeStringField("outcome", scope.getEnded() ? "completed" : "continued");
+    }
+    if (scope.hasValue()) {
+      Payloads.writePayload(json, isLoop ? "state" : "result", scope.getValue());
+    }
   }
 
   private static void writeStartChild(JsonGenerator json, StartChildEntry child)

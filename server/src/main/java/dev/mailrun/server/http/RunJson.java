@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
@@ -29,6 +30,7 @@ final class RunJson {
     Payloads.writePayload(json, "input", run.getInput());
     Payloads.writePayload(json, "result", run.getResult());
     Payloads.writePayload(json, "statusValue", run.getCustomStatus());
+    Json.writeList(json, "loops", run.getLoopsList(), RunJson::writeLoop);
     if (run.hasFailure()) {
       writeFailure(json, run.getFailure());
     }
@@ -55,6 +57,14 @@ final class RunJson {
     if (!run.getFollowUpRunId().isEmpty()) {
       json.writeStringField("followUpRunId", run.getFollowUpRunId());
     }
+  }
+
+  private static void writeLoop(JsonGenerator json, LoopState loop) throws IOException {
+    json.writeStringField("name", loop.getName());
+    json.writeNumberField("iterationCount", loop.getIterationCount());
+    json.writeBooleanField("ended", loop.getEnded());
+    json.writeNumberField("recordedAt", loop.getRecordedAt());
+    Payloads.writePayload(json, "state", loop.getState());
   }
 
   static void writeWaitRequest(JsonGenerator json, WaitEntry wait) throws IOException {

@@ -922,6 +922,20 @@ components:
         statusValue: {}
         statusValueBase64: {type: string}
         statusValueContentType: {type: string}
+        loops:
+          description: The latest state of up to 8 loops that are not inside a finished scope or iteration.
+          type: array
+          items:
+            type: object
+            required: [name, iterationCount, ended, recordedAt]
+            properties:
+              name: {type: string}
+              iterationCount: {type: integer}
+              ended: {type: boolean}
+              recordedAt: {type: integer}
+              state: {}
+              stateBase64: {type: string}
+              stateContentType: {type: string}
         failure: {$ref: "#/components/schemas/Failure"}
         openWait: {oneOf: [{$ref: "#/components/schemas/OpenWait"}, {type: "null"}]}
         cancelRequested: {type: boolean}
@@ -996,7 +1010,9 @@ components:
       required: [position, type, recordedAt]
       properties:
         position: {type: integer}
-        type: {type: string, enum: [wait, step, marker, close_mailbox, start_child, send_event]}
+        type:
+          type: string
+          enum: [wait, step, marker, scope, loop, close_mailbox, start_child, send_event]
         recordedAt: {type: [integer, "null"]}
         outcome: {type: [string, "null"]}
         names: {type: array, items: {type: string}}
@@ -1010,6 +1026,11 @@ components:
         resultContentType: {type: string}
         failure: {$ref: "#/components/schemas/Failure"}
         willRetry: {type: boolean}
+        startPosition: {type: integer}
+        iterationCount: {type: integer}
+        state: {}
+        stateBase64: {type: string}
+        stateContentType: {type: string}
         retriedStep: {type: string}
         kind:
           type: string

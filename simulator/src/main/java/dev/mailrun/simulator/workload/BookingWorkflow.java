@@ -59,7 +59,7 @@ public final class BookingWorkflow {
 
   private boolean execute() {
     try {
-      chargeAndBook();
+      runSection("order", this::chargeAndBook);
       return generation == BookingRecord.LAST_GENERATION || continueAsNew();
     } catch (RunCancelledException e) {
       executeStep("refund", OPTIONS);
@@ -71,7 +71,22 @@ public final class BookingWorkflow {
     }
   }
 
+  /** Half of the runs record their sections as scopes. */
+  private void runSection(String name, Runnable section) {
+    if (context.runId().hashCode() % 2 == 0) {
+      section.run();
+    } else {
+      context.scope(name, section);
+    }
+  }
+
   private void chargeAndBook() {
+    runSection("book", this::book);
+    runSection("charge", this::charge);
+    runSection("ship", this::ship);
+  }
+
+  private void book() {
     if (build.hasChange() && context.getVersion("carrier", 1) == 1) {
       executeStep("book-ups", OPTIONS);
     } else {
@@ -80,6 +95,9 @@ public final class BookingWorkflow {
     if (build.hasChange() && context.getVersion("sanctions-check", 1) == 1) {
       executeStep("check-sanctions", OPTIONS);
     }
+  }
+
+  private void charge() {
     executeStep("charge", OPTIONS);
     if (booking.pollHandlerCrash()) {
       throw removeStackTrace(new IllegalStateException("the handler crashes"));
@@ -89,6 +107,9 @@ public final class BookingWorkflow {
     } catch (StepFailedException e) {
       executeStep("report", OPTIONS);
     }
+  }
+
+  private void ship() {
     executeStep("track", OPTIONS.cancellable());
     executeStep("clear-customs", OPTIONS);
     context.sleep(Duration.ofMillis(200));

@@ -1,5 +1,7 @@
 package dev.mailrun.simulator.workload;
 
+import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -11,8 +13,10 @@ import dev.mailrun.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A workflow of steps that take time and fail, in a handler that crashes. It checks that only a
  * failed attempt or a fault of its worker repeats a step, that an at-most-once step never repeats,
  * that no step starts after its result was recorded, and that every replay sees the same results.
+ * Half of the runs use a recorded loop with nested scopes.
  */
 public final class SteppingWorkflow {
   public static final String NAME = "stepping";
@@ -43,6 +48,7 @@ public final class SteppingWorkflow {
   private static final Duration PAUSE_EFFECT = Duration.ofSeconds(1);
 
   private static final int UNKNOWN_OUTCOME = -1;
+  private static final TypeToken<List<Integer>> RESULTS_TYPE = new TypeToken<>() {};
 
   private record Execution(ThreadedWorker worker, long startNanos) {}
 
@@ -51,6 +57,7 @@ public final class SteppingWorkflow {
     final List<Execution> executions = new ArrayList<>();
 
     @Nullable Integer durableResult;
+    @Nullable String key;
   }
 
   private final Scheduler scheduler;
@@ -58,6 +65,7 @@ public final class SteppingWorkflow {
   private final Map<String, StepRecord> stepsById = new HashMap<>();
   private final Map<String, Integer> crashCounts = new HashMap<>();
   private final Map<ThreadedWorker, Long> lastFaultEndNanos = new HashMap<>();
+  private final Set<String> usedKeys = new HashSet<>();
   private boolean lethalRunFixed;
 
   public SteppingWorkflow(Scheduler scheduler, SplittableRandom random) {
@@ -85,33 +93,61 @@ public final class SteppingWorkflow {
     for (int count = 0; isLong && count < UUID_COUNT; count++) {
       context.randomUuid();
     }
-    String runId = context.runId();
-    List<Integer> results = new ArrayList<>();
-    for (int index = 0; index < STEP_COUNT; index++) {
-      StepOptions options = index == AT_MOST_ONCE_INDEX ? RETRYING.atMostOnce() : RETRYING;
-      try {
-        results.add(
-            context.step("work", Integer.class, options, _ -> executeStep(worker, runId, results)));
-      } catch (StepFailedException e) {
-        check(!lastFaultEndNanos.isEmpty(), runId, index, "is unknown without a worker fault");
-        results.add(UNKNOWN_OUTCOME);
+    if (context.runId().hashCode() % 2 == 0) {
+      List<Integer> results = List.of();
+      while (results.size() < STEP_COUNT) {
+        results = runIteration(worker, context, results);
       }
-      // A crash during a replay could follow the start marker of the at-most-once step.
-      boolean isLastStep =
-          index != AT_MOST_ONCE_INDEX - 1 && getStep(runId, index).durableResult == null;
-      if (isLastStep
-          && random.nextInt(20) == 0
-          && crashCounts.merge(runId, 1, Integer::sum) <= MAX_CRASH_COUNT) {
-        throw createFailure("the handler crashes");
-      }
-      if (index % 3 == 1) {
-        context.sleep(Duration.ofMillis(50));
-      }
+    } else {
+      context.loop(
+          "work",
+          RESULTS_TYPE,
+          List.of(),
+          earlier -> {
+            List<Integer> results =
+                earlier.size() % 2 == 0
+                    ? context.scope(
+                        "work", RESULTS_TYPE, () -> runIteration(worker, context, earlier))
+                    : runIteration(worker, context, earlier);
+            return new Loop<>(results, results.size() == STEP_COUNT);
+          });
     }
     return true;
   }
 
-  private int executeStep(ThreadedWorker worker, String runId, List<Integer> earlierResults) {
+  private List<Integer> runIteration(
+      ThreadedWorker worker, WorkflowContext context, List<Integer> earlierResults) {
+    String runId = context.runId();
+    int index = earlierResults.size();
+    List<Integer> results = new ArrayList<>(earlierResults);
+    StepOptions options = index == AT_MOST_ONCE_INDEX ? RETRYING.atMostOnce() : RETRYING;
+    try {
+      results.add(
+          context.step(
+              "work",
+              Integer.class,
+              options,
+              step -> executeStep(worker, runId, step.idempotencyKey(), earlierResults)));
+    } catch (StepFailedException e) {
+      check(!lastFaultEndNanos.isEmpty(), runId, index, "is unknown without a worker fault");
+      results.add(UNKNOWN_OUTCOME);
+    }
+    // A crash during a replay could follow the start marker of the at-most-once step.
+    boolean isLastStep =
+        index != AT_MOST_ONCE_INDEX - 1 && getStep(runId, index).durableResult == null;
+    if (isLastStep
+        && random.nextInt(20) == 0
+        && crashCounts.merge(runId, 1, Integer::sum) <= MAX_CRASH_COUNT) {
+      throw createFailure("the handler crashes");
+    }
+    if (index % 3 == 1) {
+      context.sleep(Duration.ofMillis(50));
+    }
+    return results;
+  }
+
+  private int executeStep(
+      ThreadedWorker worker, String runId, String key, List<Integer> earlierResults) {
     int index = earlierResults.size();
     for (int earlier = 0; earlier < index; earlier++) {
       StepRecord step = getStep(runId, earlier);
@@ -124,6 +160,12 @@ public final class SteppingWorkflow {
       step.durableResult = result;
     }
     StepRecord step = getStep(runId, index);
+    check(
+        step.key == null ? usedKeys.add(key) : step.key.equals(key),
+        runId,
+        index,
+        "has a changed or reused idempotency key");
+    step.key = key;
     check(step.durableResult == null, runId, index, "starts after its result was recorded");
     for (Execution execution : step.executions) {
       check(index != AT_MOST_ONCE_INDEX, runId, index, "is at-most-once, and repeats");

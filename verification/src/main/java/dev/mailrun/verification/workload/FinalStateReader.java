@@ -126,12 +126,15 @@ final class FinalStateReader {
 
   /**
    * Gives each operation one outcome. Closing a large mailbox takes several entries, which are
-   * merged. A failed attempt of a step and the backoff that follows it are omitted.
+   * merged. Ends of scopes, failed attempts of steps and their backoffs are omitted.
    */
   private void readHistory(String runId, ReadBack.Builder readBack) {
     boolean mailboxClosed = false;
     for (Iterator<HistoryItem> items = client.readHistory(runId).iterator(); items.hasNext(); ) {
       HistoryItem item = items.next();
+      if (item.operation() instanceof HistoryItem.ScopeEnd) {
+        continue;
+      }
       if (item.operation() instanceof HistoryItem.StepAttempt step
           && step.failure().isPresent()
           && items.hasNext()) {

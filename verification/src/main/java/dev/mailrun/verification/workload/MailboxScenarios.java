@@ -40,6 +40,7 @@ final class MailboxScenarios {
     Script script =
         createScript(waitForever("a"), STEP, waitForever("end"))
             .setFails(random.nextBoolean())
+            .setOperationsPerIteration(random.nextInt(3))
             .setForwardsUnread(random.nextInt(4) == 0)
             .build();
     try (var tasks = new TaskGroup(MAX_CONCURRENT_REQUESTS)) {
@@ -74,6 +75,7 @@ final class MailboxScenarios {
     Script.Builder script =
         createScript()
             .setForwardsUnread(random.nextInt(4) == 0)
+            .setOperationsPerIteration(random.nextInt(4))
             .setCatchesSuspension(random.nextInt(4) == 0);
     for (int index = 0; index < 8; index++) {
       script.addOperations(createRandomOperation());
@@ -91,7 +93,8 @@ final class MailboxScenarios {
 
   /** Sends 1,000 events a second until the run refuses one because it has closed. */
   static void runHotRun(RunDriver run) throws InterruptedException {
-    Script.Builder script = createScript();
+    Script.Builder script =
+        createScript().setOperationsPerIteration(ThreadLocalRandom.current().nextInt(3));
     for (int index = 0; index < 10; index++) {
       script.addOperations(waitFor(Duration.ofMillis(100)));
       script.addOperations(toOperation(createWait(Duration.ofSeconds(1), "a").setMaxEvents(80)));

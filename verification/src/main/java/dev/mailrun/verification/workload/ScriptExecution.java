@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.StepContext;
@@ -42,6 +43,8 @@ final class ScriptExecution {
   private static final long WRONG_RESULT = -1;
   private static final StepOptions STEP_OPTIONS =
       StepOptions.DEFAULT.withBackoff(Duration.ofMillis(300), Duration.ofSeconds(1));
+
+  private record Progress(int index, long stepDigest) {}
 
   private final WorkflowContext context;
   private final TraceWriter trace;
@@ -94,12 +97,12 @@ final class ScriptExecution {
   private long executeOperations(Script script) {
     recordObservation(Observation.newBuilder().setEntered(UNIT));
     try {
-      for (index = 0; index < script.getOperationsCount(); index++) {
-        executeOperation(script.getOperations(index));
-        if (TrueTime.getMicros() < script.getCrashesUntilMicros()) {
-          throw new IllegalStateException("The script requests a crash");
-        }
-      }
+      var start = new Progress(0, 0);
+      restoreProgress(
+          script.getOperationsPerIteration() == 0
+              ? executeRange(script, start, script.getOperationsCount())
+              : context.loop(
+                  "script", Progress.class, start, progress -> executeIteration(script, progress)));
     } catch (RunCancelledException e) {
       recordOutcome(Outcome.newBuilder().setKind(Outcome.Kind.KIND_CANCELLED));
       index++;
@@ -111,6 +114,28 @@ final class ScriptExecution {
       throw new TerminalException("The script requests a failure");
     }
     return stepDigest;
+  }
+
+  private Loop<Progress> executeIteration(Script script, Progress start) {
+    Progress middle = context.scope("first", Progress.class, () -> executeRange(script, start, 1));
+    Progress end = executeRange(script, middle, script.getOperationsPerIteration() - 1);
+    return new Loop<>(end, end.index() == script.getOperationsCount());
+  }
+
+  private Progress executeRange(Script script, Progress start, int maxOperationCount) {
+    int endIndex = Math.min(start.index() + maxOperationCount, script.getOperationsCount());
+    for (restoreProgress(start); index < endIndex; index++) {
+      executeOperation(script.getOperations(index));
+      if (TrueTime.getMicros() < script.getCrashesUntilMicros()) {
+        throw new IllegalStateException("The script requests a crash");
+      }
+    }
+    return new Progress(index, stepDigest);
+  }
+
+  private void restoreProgress(Progress progress) {
+    index = progress.index();
+    stepDigest = progress.stepDigest();
   }
 
   private void executeOperation(Operation operation) {

@@ -13,7 +13,7 @@ import {
 } from './dom.js';
 import {formatNumber, formatTime} from './format.js';
 import {createEmbeddedPayload} from './payload.js';
-import {createFailure, createTimeline, describeWait} from './timeline.js';
+import {createFailure, createTimeline, describeIteration, describeWait} from './timeline.js';
 
 export async function createRunView({parameters, reload}) {
   const run = await requestJson(['v1', 'runs', parameters.get('id') ?? '']);
@@ -31,6 +31,13 @@ export async function createRunView({parameters, reload}) {
     .map(([title, field]) => [title, createEmbeddedPayload(run, field)])
     .filter(([, content]) => content)
     .map(([title, content]) => createCard(title, content));
+  const loops = (run.loops ?? []).map((loop) =>
+    createCard(
+      'Loop state',
+      createElement('p.muted', {}, describeIteration(loop)),
+      createEmbeddedPayload(loop, 'state'),
+    ),
+  );
   const cause = run.failure && createCard('Cause', createFailure(run.failure));
   return [
     createHeading([createName(run.runId), createBadge(run.status)], actions),
@@ -38,7 +45,7 @@ export async function createRunView({parameters, reload}) {
       'div.columns',
       {},
       await createTimeline(run, reload),
-      createElement('div.stack', {}, cause, createDetails(run), values),
+      createElement('div.stack', {}, cause, createDetails(run), loops, values),
     ),
   ];
 }

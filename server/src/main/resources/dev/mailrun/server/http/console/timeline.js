@@ -59,6 +59,10 @@ export function describeWait({names, deadline}) {
   return deadline == null ? events : [...events, ` until ${formatTime(deadline)}`];
 }
 
+export function describeIteration({name, iterationCount}) {
+  return [createName(name), ` after iteration ${iterationCount}`];
+}
+
 export function createFailure({type, message, stackTrace}) {
   const text = createElement(
     'p.failure',
@@ -150,6 +154,17 @@ function describeEntry(entry) {
           entry.failure && createFailure(entry.failure),
           createDisclosure('Result', createEmbeddedPayload(entry, 'result')),
         ],
+      };
+    case 'scope':
+    case 'loop':
+      return {
+        ...item,
+        state: entry.outcome === 'continued' ? undefined : entry.outcome,
+        title:
+          entry.type === 'loop'
+            ? ['Loop ', ...describeIteration(entry)]
+            : ['Scope ', createName(entry.name)],
+        details: [entry.failure && createFailure(entry.failure)],
       };
     case 'start_child':
       return {
