@@ -3,33 +3,51 @@ package dev.mailrun.server;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Spaces turns in proportion to the load. A turn costs a few packets, wake-ups and one fsync
- * however little it carries, so a busy node waits to share that cost and a quiet one does not.
+ * Spaces turns by the load. A turn costs packets, wake-ups and an fsync on each replica however
+ * little it carries, so a busy node waits to share that cost and a quiet one does not.
+ *
+ * <p>The linger is the maximum divided by a power of two, and its periods count from the epoch of
+ * cluster time. All leaders therefore propose at the same instants, and their entries share a
+ * follower's fsyncs. See journal/turns.md.
  */
 final class LingerPolicy {
-  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(50);
-  private static final double MIN_COMMANDS_PER_SECOND = 800;
-  private static final double FULL_COMMANDS_PER_SECOND = 6_000;
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MILLISECOND_NANOS = MILLISECONDS.toNanos(1);
+
+  /** The rate for the maximum linger. Each halving of the rate halves the linger. */
+  private static final long FULL_COMMANDS_PER_SECOND = 4_000;
+
+  /** A linger at lower rates would mainly slow the callers that wait for each answer. */
+  private static final int MAX_HALVINGS = 2;
 
   /** Packets and completions that arrive this close together share a wake-up and a partial turn. */
   private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
 
   private final EventLoop loop;
   private final TurnScheduler turns;
+  private final ClusterClock clock;
   private final LongSupplier commandCount;
   private final long maxLingerNanos;
   private long windowStartNanos;
   private long windowStartCount;
+  private long epochNanos;
 
-  LingerPolicy(EventLoop loop, TurnScheduler turns, LongSupplier commandCount, Duration maxLinger) {
+  LingerPolicy(
+      EventLoop loop,
+      TurnScheduler turns,
+      ClusterClock clock,
+      LongSupplier commandCount,
+      Duration maxLinger) {
     this.loop = loop;
     this.turns = turns;
+    this.clock = clock;
     this.commandCount = commandCount;
     this.maxLingerNanos = maxLinger.toNanos();
     this.windowStartNanos = loop.getNanoTime();
@@ -43,12 +61,33 @@ final class LingerPolicy {
     long count = commandCount.getAsLong() - windowStartCount;
     windowStartNanos += elapsedNanos;
     windowStartCount += count;
-    double commandsPerSecond = count * 1e9 / (double) elapsedNanos;
-    double load =
-        (commandsPerSecond - MIN_COMMANDS_PER_SECOND)
-            / (FULL_COMMANDS_PER_SECOND - MIN_COMMANDS_PER_SECOND);
-    long lingerNanos = (long) ((double) maxLingerNanos * Math.clamp(load, 0, 1));
+    long lingerNanos = computeLingerNanos((double) count * 1e9 / (double) elapsedNanos);
     turns.setLingerNanos(lingerNanos);
     loop.setPollIntervalNanos(Math.min(lingerNanos, POLL_INTERVAL_NANOS));
+    if (lingerNanos > 0) {
+      alignToClusterTime();
+    }
+  }
+
+  private long computeLingerNanos(double commandsPerSecond) {
+    for (int halvingCount = 0; halvingCount <= MAX_HALVINGS; halvingCount++) {
+      if (commandsPerSecond >= (double) (FULL_COMMANDS_PER_SECOND >> halvingCount)) {
+        return maxLingerNanos >> halvingCount;
+      }
+    }
+    return 0;
+  }
+
+  /** Cluster time has whole milliseconds, so each reading only bounds the epoch. */
+  private void alignToClusterTime() {
+    ClusterClock.Interval interval = clock.getInterval();
+    if (interval != null) {
+      long elapsedNanos = (interval.earliest() + interval.latest()) * (MILLISECOND_NANOS / 2);
+      long estimateNanos = loop.getNanoTime() - elapsedNanos;
+      long maxErrorNanos = MILLISECOND_NANOS / 2;
+      epochNanos =
+          estimateNanos + Math.clamp(epochNanos - estimateNanos, -maxErrorNanos, maxErrorNanos);
+      turns.alignPeriods(epochNanos);
+    }
   }
 }

@@ -113,7 +113,11 @@ public final class Node {
     partitions.start(member.getClock(), new DeliveryRouter(client));
     var lingerPolicy =
         new LingerPolicy(
-            environment.loop(), turns, partitions::getCommandCount, config.resources().maxLinger());
+            environment.loop(),
+            turns,
+            member.getClock(),
+            partitions::getCommandCount,
+            config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions).start();
     workerDiscovery.start();
