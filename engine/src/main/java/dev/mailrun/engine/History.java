@@ -2,8 +2,8 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.HistoryPageReader.Format;
+import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.format.StoredBlock;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.HistoryEntry;
@@ -24,9 +24,9 @@ final class History {
   private final RunItems items;
   private final PayloadStore payloads;
   private final Mailbox mailbox;
-  private final BlockList blocks;
+  private final BlockGroups groups;
 
-  /** The entries after those of {@link #blocks}. */
+  /** The entries after those of {@link #groups}. */
   private final ItemList entries;
 
   History(
@@ -34,13 +34,13 @@ final class History {
       RunItems items,
       PayloadStore payloads,
       Mailbox mailbox,
-      BlockList blocks,
+      BlockGroups groups,
       InlineLimits limits) {
     this.record = record;
     this.items = items;
     this.payloads = payloads;
     this.mailbox = mailbox;
-    this.blocks = blocks;
+    this.groups = groups;
     this.keptEntries = new KeptEntries(record, limits.seal());
     this.entries =
         new ItemList(
@@ -57,7 +57,7 @@ final class History {
 
   /** Returns the number of entries, including an open one. */
   int getLength() {
-    return Math.toIntExact(blocks.getEntryCount() + entries.size() + (hasOpenEntry() ? 1 : 0));
+    return Math.toIntExact(groups.getEntryCount() + entries.size() + (hasOpenEntry() ? 1 : 0));
   }
 
   /** Appends an entry whose outcome holds the events with {@code eventSequences}. */
@@ -91,7 +91,7 @@ final class History {
   }
 
   HistoryEntry getEntry(int position, boolean includePayloads) {
-    int index = position - blocks.getEntryCount();
+    int index = position - groups.getEntryCount();
     if (index < 0) {
       return readPage(position, 1, includePayloads).getFirst();
     }
@@ -106,13 +106,13 @@ final class History {
   /** Returns at most {@code maxEntryCount} entries, and at least one if any exists. */
   List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, boolean includePayloads) {
     return new HistoryPageReader(
-            this, blocks, items, includePayloads ? Format.WITH_PAYLOADS : Format.WITHOUT_PAYLOADS)
+            this, groups, items, includePayloads ? Format.WITH_PAYLOADS : Format.WITHOUT_PAYLOADS)
         .readPage(fromPosition, maxEntryCount, SkippedRanges.NONE);
   }
 
   /** Like {@link #readPage} with payloads, but omits {@code skipped}, and may return blocks. */
   List<HistoryEntry> readTaskPage(int fromPosition, int maxEntryCount, SkippedRanges skipped) {
-    return new HistoryPageReader(this, blocks, items, Format.WITH_BLOCKS)
+    return new HistoryPageReader(this, groups, items, Format.WITH_BLOCKS)
         .readPage(fromPosition, maxEntryCount, skipped);
   }
 
@@ -157,10 +157,10 @@ final class History {
     return Math.toIntExact(entries.size()) - (record.getLastOutcomeUncommitted() ? 1 : 0);
   }
 
-  /** Replaces the first {@code entryCount} unsealed entries by {@code block}, which holds them. */
-  void replaceFirstUnsealed(int entryCount, StoredBlock.Builder block) {
+  /** Replaces the first {@code entryCount} unsealed entries by {@code sealed}, which holds them. */
+  void replaceFirstUnsealed(int entryCount, BlockGroup sealed) {
     entries.removeFirst(entryCount);
-    blocks.addBlock(block);
+    groups.extendOpenGroup(sealed);
   }
 
   /** Moves spilled entries into the record while they fit, so that later ones are inline again. */
@@ -180,13 +180,13 @@ final class History {
         deleteReferencedData(item);
       }
     }
-    blocks.discardAll();
+    groups.discardAll();
     record.clearHistoryBytes().clearReadBytes().clearLastOutcomeUncommitted();
     record.clearSkippedBounds().clearLoops();
   }
 
   boolean hasDiscarded() {
-    return entries.hasDiscarded() || blocks.hasDiscarded();
+    return entries.hasDiscarded() || groups.hasDiscarded();
   }
 
   /** Deletes discarded entries until it has touched {@code maxItemCount} entries and events. */
@@ -195,11 +195,11 @@ final class History {
     while (itemCount < maxItemCount && entries.hasDiscarded()) {
       itemCount += 1 + deleteReferencedData(entries.removeDiscarded());
     }
-    while (itemCount < maxItemCount && blocks.hasDiscarded()) {
-      StoredBlock block = blocks.removeDiscarded();
-      block.getRetainedSequencesList().forEach(mailbox::releaseReadPayload);
+    while (itemCount < maxItemCount && groups.hasDiscarded()) {
+      BlockGroup group = groups.removeDiscarded();
+      group.getRetainedSequencesList().forEach(mailbox::releaseReadPayload);
       itemCount +=
-          1 + block.getRetainedSequencesCount() + deleteReferencedData(block.getLastEntry());
+          1 + group.getRetainedSequencesCount() + deleteReferencedData(group.getLastEntry());
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.mailrun.engine;
 
-import dev.mailrun.engine.format.StoredBlock;
+import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.protocol.HistoryBlock;
 import dev.mailrun.protocol.HistoryBlocks;
@@ -26,20 +26,23 @@ final class HistoryPageReader {
   }
 
   private final History history;
-  private final BlockList blocks;
+  private final BlockGroups groups;
   private final RunItems items;
   private final Format format;
   private final List<HistoryEntry> page = new ArrayList<>();
   private long maxLoadedBytes;
-  private long blockNumber = -1;
-  private StoredBlock block = StoredBlock.getDefaultInstance();
+  private long groupNumber = -1;
+  private BlockGroup group = BlockGroup.getDefaultInstance();
+  private int groupEndPosition;
+  private int blockIndex;
+  private int blockPosition;
 
-  /** The entries of {@link #block}, or none if it is not decoded. */
+  /** The entries of the block at {@link #blockIndex}, or none if it is not decoded. */
   private List<HistoryEntry> blockEntries = List.of();
 
-  HistoryPageReader(History history, BlockList blocks, RunItems items, Format format) {
+  HistoryPageReader(History history, BlockGroups groups, RunItems items, Format format) {
     this.history = history;
-    this.blocks = blocks;
+    this.groups = groups;
     this.items = items;
     this.format = format;
     this.maxLoadedBytes = items.getLoadedBytes() + MAX_PAGE_LOADED_BYTES;
@@ -56,7 +59,7 @@ final class HistoryPageReader {
         && items.getLoadedBytes() < maxLoadedBytes
         && itemCount < MAX_PAGE_ITEMS) {
       HistoryEntry element =
-          position < blocks.getEntryCount()
+          position < groups.getEntryCount()
               ? readSealedElement(
                   position, Math.min(remainingCount, skipped.findKeptEnd(position) - position))
               : history.getEntry(position, includesPayloads());
@@ -80,34 +83,42 @@ final class HistoryPageReader {
       return History.filterPayloads(copy, includesPayloads());
     }
     seekBlock(position);
-    HistoryBlock compressed = block.getEntries();
-    int index = position - block.getFirstPosition();
-    if (index == compressed.getEntryCount()) {
+    if (blockIndex == group.getBlocksCount()) {
       return history.resolveEntry(
-          StoredMessages.parse(StoredEntry.parser(), block.getLastEntry()), includesPayloads());
+          StoredMessages.parse(StoredEntry.parser(), group.getLastEntry()), includesPayloads());
     }
-    if (format == Format.WITH_BLOCKS && index == 0 && compressed.getEntryCount() <= maxEntryCount) {
-      return HistoryEntry.newBuilder().setBlock(compressed).build();
+    HistoryBlock block = group.getBlocks(blockIndex);
+    if (format == Format.WITH_BLOCKS
+        && position == blockPosition
+        && block.getEntryCount() <= maxEntryCount) {
+      return HistoryEntry.newBuilder().setBlock(block).build();
     }
     if (blockEntries.isEmpty()) {
-      blockEntries = HistoryBlocks.decodeBlock(compressed);
-      maxLoadedBytes -= compressed.getContentBytes();
+      blockEntries = HistoryBlocks.decodeBlock(block);
+      maxLoadedBytes -= block.getContentBytes();
     }
-    return History.filterPayloads(blockEntries.get(index), includesPayloads());
+    return History.filterPayloads(blockEntries.get(position - blockPosition), includesPayloads());
   }
 
   private void seekBlock(int position) {
-    if (blockNumber >= 0 && position >= BlockList.getEndPosition(block)) {
-      loadBlock(blockNumber + 1);
+    if (groupNumber >= 0 && position == groupEndPosition) {
+      loadGroup(groupNumber + 1);
+    } else if (position >= groupEndPosition) {
+      loadGroup(groups.findGroupNumber(position, groupNumber + 1));
     }
-    if (position >= BlockList.getEndPosition(block)) {
-      loadBlock(blocks.findBlockNumber(position));
+    while (blockIndex < group.getBlocksCount()
+        && position >= blockPosition + group.getBlocks(blockIndex).getEntryCount()) {
+      blockPosition += group.getBlocks(blockIndex++).getEntryCount();
+      blockEntries = List.of();
     }
   }
 
-  private void loadBlock(long number) {
-    blockNumber = number;
-    block = blocks.getBlock(number);
+  private void loadGroup(long number) {
+    groupNumber = number;
+    group = groups.getGroup(number);
+    groupEndPosition = BlockGroups.getEndPosition(group);
+    blockIndex = 0;
+    blockPosition = group.getFirstPosition();
     blockEntries = List.of();
   }
 

@@ -24,6 +24,6 @@ public record InlineLimits(
 
   /** Returns what replaces {@code listBytes} in record format 2, where all payloads count. */
   int getSealedListBytes() {
-    return listBytes + seal.blockBytes() + getMaxInlineValueBytes();
+    return listBytes + 3 * seal.blockBytes() + getMaxInlineValueBytes();
   }
 }

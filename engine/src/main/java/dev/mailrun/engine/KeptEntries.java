@@ -22,7 +22,7 @@ final class KeptEntries {
 
   KeptEntries(RunRecord.Builder record, SealLimits limits) {
     this.record = record;
-    this.maxBytes = limits.blockBytes();
+    this.maxBytes = 3 * limits.blockBytes();
   }
 
   @Nullable HistoryEntry findEntry(int position) {
@@ -33,11 +33,13 @@ final class KeptEntries {
         : StoredMessages.parse(HistoryEntry.parser(), state.getKeptEntries(index));
   }
 
-  /** Returns whether every sealed entry that is kept, from {@code position} on, has a copy. */
+  /** Returns whether every kept entry of a closed group, from {@code position} on, has a copy. */
   boolean hasAllFrom(int position, SkippedRanges skipped) {
-    SealedStateOrBuilder state = record.getSealedOrBuilder();
-    return position >= state.getEntryCount()
-        || skipped.countKeptBefore(state.getEntryCount()) == state.getKeptPositionsCount();
+    int closedCount = BlockGroups.countClosedEntries(record);
+    int searchResult =
+        Collections.binarySearch(record.getSealedOrBuilder().getKeptPositionsList(), closedCount);
+    int copyCount = searchResult < 0 ? -searchResult - 1 : searchResult;
+    return position >= closedCount || skipped.countKeptBefore(closedCount) == copyCount;
   }
 
   /** Copies the kept {@code entries} of the next block, if all fit and the block has others. */

@@ -29,19 +29,19 @@ final class Mailbox {
   private final RunRecord.Builder record;
   private final PayloadStore payloads;
   private final EventList events;
-  private final BlockList blocks;
+  private final BlockGroups groups;
   private final NameQueues queues;
 
   Mailbox(
       RunRecord.Builder record,
       PayloadStore payloads,
       EventList events,
-      BlockList blocks,
+      BlockGroups groups,
       NameQueues queues) {
     this.record = record;
     this.payloads = payloads;
     this.events = events;
-    this.blocks = blocks;
+    this.groups = groups;
     this.queues = queues;
   }
 
@@ -78,7 +78,7 @@ final class Mailbox {
   StoredEvent getEvent(long sequence) {
     StoredEvent event = events.get(sequence);
     StoredPayload payload = event.getPayload();
-    return payload.hasBlockNumber() && blocks.isDiscarded(payload.getBlockNumber())
+    return payload.hasGroupNumber() && groups.isDiscarded(payload.getGroupNumber())
         ? event.toBuilder().setPayload(PayloadStore.toDigest(payload)).build()
         : event;
   }
@@ -86,14 +86,14 @@ final class Mailbox {
   void setEvent(long sequence, StoredEvent.Builder event) {
     StoredPayload payload = event.getPayload();
     boolean outlivesHistory = event.getState() != EVENT_STATE_READ && !event.getAcknowledged();
-    if (payload.hasBlockNumber() && outlivesHistory) {
+    if (payload.hasGroupNumber() && outlivesHistory) {
       event.setPayload(
           payloads.store(loadPayload(sequence, payload)).toBuilder()
-              .setSourceBlockNumber(payload.getBlockNumber()));
-    } else if (payload.hasSourceBlockNumber()
+              .setSourceGroupNumber(payload.getGroupNumber()));
+    } else if (payload.hasSourceGroupNumber()
         && !outlivesHistory
-        && !blocks.isDiscarded(payload.getSourceBlockNumber())) {
-      event.setPayload(payloads.replaceByBlock(payload, payload.getSourceBlockNumber()));
+        && !groups.isDiscarded(payload.getSourceGroupNumber())) {
+      event.setPayload(payloads.replaceByBlock(payload, payload.getSourceGroupNumber()));
     }
     events.set(sequence, event.build());
   }
@@ -110,7 +110,7 @@ final class Mailbox {
     setEvent(
         sequence,
         event.toBuilder()
-            .setPayload(payloads.replaceByBlock(event.getPayload(), blocks.getEndNumber())));
+            .setPayload(payloads.replaceByBlock(event.getPayload(), groups.getOpenNumber())));
     return true;
   }
 
@@ -231,8 +231,8 @@ final class Mailbox {
   }
 
   private Payload loadPayload(long sequence, StoredPayload stored) {
-    return stored.hasBlockNumber()
-        ? blocks.loadEventPayload(stored.getBlockNumber(), sequence)
+    return stored.hasGroupNumber()
+        ? groups.loadEventPayload(stored.getGroupNumber(), sequence)
         : payloads.load(stored);
   }
 

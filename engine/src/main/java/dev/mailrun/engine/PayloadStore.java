@@ -84,14 +84,14 @@ final class PayloadStore {
     return toDigest(stored);
   }
 
-  /** Deletes the data, of which the block {@code blockNumber} has a copy. */
-  StoredPayload replaceByBlock(StoredPayload stored, long blockNumber) {
-    return purge(stored).toBuilder().clearPurged().setBlockNumber(blockNumber).build();
+  /** Deletes the data, of which the block group {@code groupNumber} has a copy. */
+  StoredPayload replaceByBlock(StoredPayload stored, long groupNumber) {
+    return purge(stored).toBuilder().clearPurged().setGroupNumber(groupNumber).build();
   }
 
   /** Returns whether the data is inline or external. */
   static boolean ownsData(StoredPayload stored) {
-    return !stored.getPurged() && !stored.hasBlockNumber();
+    return !stored.getPurged() && !stored.hasGroupNumber();
   }
 
   /** Returns what {@link #matchesData} needs of {@code stored}. */

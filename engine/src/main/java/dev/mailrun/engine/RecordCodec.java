@@ -41,12 +41,14 @@ final class RecordCodec {
     return record.build().toByteArray();
   }
 
-  /** Encodes a small record that has only the sealed history of {@code record}. */
+  /** Encodes a small record that has only the closed block groups of {@code record}. */
   static byte[] encodeSealedHistory(RunRecord.Builder record) {
     return encodeRecord(
         RunRecord.newBuilder()
             .setFormatVersion(SEALED_FORMAT)
-            .setSealed(record.getSealed())
+            .setSealed(
+                record.getSealed().toBuilder()
+                    .setEntryCount(BlockGroups.countClosedEntries(record)))
             .addAllSkippedBounds(record.getSkippedBoundsList()));
   }
 

@@ -24,11 +24,11 @@ final class Run {
     this.limits = limits;
     this.payloads = new PayloadStore(record, items, limits);
     this.events = new EventList(record, items, payloads, limits);
-    var blocks = new BlockList(record, items);
+    var groups = new BlockGroups(record, items, limits.seal());
     this.mailbox =
         new Mailbox(
-            record, payloads, events, blocks, new NameQueues(record, items, limits.nameCount()));
-    this.history = new History(record, items, payloads, mailbox, blocks, limits);
+            record, payloads, events, groups, new NameQueues(record, items, limits.nameCount()));
+    this.history = new History(record, items, payloads, mailbox, groups, limits);
   }
 
   static Run createEmpty(String runId, RunItems items, InlineLimits limits) {
@@ -65,13 +65,14 @@ final class Run {
 
   /** Returns whether an event or history entry is, or ever was, outside the record. */
   boolean hasSpilledItems() {
-    return hasSealedItems()
+    return (record.hasSealed() && hasExternalItems())
         || record.getEventsOrBuilder().getSpilledEnd() > 0
         || record.getHistoryOrBuilder().getSpilledEnd() > 0;
   }
 
   private boolean hasSealedItems() {
-    return record.getSealedOrBuilder().getEndBlock() > 0;
+    return record.getSealedOrBuilder().getEndGroup() > 0
+        || record.getSealedOrBuilder().getPagedEventCount() > 0;
   }
 
   boolean isClosed() {

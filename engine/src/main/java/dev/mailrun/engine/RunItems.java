@@ -23,7 +23,7 @@ final class RunItems {
     /** The names of the NAME_QUEUE items by number, which lets a purge find them. */
     NAME(5, Table.OVERFLOW),
     EXTERNAL_VALUE(6, Table.PAYLOADS),
-    HISTORY_BLOCK(7, Table.PAYLOADS),
+    BLOCK_GROUP(7, Table.PAYLOADS),
     EVENT_PAGE(8, Table.OVERFLOW);
 
     private final byte formatId;

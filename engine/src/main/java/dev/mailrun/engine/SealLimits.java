@@ -6,26 +6,27 @@ package dev.mailrun.engine;
  *
  * @param blockBytes the size of the unsealed history, with its events, at which a block is due
  * @param minEntryCount the fewest entries for which a block is due
+ * @param groupBytes the compressed size at which a group of blocks leaves the record
  * @param pageEventCount the number of events in a page
  * @param fingerprintCount the number of paged events whose reference IDs the record can rule out
  */
 public record SealLimits(
-    int blockBytes, int minEntryCount, int pageEventCount, int fingerprintCount) {
-  public static final SealLimits DEFAULT = new SealLimits(6144, 8, 16, 1024);
+    int blockBytes, int minEntryCount, int groupBytes, int pageEventCount, int fingerprintCount) {
+  public static final SealLimits DEFAULT = new SealLimits(2048, 4, 8192, 16, 1024);
 
   /** Returns the number of entries for which a block is due at any size. */
   int getDueEntryCount() {
-    return 4 * minEntryCount;
+    return 8 * minEntryCount;
   }
 
   /** Returns the number of entries that ends a block. */
   int getMaxEntryCount() {
-    return 32 * minEntryCount;
+    return 64 * minEntryCount;
   }
 
   /** Returns the size that ends a block. A larger payload is never copied into one. */
   int getMaxBlockBytes() {
-    return 8 * blockBytes;
+    return 24 * blockBytes;
   }
 
   /** Returns the most events, and the most history entries, in a record of format 2. */

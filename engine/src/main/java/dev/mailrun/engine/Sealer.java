@@ -1,8 +1,8 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
-import dev.mailrun.engine.format.StoredBlock;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.HistoryBlocks;
@@ -17,7 +17,8 @@ import java.util.List;
  * <p>A command moves what the record alone holds, so it never waits for a read. Anything else, such
  * as a backlog of events or a history from format 1, is left to the paced purges.
  *
- * <p>The record never depends on the compressed bytes, so replicas need not compress alike.
+ * <p>The record holds compressed bytes, so the output of the compressor is part of the state
+ * machine version.
  */
 final class Sealer {
   private static final int MAX_PAGES_PER_COMMAND = 16;
@@ -63,7 +64,7 @@ final class Sealer {
 
   /** Returns whether {@link #sealStoredItems} has work. */
   static boolean hasDueItems(Run run) {
-    return isSealable(run) && (isBlockDue(run) || run.events.isPageDue());
+    return isSealable(run) && (isBlockDue(run, true) || run.events.isPageDue());
   }
 
   /** Moves a bounded amount of what is due, and reads the store for that. */
@@ -95,7 +96,7 @@ final class Sealer {
       return;
     }
     run.history.keptEntries.removeSkipped(Scopes.getSkippedRanges(run));
-    if (isBlockDue(run)) {
+    if (isBlockDue(run, mayRead)) {
       sealBlock(run, loadEntries(run, mayRead));
     }
     for (int count = 0; count < MAX_PAGES_PER_COMMAND; count++) {
@@ -106,12 +107,15 @@ final class Sealer {
     }
   }
 
-  private static boolean isBlockDue(Run run) {
+  private static boolean isBlockDue(Run run, boolean needsPurge) {
     SealLimits limits = run.limits.seal();
     int entryCount = run.history.countSealableEntries();
+    // A purge costs a command. The first block waits longer, so that a short run has none.
+    int factor = needsPurge || run.record.getSealedOrBuilder().getEntryCount() == 0 ? 2 : 1;
     return entryCount >= limits.getDueEntryCount()
-        || (entryCount >= limits.minEntryCount()
-            && run.record.getSealedOrBuilder().getUnsealedBytes() >= limits.blockBytes());
+        || (entryCount >= factor * limits.minEntryCount()
+            && run.record.getSealedOrBuilder().getUnsealedBytes()
+                >= (long) factor * limits.blockBytes());
   }
 
   /** Returns the entries of the next block, or none if that needs a read which is not allowed. */
@@ -148,7 +152,7 @@ final class Sealer {
       return;
     }
     SealedState.Builder state = run.record.getSealedBuilder();
-    StoredBlock.Builder block = StoredBlock.newBuilder();
+    BlockGroup.Builder sealed = BlockGroup.newBuilder();
     List<HistoryEntry> content = new ArrayList<>(entries.size());
     for (LoadedEntry loaded : entries) {
       StoredEntry stored = loaded.stored();
@@ -158,12 +162,12 @@ final class Sealer {
         content.add(run.history.addEvents(loaded.entry(), stored, loaded.events()::get, true));
         run.history.release(stored);
       } else {
-        block.setLastEntry(stored.toByteString());
+        sealed.setLastEntry(stored.toByteString());
       }
       for (int index = 0; index < stored.getEventSequencesCount(); index++) {
         long sequence = stored.getEventSequences(index);
         if (copied && !run.mailbox.sealPayload(sequence, loaded.events().get(index))) {
-          block.addRetainedSequences(sequence);
+          sealed.addRetainedSequences(sequence);
         }
         state.setLastSealedSequence(Math.max(state.getLastSealedSequence(), sequence));
       }
@@ -171,8 +175,8 @@ final class Sealer {
     }
     if (!content.isEmpty()) {
       run.history.keptEntries.copyFromBlock(content, Scopes.getSkippedRanges(run));
-      block.setEntries(HistoryBlocks.encodeBlock(content));
+      sealed.addBlocks(HistoryBlocks.encodeBlock(content));
     }
-    run.history.replaceFirstUnsealed(entries.size(), block);
+    run.history.replaceFirstUnsealed(entries.size(), sealed.build());
   }
 }

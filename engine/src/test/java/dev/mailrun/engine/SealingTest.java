@@ -25,6 +25,8 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -41,7 +43,11 @@ class SealingTest {
     var random = new Random(seed);
     var seal =
         new SealLimits(
-            random.nextInt(100), random.nextInt(1, 4), random.nextInt(1, 5), random.nextInt(20));
+            random.nextInt(40),
+            random.nextInt(1, 4),
+            random.nextInt(600),
+            random.nextInt(1, 5),
+            random.nextInt(20));
     partition =
         new TestPartition(
             new InlineLimits(
@@ -84,7 +90,7 @@ class SealingTest {
       handleScan(run, index);
       readCount += (int) partition.store.readCount;
       assertThat(run.getDueTime(Table.RETENTION)).isEqualTo(Long.MAX_VALUE);
-      assertThat(partition.callPinned("run", RunHandle::getEncodedSize)).isLessThan(9_000);
+      assertThat(partition.callPinned("run", RunHandle::getEncodedSize)).isLessThan(13_000);
     }
 
     assertThat(readCount).as("one record each, and rarely a page").isBetween(100, 102);
@@ -98,7 +104,7 @@ class SealingTest {
 
     Task task = run.buildTask(0, 0).build();
 
-    assertThat(partition.store.readCount).isLessThan(22);
+    assertThat(partition.store.readCount).isLessThan(4);
     assertThat(task.getSerializedSize()).isLessThan(30_000);
     assertThat(HistoryBlocks.computeExpandedSize(task)).isGreaterThan(100_000);
     assertThat(HistoryBlocks.expand(task.getHistoryList()))
@@ -111,7 +117,7 @@ class SealingTest {
     TestRun run = partition.startRun("run");
     run.commit(createCommit(createStep("before", "true"), createEntry(createWait("scan"))));
 
-    for (int index = 0; index < 100; index++) {
+    for (int index = 0; index < 150; index++) {
       evictAll();
       run.send(createScan(index));
       assertThat(
@@ -125,7 +131,22 @@ class SealingTest {
       assertThat(entries).hasSize(index == 0 ? 2 : 3);
       assertThat(partition.store.readCount).isEqualTo(1);
     }
-    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isGreaterThan(10);
+    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isGreaterThan(2);
+  }
+
+  /** If a new version of the compressor changes the checksum, it needs a state machine version. */
+  @Test
+  void blocksHaveTheBytesOfTheirStateMachineVersion() {
+    var random = new Random(1);
+    List<HistoryEntry> entries =
+        Stream.generate(() -> createStep("log", "weight=" + random.nextInt(5_000)))
+            .limit(300)
+            .toList();
+    var checksum = new CRC32C();
+
+    checksum.update(HistoryBlocks.encodeBlock(entries).toByteArray());
+
+    assertThat(checksum.getValue()).isEqualTo(1_180_498_848L);
   }
 
   @Test

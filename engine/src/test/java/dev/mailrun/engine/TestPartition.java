@@ -32,7 +32,7 @@ final class TestPartition {
 
   /** Spills nearly everything, so that short tests reach the paths of long runs. */
   static final InlineLimits TINY_LIMITS =
-      new InlineLimits(8, 0, 80, 1, new SealLimits(16, 1, 2, 4));
+      new InlineLimits(8, 0, 80, 1, new SealLimits(8, 1, 120, 2, 4));
 
   record Notification(Table index, String runId, long dueTime) {}
 

@@ -32,8 +32,9 @@ public record DrawnLimits(NodeLimits node, long runCacheBytes, long maxBacklogBy
             random.nextInt(4) == 0
                 ? SealLimits.DEFAULT
                 : new SealLimits(
-                    random.nextInt(200),
+                    random.nextInt(60),
                     random.nextInt(1, 3),
+                    random.nextInt(400),
                     random.nextInt(1, 4),
                     random.nextInt(6)));
     return new DrawnLimits(
