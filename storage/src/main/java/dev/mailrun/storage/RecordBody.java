@@ -2,27 +2,18 @@ package dev.mailrun.storage;
 
 import dev.mailrun.engine.store.Varints;
 import java.nio.ByteBuffer;
-import net.jpountz.lz4.LZ4Factory;
 
 /**
- * The body of a put in the record log: the key's length, the key, the value's length, and the
- * value. The value is an LZ4 block if it is shorter than that length. Buffers are on the heap.
+ * The body of a put in the record log: the key's length, the key and the value. The engine
+ * compresses a long run's history once, which costs less than compressing on every replica.
  */
 final class RecordBody {
-  private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
-
   private RecordBody() {}
 
-  static ByteBuffer encode(byte[] key, byte[] value, int minCompressedBytes) {
-    byte[] compressed =
-        value.length < minCompressedBytes ? value : LZ4.fastCompressor().compress(value);
-    byte[] stored = compressed.length < value.length ? compressed : value;
-    ByteBuffer body =
-        ByteBuffer.allocate(
-            Varints.getPrefixedSize(key.length) + Varints.getSize(value.length) + stored.length);
+  static ByteBuffer encode(byte[] key, byte[] value) {
+    ByteBuffer body = ByteBuffer.allocate(Varints.getPrefixedSize(key.length) + value.length);
     Varints.write(body, key.length);
-    Varints.write(body.put(key), value.length);
-    return body.put(stored).flip();
+    return body.put(key).put(value).flip();
   }
 
   /** Advances {@code body} to its value. */
@@ -33,15 +24,9 @@ final class RecordBody {
   }
 
   /** Reads the rest of {@code body} after {@link #readKey}. */
-  @SuppressWarnings("ByteBufferBackingArray")
   static byte[] readValue(ByteBuffer body) {
-    byte[] value = new byte[Varints.read(body)];
-    if (body.remaining() == value.length) {
-      body.get(value);
-    } else {
-      int offset = body.arrayOffset() + body.position();
-      LZ4.safeDecompressor().decompress(body.array(), offset, body.remaining(), value, 0);
-    }
+    byte[] value = new byte[body.remaining()];
+    body.get(value);
     return value;
   }
 }

@@ -7,15 +7,10 @@ package dev.mailrun.storage;
  * @param segmentBytes the size at which a segment is sealed
  * @param maxSegmentCount the file descriptors that the log may use
  * @param maxRecordCount limits the index, which takes 32 to 64 bytes for each record as it grows
- * @param minCompressedBytes the least size of a value that is compressed
  */
 public record RecordLogSettings(
-    boolean enabled,
-    int segmentBytes,
-    int maxSegmentCount,
-    int maxRecordCount,
-    int minCompressedBytes) {
+    boolean enabled, int segmentBytes, int maxSegmentCount, int maxRecordCount) {
   public static RecordLogSettings createDefault(boolean enabled, int maxSegmentCount) {
-    return new RecordLogSettings(enabled, 32 << 20, maxSegmentCount, 24_000_000, 2048);
+    return new RecordLogSettings(enabled, 32 << 20, maxSegmentCount, 24_000_000);
   }
 }

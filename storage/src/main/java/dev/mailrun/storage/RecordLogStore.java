@@ -229,8 +229,7 @@ public final class RecordLogStore implements StateStore {
   private void routeChange(Fingerprint fingerprint, Mutation change, WriteBatch orderedBatch) {
     byte[] value = change.value();
     if (value != null && isOpenRun.test(value) && hasCapacity(fingerprint)) {
-      appender.appendPut(
-          fingerprint, RecordBody.encode(change.key(), value, settings.minCompressedBytes()));
+      appender.appendPut(fingerprint, RecordBody.encode(change.key(), value));
       return;
     }
     orderedBatch.add(change);

@@ -345,6 +345,6 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   private static RecordLogSettings createSettings(boolean enabled, int maxRecordCount) {
-    return new RecordLogSettings(enabled, SEGMENT_BYTES, Integer.MAX_VALUE, maxRecordCount, 128);
+    return new RecordLogSettings(enabled, SEGMENT_BYTES, Integer.MAX_VALUE, maxRecordCount);
   }
 }

@@ -22,8 +22,7 @@ final class SimulatedStores {
             /* enabled= */ random.nextInt(4) > 0,
             /* segmentBytes= */ 512 << random.nextInt(6),
             /* maxSegmentCount= */ random.nextInt(8) == 0 ? 4 : Integer.MAX_VALUE,
-            /* maxRecordCount= */ random.nextInt(4) == 0 ? 4 : Integer.MAX_VALUE,
-            /* minCompressedBytes= */ 64 << random.nextInt(6));
+            /* maxRecordCount= */ random.nextInt(4) == 0 ? 4 : Integer.MAX_VALUE);
     StateStore store =
         RecordLogStore.open(
             storage.store(),
