@@ -214,7 +214,8 @@ final class Benchmark {
     Population population = options.kind == WorkloadKind.SHORT ? shipments : journeys;
     var generator =
         new LoadGenerator(plan, clock, dispatcher, population, trackingRuns, workload.seed());
-    int cpuEndSecond = options.listPartEndSeconds().getFirst();
+    dispatcher.setRetriesRefused(options.retriesRefused);
+int cpuEndSecond = options.listPartEndSeconds().getFirst();
     generator.generateLoad(
         timeline,
         hotTimeline,
@@ -238,10 +239,10 @@ final class Benchmark {
     if (second > 0) {
       boolean warmup = second <= plan.warmupSeconds();
       context.log.printf(
-          "%-7s %4d s  %s  open %d  wrong %d%n",
+          "%-7s %4d s  %s  retried %d  open %d  wrong %d%n",
           warmup ? "warm-up" : "measure",
           warmup ? second : second - plan.warmupSeconds(),
-          timeline.takeProgress(),
+          timeline.takeProgress(), dispatcher.takeRetriedRefusalCount(),
           openCount,
           context.findings.getWrongAnswerCount());
     }

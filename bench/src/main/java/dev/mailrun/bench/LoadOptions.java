@@ -161,8 +161,10 @@ final class LoadOptions {
       description = "Its length (default: 10s).")
   Duration surgeDuration = Duration.ofSeconds(10);
 
-  @Option(
-      names = "--max-in-flight",
+  @Option(names = "--retry-refused", description = "Repeat a send after each retryable refusal, after its Retry-After or 1 s.")
+  boolean retriesRefused;
+
+  @Option( names = "--max-in-flight",
       paramLabel = "N",
       description = "Open requests above which sends are skipped (default: ${DEFAULT-VALUE}).")
   int maxInFlight = 100_000;

@@ -1,5 +1,8 @@
 package dev.mailrun.bench.load;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.PriorityQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.bench.model.Findings;
@@ -35,7 +38,9 @@ public final class Dispatcher {
   private final Sender sender;
   private final Findings findings;
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
-  private final Queue<Retry> retries = new ArrayDeque<>();
+  private final Queue<Retry> retries = new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
+ private boolean retriesRefused;
+ private long retriedRefusalCount;
   private int openCount;
   private long unknownCount;
   private String lastFailure = "Check --addresses, and that the cluster is formed.";
@@ -56,6 +61,18 @@ public final class Dispatcher {
     return unknownCount;
   }
 
+  /** Makes {@link #send} repeat after each retryable refusal, after its Retry-After or 1 s. */
+  public void setRetriesRefused(boolean enabled) {
+    retriesRefused = enabled;
+  }
+
+  /** Returns the number of refusals that were retried since the last call. */
+  public long takeRetriedRefusalCount() {
+    long count = retriedRefusalCount;
+    retriedRefusalCount = 0;
+    return count;
+  }
+
   void send(Event event, AnswerListener listener) {
     openCount++;
     event.beginSend();
@@ -71,8 +88,8 @@ public final class Dispatcher {
 
   private void attemptSend(Event event, AnswerListener listener, boolean repeatsRefused) {
     boolean storedBefore = event.isStored();
-    sender
-        .send(event.content)
+    var retryAfterSeconds = new AtomicInteger(1);
+sender.send(event.content, retryAfterSeconds::set)
         .whenComplete(
             (answer, failure) -> {
               long nanoTime = System.nanoTime();
@@ -82,12 +99,16 @@ public final class Dispatcher {
                     boolean isRetryable =
                         answer instanceof SendResult.Refused refused
                             && refused.code().isRetryable();
-                    if (!(repeatsRefused && isRetryable)
+                    Runnable retry = () -> attemptSend(event, listener, repeatsRefused);
+if (isRetryable && retriesRefused) {
+ retriedRefusalCount++;
+ retries.add(new Retry(nanoTime + SECONDS.toNanos(retryAfterSeconds.get()), retry));
+} else if (!(repeatsRefused && isRetryable)
                         && event.recordAnswer(answer, storedBefore)) {
                       openCount--;
                       listener.onAnswer(answer, nanoTime);
                     } else {
-                      scheduleRetry(() -> attemptSend(event, listener, repeatsRefused));
+                      scheduleRetry(retry);
                     }
                   });
             });

@@ -1,5 +1,6 @@
 package dev.mailrun.bench.load;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.transport.netty.Addresses;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** HTTP/1.1 keep-alive connections to one node on one loop, with one request at a time on each. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through the channel's handler.
 final class HttpConnectionPool {
-  record Reply(int status, String body) {}
+  record Reply(int status, int retryAfterSeconds, String body) {}
 
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -121,7 +122,8 @@ final class HttpConnectionPool {
       }
       CompletableFuture<Reply> reply = releaseChannel(context);
       if (reply != null) {
-        reply.complete(new Reply(response.status().code(), response.content().toString(UTF_8)));
+        int retryAfterSeconds = response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 1);
+reply.complete(new Reply(response.status().code(), retryAfterSeconds, response.content().toString(UTF_8)));
       }
     }
 

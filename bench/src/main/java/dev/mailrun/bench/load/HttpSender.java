@@ -1,5 +1,6 @@
 package dev.mailrun.bench.load;
 
+import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -72,6 +73,11 @@ public final class HttpSender implements Sender, AutoCloseable {
 
   @Override
   public CompletableFuture<SendResult> send(Event.Content content) {
+    return send(content, _ -> {});
+  }
+
+  @Override
+  public CompletableFuture<SendResult> send(Event.Content content, IntConsumer onRetryAfter) {
     Node node = selectNode();
     String path = "/v1/runs/" + content.runId() + "/events/" + content.key().name();
     FullHttpRequest request =
@@ -85,7 +91,10 @@ public final class HttpSender implements Sender, AutoCloseable {
     return node.pools
         .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
         .execute(request)
-        .handle((reply, failure) -> failure == null ? parseReply(reply) : refuse(node, failure));
+        .handle((reply, failure) -> {
+ if (failure != null) { return refuse(node, failure); }
+ onRetryAfter.accept(reply.retryAfterSeconds());
+ return parseReply(reply); });
   }
 
   @Override

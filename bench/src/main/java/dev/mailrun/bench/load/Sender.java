@@ -1,5 +1,6 @@
 package dev.mailrun.bench.load;
 
+import java.util.function.IntConsumer;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.SendResult;
@@ -9,6 +10,11 @@ import java.util.concurrent.CompletableFuture;
 public interface Sender {
   /** The future fails if the outcome is unknown. It completes on an I/O thread. */
   CompletableFuture<SendResult> send(Event.Content content);
+
+  /** Also reports the Retry-After of the answer, in seconds, before the future completes. */
+  default CompletableFuture<SendResult> send(Event.Content content, IntConsumer onRetryAfter) {
+    return send(content);
+  }
 
   /** Returns the number of sends so far that waited in this process for a free connection. */
   default long getQueuedCount() {
