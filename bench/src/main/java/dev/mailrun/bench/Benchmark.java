@@ -215,7 +215,7 @@ final class Benchmark {
     var generator =
         new LoadGenerator(plan, clock, dispatcher, population, trackingRuns, workload.seed());
     dispatcher.setRetriesRefused(options.retriesRefused);
-int cpuEndSecond = options.listPartEndSeconds().getFirst();
+    int cpuEndSecond = options.listPartEndSeconds().getFirst();
     generator.generateLoad(
         timeline,
         hotTimeline,
@@ -242,7 +242,8 @@ int cpuEndSecond = options.listPartEndSeconds().getFirst();
           "%-7s %4d s  %s  retried %d  open %d  wrong %d%n",
           warmup ? "warm-up" : "measure",
           warmup ? second : second - plan.warmupSeconds(),
-          timeline.takeProgress(), dispatcher.takeRetriedRefusalCount(),
+          timeline.takeProgress(),
+          dispatcher.takeRetriedRefusalCount(),
           openCount,
           context.findings.getWrongAnswerCount());
     }

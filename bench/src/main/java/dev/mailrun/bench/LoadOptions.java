@@ -161,10 +161,13 @@ final class LoadOptions {
       description = "Its length (default: 10s).")
   Duration surgeDuration = Duration.ofSeconds(10);
 
-  @Option(names = "--retry-refused", description = "Repeat a send after each retryable refusal, after its Retry-After or 1 s.")
+  @Option(
+      names = "--retry-refused",
+      description = "Repeat a send after each retryable refusal, after its Retry-After or 1 s.")
   boolean retriesRefused;
 
-  @Option( names = "--max-in-flight",
+  @Option(
+      names = "--max-in-flight",
       paramLabel = "N",
       description = "Open requests above which sends are skipped (default: ${DEFAULT-VALUE}).")
   int maxInFlight = 100_000;

@@ -1,9 +1,7 @@
 package dev.mailrun.bench.load;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.PriorityQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.sdk.ErrorCode;
@@ -12,9 +10,10 @@ import dev.mailrun.sdk.RequestRefusedException;
 import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.StartResult;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +37,10 @@ public final class Dispatcher {
   private final Sender sender;
   private final Findings findings;
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
-  private final Queue<Retry> retries = new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
- private boolean retriesRefused;
- private long retriedRefusalCount;
+  private final Queue<Retry> retries =
+      new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
+  private boolean retriesRefused;
+  private long retriedRefusalCount;
   private int openCount;
   private long unknownCount;
   private String lastFailure = "Check --addresses, and that the cluster is formed.";
@@ -89,7 +89,8 @@ public final class Dispatcher {
   private void attemptSend(Event event, AnswerListener listener, boolean repeatsRefused) {
     boolean storedBefore = event.isStored();
     var retryAfterSeconds = new AtomicInteger(1);
-sender.send(event.content, retryAfterSeconds::set)
+    sender
+        .send(event.content, retryAfterSeconds::set)
         .whenComplete(
             (answer, failure) -> {
               long nanoTime = System.nanoTime();
@@ -100,10 +101,11 @@ sender.send(event.content, retryAfterSeconds::set)
                         answer instanceof SendResult.Refused refused
                             && refused.code().isRetryable();
                     Runnable retry = () -> attemptSend(event, listener, repeatsRefused);
-if (isRetryable && retriesRefused) {
- retriedRefusalCount++;
- retries.add(new Retry(nanoTime + SECONDS.toNanos(retryAfterSeconds.get()), retry));
-} else if (!(repeatsRefused && isRetryable)
+                    if (isRetryable && retriesRefused) {
+                      retriedRefusalCount++;
+                      retries.add(
+                          new Retry(nanoTime + SECONDS.toNanos(retryAfterSeconds.get()), retry));
+                    } else if (!(repeatsRefused && isRetryable)
                         && event.recordAnswer(answer, storedBefore)) {
                       openCount--;
                       listener.onAnswer(answer, nanoTime);

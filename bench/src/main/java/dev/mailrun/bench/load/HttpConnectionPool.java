@@ -1,6 +1,5 @@
 package dev.mailrun.bench.load;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.transport.netty.Addresses;
@@ -16,6 +15,7 @@ import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
@@ -123,7 +123,9 @@ final class HttpConnectionPool {
       CompletableFuture<Reply> reply = releaseChannel(context);
       if (reply != null) {
         int retryAfterSeconds = response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 1);
-reply.complete(new Reply(response.status().code(), retryAfterSeconds, response.content().toString(UTF_8)));
+        reply.complete(
+            new Reply(
+                response.status().code(), retryAfterSeconds, response.content().toString(UTF_8)));
       }
     }
 

@@ -1,6 +1,5 @@
 package dev.mailrun.bench.load;
 
-import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -30,6 +29,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
 
 /**
  * Sends each event as one HTTP request to a random node. Like a load balancer, it avoids a node for
@@ -91,10 +91,14 @@ public final class HttpSender implements Sender, AutoCloseable {
     return node.pools
         .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
         .execute(request)
-        .handle((reply, failure) -> {
- if (failure != null) { return refuse(node, failure); }
- onRetryAfter.accept(reply.retryAfterSeconds());
- return parseReply(reply); });
+        .handle(
+            (reply, failure) -> {
+              if (failure != null) {
+                return refuse(node, failure);
+              }
+              onRetryAfter.accept(reply.retryAfterSeconds());
+              return parseReply(reply);
+            });
   }
 
   @Override

@@ -1,10 +1,10 @@
 package dev.mailrun.bench.load;
 
-import java.util.function.IntConsumer;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.SendResult;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** An interface of the cluster through which events are sent. */
 public interface Sender {

@@ -37,6 +37,11 @@ public final class HttpApi {
     }
 
     @Override
+    public boolean isOverloaded(String runId) {
+      return client.isOverloaded(runId);
+    }
+
+    @Override
     public Runnable query(Query query, Consumer<QueryResult> callback) {
       return client.query(
           query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);

@@ -223,6 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     FullHttpResponse message = reserveResponse(response);
     int byteCount = message.content().readableBytes();
     server.countResponse(message.status());
+    server.adviseRetry(message);
     message.headers().add(HttpHeaderNames.DATE, server.getDate());
     if (!keepAlive) {
       message.headers().add(CONNECTION, HttpHeaderValues.CLOSE);

@@ -7,8 +7,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -17,6 +20,7 @@ import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.SplittableRandom;
 
 /**
  * The state that all HTTP connections share: the routes, the connection limit, the buffer budget
@@ -36,6 +40,7 @@ final class HttpServer {
   private final int maxConnections;
   private final Router router;
   private final BufferBudget budget;
+  private final RetryAdvisor retryAdvisor = new RetryAdvisor(new SplittableRandom());
   private final MeterRegistry registry;
   private final IntObjectMap<Counter> responseCounters = new IntObjectHashMap<>();
 
@@ -120,10 +125,22 @@ final class HttpServer {
   /** Advances the coarse clock and applies the timeouts. It is called periodically. */
   @SuppressWarnings("JavaUtilDate") // DateFormatter takes no other type.
   void tick(long nowNanos) {
+    retryAdvisor.advanceTime(nowNanos - coarseNanoTime);
     coarseNanoTime = nowNanos;
     date = AsciiString.of(DateFormatter.format(Date.from(Instant.now())));
     for (HttpConnection connection : List.copyOf(connections)) {
       connection.checkTimeout(nowNanos);
+    }
+  }
+
+  /** Adds Retry-After to a retryable refusal. Other responses only inform its value. */
+  void adviseRetry(HttpResponse response) {
+    HttpResponseStatus status = response.status();
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, retryAdvisor.scheduleRetry());
+    } else if (status.codeClass() == HttpStatusClass.SUCCESS) {
+      retryAdvisor.recordSuccess();
     }
   }
 

@@ -96,9 +96,7 @@ public final class Problem extends RuntimeException {
             });
     var response = new Response(status, "application/problem+json", document);
     headers.forEach(response::setHeader);
-    if (status.equals(TOO_MANY_REQUESTS) || status.equals(SERVICE_UNAVAILABLE)) {
-      response.setHeader(HttpHeaderNames.RETRY_AFTER, "1");
-    } else if (status.equals(UNAUTHORIZED)) {
+    if (status.equals(UNAUTHORIZED)) {
       response.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return response;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments the path pattern, in which a segment in braces matches any text
  * @param right the right that the caller's token must have, or null for a public route
+ * @param admission throws a {@link Problem} to refuse an exchange before its body is read
  * @param handler answers the exchange now or later, or throws a {@link Problem}
  */
 public record Route(
@@ -21,22 +22,27 @@ public record Route(
     @Nullable Right right,
     int maxBodyBytes,
     List<String> queryParameters,
+    Consumer<Exchange> admission,
     Consumer<Exchange> handler) {
   private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
 
   public static Route of(
       HttpMethod method, String pattern, @Nullable Right right, Consumer<Exchange> handler) {
     List<String> segments = List.of(pattern.substring(1).split("/", -1));
-    return new Route(method, segments, right, DEFAULT_MAX_BODY_BYTES, List.of(), handler);
+    return new Route(method, segments, right, DEFAULT_MAX_BODY_BYTES, List.of(), _ -> {}, handler);
   }
 
   public Route withMaxBodyBytes(int byteCount) {
-    return new Route(method, segments, right, byteCount, queryParameters, handler);
+    return new Route(method, segments, right, byteCount, queryParameters, admission, handler);
   }
 
   public Route withQueryParameters(String... names) {
     List<String> allNames = Stream.concat(queryParameters.stream(), Stream.of(names)).toList();
-    return new Route(method, segments, right, maxBodyBytes, allNames, handler);
+    return new Route(method, segments, right, maxBodyBytes, allNames, admission, handler);
+  }
+
+  Route withAdmission(Consumer<Exchange> check) {
+    return new Route(method, segments, right, maxBodyBytes, queryParameters, check, handler);
   }
 
   /** Adds the query parameters of a list. */

@@ -26,6 +26,7 @@ final class Router {
     var exchange = new Exchange(route, target, request.headers(), responder);
     accessControl.checkAccess(exchange);
     route.checkQueryParameters(target.parameters().keySet());
+    route.admission().accept(exchange);
     return exchange;
   }
 

@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 public interface RunService {
   void submit(Command command, Consumer<CommandResult> callback);
 
+  /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
+  boolean isOverloaded(String runId);
+
   /** Returns an action that ends the query early, with a retryable result. */
   Runnable query(Query query, Consumer<QueryResult> callback);
 }

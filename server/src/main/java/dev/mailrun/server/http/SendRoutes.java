@@ -32,7 +32,15 @@ final class SendRoutes {
         Route.of(HttpMethod.POST, "/v1/runs/{runId}/events/{name}", Right.SEND, this::handleSend)
             .withQueryParameters(
                 "referenceId", "referenceHeader", "referencePointer", "startWorkflow")
+            .withAdmission(this::admitSend)
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
+  }
+
+  private void admitSend(Exchange exchange) {
+    if (runs.isOverloaded(exchange.getPathParameter("{runId}"))) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_OVERLOADED, "The leader of the run's partition is overloaded");
+    }
   }
 
   private void handleSend(Exchange exchange) {

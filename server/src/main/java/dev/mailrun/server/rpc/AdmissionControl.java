@@ -60,8 +60,8 @@ public final class AdmissionControl {
     return null;
   }
 
-  void releaseCommand(Command command, long latencyNanos) {
-    commandLimit.recordAnswer(latencyNanos);
+  void releaseCommand(Command command) {
+    commandLimit.recordAnswer();
     commandCount--;
     commandBytes -= command.getSerializedSize();
   }

@@ -139,14 +139,14 @@ public final class RequestHandler {
     }
     boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
-      admission.releaseCommand(command, 0);
+      admission.releaseCommand(command);
       return NodeResults.DELIVERIES_BLOCKED;
     }
     leadership.submit(
         command,
         result -> {
           long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
-          admission.releaseCommand(command, latencyNanos);
+          admission.releaseCommand(command);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }

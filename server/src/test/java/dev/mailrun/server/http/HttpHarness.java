@@ -27,6 +27,7 @@ import java.util.function.Function;
 /** The real HTTP server on a loopback socket, in front of a cluster whose answers tests script. */
 final class HttpHarness implements RunService, AutoCloseable {
   static final int TIMEOUT_SECONDS = 60;
+  static final String OVERLOADED_RUN_ID = "overloaded-run";
   static final CommandResult ACCEPTED =
       CommandResult.newBuilder().setCode(ResultCode.RESULT_CODE_ACCEPTED).setSequence(7).build();
 
@@ -103,6 +104,11 @@ final class HttpHarness implements RunService, AutoCloseable {
     } else {
       loop.execute(() -> callback.accept(commandResult));
     }
+  }
+
+  @Override
+  public boolean isOverloaded(String runId) {
+    return runId.equals(OVERLOADED_RUN_ID);
   }
 
   @Override

@@ -24,7 +24,7 @@ class AdmissionControlTest {
         .extracting(CommandResult::getCode)
         .isEqualTo(RESULT_CODE_OVERLOADED);
 
-    admission.releaseCommand(send, 0);
+    admission.releaseCommand(send);
     assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
   }
 }

@@ -21,8 +21,10 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -75,6 +77,8 @@ public final class ClusterClient {
       Results.create(RESULT_CODE_UNAVAILABLE, "The client is closed");
   private static final CommandResult CANCELLED =
       Results.create(RESULT_CODE_UNAVAILABLE, "The caller cancelled the query");
+  private static final CommandResult LEADER_OVERLOADED =
+      Results.create(RESULT_CODE_OVERLOADED, "The leader of the run's partition is overloaded");
   private static final long MAX_TIMEOUT_NANOS = DAYS.toNanos(365);
   private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
@@ -95,6 +99,7 @@ public final class ClusterClient {
   private final TimerQueue timers;
   private final Set<Operation> pendingOperations = new LinkedHashSet<>();
   private final SendSequencer sequencer;
+  private final Map<Integer, CommandWindow> windowsByPartitionIndex = new HashMap<>();
   private @Nullable Runnable onIdle;
   private int pendingCount;
   private long pendingBytes;
@@ -116,11 +121,12 @@ public final class ClusterClient {
     Command command = Idempotency.addRetryIdentity(request, random);
     int byteCount = command.getSerializedSize();
     boolean isOrdered = settings.ordersSends() && command.hasSend();
+    int slot = Slots.computeSlot(command.getRunId());
+    CommandWindow window = getWindow(slot);
     CommandResult refusal =
-        admitCall(
-            Slots.computeSlot(command.getRunId()),
-            byteCount,
-            isOrdered ? sequencer.countSends(command.getRunId()) : 0);
+        !closed && window.isFull(loop.getNanoTime())
+            ? LEADER_OVERLOADED
+            : admitCall(slot, byteCount, isOrdered ? sequencer.countSends(command.getRunId()) : 0);
     if (refusal != null) {
       if (isOrdered && Results.isRetryable(refusal)) {
         sequencer.recordFailure(command, refusal);
@@ -128,12 +134,30 @@ public final class ClusterClient {
       loop.execute(() -> callback.accept(refusal));
       return;
     }
-    Consumer<CommandResult> onResult = releaseOnResult(byteCount, callback);
+    window.addCommand();
+    Consumer<CommandResult> onResult =
+        releaseOnResult(
+            byteCount,
+            result -> {
+              window.removeCommand();
+              callback.accept(result);
+            });
     if (isOrdered) {
       sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
     } else {
       startCall(new Call.OfCommand(command, onResult), computeDeadline(timeoutNanos), false);
     }
+  }
+
+  /** Returns whether a command for {@code runId} would now get OVERLOADED without an attempt. */
+  public boolean isOverloaded(String runId) {
+    return getWindow(Slots.computeSlot(runId)).isFull(loop.getNanoTime());
+  }
+
+  private CommandWindow getWindow(int slot) {
+    RoutingTable table = router.getTable();
+    return windowsByPartitionIndex.computeIfAbsent(
+        table == null ? -1 : table.getPartitionIndex(slot), index -> new CommandWindow());
   }
 
   /**
@@ -302,6 +326,7 @@ public final class ClusterClient {
           complete(operation, response);
       default -> {
         retryTokens = Math.min(retryTokens + 1, MAX_RETRY_TOKENS);
+        getWindow(operation.slot).recordAnswer();
         router.confirmLeader(operation);
         if (operation.call.isFinal(response, operation.inDoubt)) {
           complete(operation, response);
@@ -321,6 +346,9 @@ public final class ClusterClient {
   }
 
   private void handleOverload(Operation operation, Response response) {
+    if (!(operation.call instanceof Call.OfQuery)) {
+      getWindow(operation.slot).recordRefusal(loop.getNanoTime());
+    }
     if (retryTokens >= OVERLOAD_RETRY_COST && operation.attemptCount <= ATTEMPTS_WITHOUT_BACKOFF) {
       retryTokens -= OVERLOAD_RETRY_COST;
       backOff(operation);

@@ -1,0 +1,46 @@
+package dev.mailrun.transport.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Limits one client's pending commands for one partition while its leader is overloaded, so that
+ * the client refuses the excess and the leader does not have to parse it.
+ *
+ * <p>Each refusal by the leader shrinks the window by one command, and each other answer grows it
+ * by an eighth, so the leader refuses about one attempt in nine at any offered load. The window has
+ * no limit from one second after the leader's last refusal. See journal/overload.md.
+ */
+final class CommandWindow {
+  static final int MIN_LIMIT = 8;
+
+  private static final double GROWTH_PER_ANSWER = 0.125;
+  private static final long LIMIT_DURATION_NANOS = SECONDS.toNanos(1);
+
+  private double limit = Double.POSITIVE_INFINITY;
+  private long lastRefusalNanos;
+  private int pendingCount;
+
+  boolean isFull(long nowNanos) {
+    if (nowNanos - lastRefusalNanos > LIMIT_DURATION_NANOS) {
+      limit = Double.POSITIVE_INFINITY;
+    }
+    return pendingCount >= limit;
+  }
+
+  void addCommand() {
+    pendingCount++;
+  }
+
+  void removeCommand() {
+    pendingCount--;
+  }
+
+  void recordAnswer() {
+    limit += GROWTH_PER_ANSWER;
+  }
+
+  void recordRefusal(long nowNanos) {
+    limit = Math.max(Math.min(limit, pendingCount) - 1, MIN_LIMIT);
+    lastRefusalNanos = nowNanos;
+  }
+}

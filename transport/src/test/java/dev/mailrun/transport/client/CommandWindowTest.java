@@ -1,0 +1,49 @@
+package dev.mailrun.transport.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CommandWindowTest {
+  private static final int OFFERED_COUNT = 5_000;
+
+  private final CommandWindow window = new CommandWindow();
+  private long nowNanos;
+
+  @Test
+  void overloadedLeaderStaysBusyAndRefusesFewAttempts() {
+    int leaderLimit = 500;
+    runRoundTrip(leaderLimit);
+    for (int round = 0; round < 100; round++) {
+      assertThat(runRoundTrip(leaderLimit)).isBetween(leaderLimit, leaderLimit * 6 / 5);
+    }
+  }
+
+  @Test
+  void limitEndsOneSecondAfterTheLastRefusal() {
+    assertThat(runRoundTrip(0)).isEqualTo(OFFERED_COUNT);
+    assertThat(runRoundTrip(0)).isEqualTo(CommandWindow.MIN_LIMIT);
+
+    nowNanos += MILLISECONDS.toNanos(1_000);
+    assertThat(runRoundTrip(OFFERED_COUNT)).isEqualTo(OFFERED_COUNT);
+  }
+
+  /** Returns the number of commands that reached the leader. */
+  private int runRoundTrip(int leaderLimit) {
+    int sentCount = 0;
+    for (; sentCount < OFFERED_COUNT && !window.isFull(nowNanos); sentCount++) {
+      window.addCommand();
+    }
+    for (int index = sentCount - 1; index >= 0; index--) {
+      if (index >= leaderLimit) {
+        window.recordRefusal(nowNanos);
+      } else {
+        window.recordAnswer();
+      }
+      window.removeCommand();
+    }
+    nowNanos += MILLISECONDS.toNanos(50);
+    return sentCount;
+  }
+}
