@@ -76,6 +76,7 @@ public final class IdleCheck {
         Math.max(node.getStorage().getOldestWalSegmentBytes() - log.files().segmentBytes(), 0);
     long maxBytes =
         oldestExcessBytes
+            + node.getStorage().getUnusedWalBytes()
             + retainedBytes
             + log.flushIntervalBytes()
             + segmentCount * log.files().segmentBytes()

@@ -5,6 +5,7 @@ import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.storage.RecordLogStore;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -47,6 +48,23 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
 
   public long getUsedBytes() {
     return listFiles().stream().mapToLong(this::getSize).sum();
+  }
+
+  /** Returns the preallocated space that sealed segments left because a batch did not fit. */
+  long getUnusedWalBytes() {
+    List<String> paths =
+        listFiles().stream().filter(path -> path.endsWith(".wal")).sorted().toList();
+    long unusedBytes = 0;
+    for (int index = 0; index + 1 < paths.size(); index++) {
+      long recordBytes =
+          parseBasePosition(paths.get(index + 1)) - parseBasePosition(paths.get(index));
+      unusedBytes += Math.max(getSize(paths.get(index)) - recordBytes, 0);
+    }
+    return unusedBytes;
+  }
+
+  private static long parseBasePosition(String path) {
+    return HexFormat.fromHexDigitsToLong(path, path.indexOf('/') + 1, path.indexOf('.'));
   }
 
   long getOldestWalSegmentBytes() {
