@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
@@ -22,9 +23,12 @@ import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.UnreadEventPolicy;
 import dev.mailrun.protocol.WaitEntry;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +104,7 @@ public final class CommandValidator {
       case TERMINATE -> checkText("reason", command.getTerminate().getReason(), MAX_REASON_BYTES);
       case COMMIT -> checkCommit(command.getCommit());
       case FAIL_TASK -> checkFailure(command.getFailTask().getCause());
-      case COMPLETE_DELIVERY -> checkFinalResult(command.getCompleteDelivery().getResult());
+      case COMPLETE_DELIVERY -> checkCompletion(command.getCompleteDelivery());
       case RESTORE -> {
         checkName("backupId", command.getRestore().getBackupId());
         check(
@@ -217,11 +221,7 @@ public final class CommandValidator {
         checkText("The marker name", entry.getMarker().getName(), Limits.MAX_NAME_BYTES);
         checkFailure(entry.getMarker().getFailure());
       }
-      case START_CHILD -> {
-        checkName("The child's runId", entry.getStartChild().getRunId());
-        checkName("The child's workflow", entry.getStartChild().getWorkflow());
-        checkPayload("The child's input", entry.getStartChild().getInput());
-      }
+      case START_CHILD -> checkChildStarts(entry.getStartChild());
       case SEND_EVENT -> {
         checkName("The receiver's runId", entry.getSendEvent().getRunId());
         checkSentName(entry.getSendEvent().getName());
@@ -251,6 +251,34 @@ public final class CommandValidator {
     check(
         wait.getNamesCount() > 0 || wait.hasTimeoutMs() || wait.hasDeadline(),
         "A wait needs an event name, a timeout or a deadline");
+  }
+
+  private static void checkChildStarts(StartChildEntry first) {
+    checkChildStart(first);
+    checkCount("The following children", first.getFollowingCount(), Limits.MAX_CHILD_BATCH - 1);
+    Set<String> runIds = new HashSet<>(Set.of(first.getRunId()));
+    for (StartChildEntry child : first.getFollowingList()) {
+      checkChildStart(child);
+      check(
+          runIds.add(child.getRunId())
+              && child.getFollowingCount() == 0
+              && child.getResultValue() == 0
+              && first.getResultValue() == 0,
+          "The children of a batch need distinct run IDs, no result and no nested batch");
+    }
+  }
+
+  private static void checkChildStart(StartChildEntry child) {
+    checkName("The child's runId", child.getRunId());
+    checkName("The child's workflow", child.getWorkflow());
+    checkPayload("The child's input", child.getInput());
+  }
+
+  private static void checkCompletion(CompleteDelivery completion) {
+    if (completion.hasResult() || completion.getChildAnswersCount() == 0) {
+      checkFinalResult(completion.getResult());
+    }
+    completion.getChildAnswersList().forEach(answer -> checkFinalResult(answer.getResult()));
   }
 
   private static void checkFinalResult(CommandResult result) {

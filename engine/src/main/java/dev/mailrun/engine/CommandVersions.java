@@ -42,6 +42,7 @@ public final class CommandVersions {
     return entry.getMarker().getKindValue() > MarkerKind.MARKER_KIND_VERSION_VALUE
         || entry.getMarker().getRetired()
         || entry.getMarker().hasScope()
+        || entry.getStartChild().getFollowingCount() > 0
         || entry.getWait().getShielded();
   }
 }

@@ -263,7 +263,7 @@ final class History {
         }
       }
       case STEP -> filtered.getStepBuilder().clearResult();
-      case START_CHILD -> filtered.getStartChildBuilder().clearInput();
+      case START_CHILD -> filtered.getStartChildBuilder().clearInput().clearFollowing();
       case SEND_EVENT -> filtered.getSendEventBuilder().clearPayload();
       default -> {}
     }

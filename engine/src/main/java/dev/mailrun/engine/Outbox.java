@@ -17,8 +17,6 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SendEventEntry;
-import dev.mailrun.protocol.StartChildEntry;
-import dev.mailrun.protocol.StartRun;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,10 +58,10 @@ final class Outbox {
     Command.Builder command;
     if (run.record.hasOpenDelivery()) {
       HistoryEntry entry = run.history.getOpenDelivery();
-      command =
-          entry.hasStartChild()
-              ? buildChildStart(run, entry.getStartChild(), context)
-              : buildSend(run, entry.getSendEvent());
+      if (entry.hasStartChild()) {
+        return ChildStarts.buildDelivery(run, entry.getStartChild(), getDeliveryId(run), context);
+      }
+      command = buildSend(run, entry.getSendEvent());
     } else if (run.record.getParentNotificationPending()) {
       command = buildParentNotification(run);
     } else {
@@ -86,14 +84,21 @@ final class Outbox {
       Resends.completeResend(run, answer, context.now());
       return RunResults.OK;
     }
+    int completedCount = 1;
     if (record.hasOpenDelivery()) {
-      resolveOpenEntry(run, answer, context.now());
+      HistoryEntry entry = run.history.getOpenDelivery();
+      if (entry.hasStartChild()) {
+        completedCount =
+            ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context.now());
+      } else {
+        resolveSend(run, entry.toBuilder(), answer, context.now());
+      }
     } else if (record.getParentNotificationPending()) {
       record.clearParentNotificationPending();
     } else {
       UnreadEvents.completeForward(run, isStored(answer), context);
     }
-    record.setCompletedDeliveryCount(deliveryId);
+    record.setCompletedDeliveryCount(record.getCompletedDeliveryCount() + completedCount);
     return RunResults.OK;
   }
 
@@ -110,39 +115,14 @@ final class Outbox {
         || (answer.getCode() == RESULT_CODE_DUPLICATE && !answer.getConflict());
   }
 
-  private static void resolveOpenEntry(Run run, CommandResult answer, long now) {
-    HistoryEntry.Builder entry = run.history.getOpenDelivery().toBuilder();
-    if (entry.hasStartChild()) {
-      entry
-          .getStartChildBuilder()
-          .setResult(answer.getCode())
-          .setInstanceId(answer.getInstanceId());
-    } else {
-      entry
-          .getSendEventBuilder()
-          .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
-          .setSequence(answer.getSequence());
-    }
+  private static void resolveSend(
+      Run run, HistoryEntry.Builder entry, CommandResult answer, long now) {
+    entry
+        .getSendEventBuilder()
+        .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
+        .setSequence(answer.getSequence());
     run.history.resolveDelivery(entry, now);
     run.record.setDispatchAt(now);
-  }
-
-  private static Command.Builder buildChildStart(
-      Run run, StartChildEntry child, LogContext context) {
-    long instanceId = run.record.getInstanceId();
-    var start =
-        StartRun.newBuilder()
-            .setWorkflow(child.getWorkflow())
-            .setInput(child.getInput())
-            .setRequestToken(Identifiers.computeDeliveryToken(instanceId, getDeliveryId(run)))
-            .setParentRunId(run.runId)
-            .setParentInstanceId(instanceId);
-    if (context.isVersionAtLeast(2)) {
-      start
-          .setParentGeneration(run.record.getGeneration())
-          .setInstanceId(Children.computeNextInstanceId(run, child.getRunId()));
-    }
-    return Command.newBuilder().setRunId(child.getRunId()).setStart(start);
   }
 
   private static Command.Builder buildSend(Run run, SendEventEntry entry) {

@@ -13,6 +13,9 @@ public final class Limits {
   /** The most events in one outcome. A batch wait that asks for more receives this many. */
   public static final int MAX_OUTCOME_EVENTS = 1000;
 
+  /** The most children that one open history entry starts. */
+  public static final int MAX_CHILD_BATCH = 256;
+
   /** A page, a task or a batch outcome takes no further item once it has reached this size. */
   public static final int PAGE_BYTES = 1 << 20;
 

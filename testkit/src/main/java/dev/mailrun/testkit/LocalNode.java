@@ -7,7 +7,6 @@ import dev.mailrun.engine.Delivery;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
@@ -18,6 +17,7 @@ import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -174,13 +174,7 @@ final class LocalNode implements RequestSession {
       partition.schedule(Table.OUTBOX, senderId, partition.getTime());
       return;
     }
-    var completion =
-        CompleteDelivery.newBuilder()
-            .setInstanceId(delivery.instanceId())
-            .setDeliveryId(delivery.deliveryId())
-            .setResult(answer);
-    partition.apply(
-        Command.newBuilder().setRunId(senderId).setCompleteDelivery(completion).build());
+    partition.apply(delivery.createCompletion(senderId, Map.of(message.getRunId(), answer)));
   }
 
   private String describeBlocker(RunDescription run) {

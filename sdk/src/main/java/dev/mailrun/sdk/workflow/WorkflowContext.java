@@ -172,8 +172,32 @@ public interface WorkflowContext {
   }
 
   /** Does the same as {@link #startChild(String, String, Object, Class)} for a generic type. */
-  <R> ChildRun<R> startChild(
-      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType);
+  default <R> ChildRun<R> startChild(
+      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
+    return startChildren(List.of(new ChildRequest(runId, workflow, input)), resultType).getFirst();
+  }
+
+  /**
+   * Starts each of {@code requests} as a child exactly once, up to 256 of them concurrently.
+   *
+   * @return the children in the order of {@code requests}
+   * @throws TerminalException if a run with one of the IDs already exists. All others are started
+   */
+  default <R> List<ChildRun<R>> startChildren(List<ChildRequest> requests, Class<R> resultType) {
+    return startChildren(requests, TypeToken.of(resultType));
+  }
+
+  /** Does the same as {@link #startChildren(List, Class)} for a generic result type. */
+  <R> List<ChildRun<R>> startChildren(List<ChildRequest> requests, TypeToken<R> resultType);
+
+  /**
+   * Waits until all {@code children} have closed, and reads their outcomes in batches.
+   *
+   * @return the results in the order of {@code children}
+   * @throws ChildFailedException for the first child without a result. {@link ChildRun#awaitResult}
+   *     then returns the results of the others without waiting
+   */
+  <R> List<R> awaitResults(List<? extends ChildRun<? extends R>> children);
 
   /**
    * Sends an event to another run, exactly once.

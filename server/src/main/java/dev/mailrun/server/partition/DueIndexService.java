@@ -109,14 +109,14 @@ abstract class DueIndexService implements Leadership.Service {
     }
 
     /** Continues in {@code newGroup}, or ends the job and queues the run there if it is full. */
-    boolean moveToGroup(RunHandle run, int newGroup, int sizeBytes) {
+    boolean moveToGroup(RunHandle run, int newGroup, int commandCount, int sizeBytes) {
       holdTokens(newGroup, 0);
       int extraTokenCount = leadership.getScheduler().chargeBytes(sizeBytes);
       if (!hasRoom(newGroup)) {
         finish(run, newGroup, 0);
         return false;
       }
-      holdTokens(newGroup, 1 + extraTokenCount);
+      holdTokens(newGroup, commandCount + extraTokenCount);
       return true;
     }
 

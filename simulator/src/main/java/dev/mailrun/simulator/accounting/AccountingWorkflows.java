@@ -2,6 +2,7 @@ package dev.mailrun.simulator.accounting;
 
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.TerminalException;
@@ -108,8 +109,11 @@ public final class AccountingWorkflows {
   private static boolean runParent(WorkflowContext context, ParentPlan plan) {
     String childRunId = context.runId() + "/reused";
     if (!plan.firstChildStarted()) {
-      context.startChild(childRunId, CHILD, childRunId + " 1", String.class);
-      context.startChild(context.runId() + "/ignored", CHILD, context.runId(), String.class);
+      context.startChildren(
+          List.of(
+              new ChildRequest(childRunId, CHILD, childRunId + " 1"),
+              new ChildRequest(context.runId() + "/ignored", CHILD, context.runId())),
+          String.class);
       context.sleep(Duration.ofMillis(context.newRandom().nextInt(400)));
       if (plan.continuesAsNew()) {
         return context.continueAsNew(new ParentPlan(true, true));
@@ -124,7 +128,7 @@ public final class AccountingWorkflows {
         // The first child is within its retention.
       }
     }
-    String result = child.awaitResult();
+    String result = context.awaitResults(List.of(child)).getFirst();
     context.waitFor(PAYMENT);
     return result.equals(childRunId + " 2");
   }

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
@@ -22,7 +23,9 @@ import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -159,11 +162,20 @@ final class ReplayContext implements WorkflowContext {
   }
 
   @Override
-  public <R> ChildRun<R> startChild(
-      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
-    Names.requireValid("runId", runId);
-    Names.requireValid("workflow", workflow);
-    return messenger.startChild(runId, workflow, input, resultType);
+  public <R> List<ChildRun<R>> startChildren(List<ChildRequest> requests, TypeToken<R> resultType) {
+    Set<String> runIds = new HashSet<>();
+    for (ChildRequest request : requests) {
+      if (!runIds.add(request.runId())) {
+        throw new IllegalArgumentException(
+            "requests contains run ID \"" + request.runId() + "\" twice");
+      }
+    }
+    return messenger.startChildren(requests, resultType);
+  }
+
+  @Override
+  public <R> List<R> awaitResults(List<? extends ChildRun<? extends R>> children) {
+    return messenger.awaitResults(children);
   }
 
   @Override

@@ -15,18 +15,25 @@ import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildFailedException;
+import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WaitOptions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Replays or records the operations that reach other runs through the outbox. */
 final class RunMessenger implements ScopedState {
+  private static final int INITIAL_AWAITED_CHILD_COUNT = 32;
+
   private record Claim(MailboxEvent event, int position) {}
 
   private final HistoryCursor cursor;
@@ -48,26 +55,87 @@ final class RunMessenger implements ScopedState {
     this.decoder = decoder;
   }
 
-  <R> ChildRun<R> startChild(
-      String runId, String workflow, @Nullable Object input, TypeToken<R> resultType) {
-    var request =
-        StartChildEntry.newBuilder()
-            .setRunId(runId)
-            .setWorkflow(workflow)
-            .setInput(
-                values.encode("the child input", input, input == null ? Void.class : Object.class));
-    HistoryEntry attempted = HistoryEntry.newBuilder().setStartChild(request).build();
-    HistoryEntry recorded = replayOrResolve(attempted);
-    StartChildEntry start = recorded.getStartChild();
-    if (!start.getRunId().equals(runId) || !start.getWorkflow().equals(workflow)) {
-      throw cursor.diverge(recorded, Failures.describeCall(attempted));
+  <R> List<ChildRun<R>> startChildren(List<ChildRequest> requests, TypeToken<R> resultType) {
+    List<StartChildEntry> starts = requests.stream().map(this::encodeStart).toList();
+    List<ChildRun<R>> children = new ArrayList<>(starts.size());
+    StartChildEntry refused = null;
+    for (StartChildEntry request : starts) {
+      HistoryEntry recorded = cursor.peek();
+      if (recorded == null) {
+        recorded = cursor.resolve(createBatch(starts.subList(children.size(), starts.size())));
+      }
+      StartChildEntry start = recorded.getStartChild();
+      if (!start.getRunId().equals(request.getRunId())
+          || !start.getWorkflow().equals(request.getWorkflow())) {
+        HistoryEntry attempted = HistoryEntry.newBuilder().setStartChild(request).build();
+        throw cursor.diverge(recorded, Failures.describeCall(attempted));
+      }
+      children.add(
+          new Child<>(start.getRunId(), start.getInstanceId(), cursor.getPosition(), resultType));
+      cursor.advance();
+      if (refused == null && start.getResult() != ResultCode.RESULT_CODE_STARTED) {
+        refused = start;
+      }
     }
-    cursor.advance();
-    if (start.getResult() != ResultCode.RESULT_CODE_STARTED) {
+    if (refused != null) {
       throw new TerminalException(
-          "child run \"" + runId + "\" was not started: " + formatCode(start.getResult()));
+          "child run \"%s\" was not started: %s"
+              .formatted(refused.getRunId(), formatCode(refused.getResult())));
     }
-    return new Child<>(runId, start.getInstanceId(), cursor.getPosition() - 1, resultType);
+    return children;
+  }
+
+  private StartChildEntry encodeStart(ChildRequest request) {
+    Object input = request.input();
+    return StartChildEntry.newBuilder()
+        .setRunId(request.runId())
+        .setWorkflow(request.workflow())
+        .setInput(
+            values.encode("the child input", input, input == null ? Void.class : Object.class))
+        .build();
+  }
+
+  /** Returns the entry that starts a prefix of {@code starts}. */
+  private static HistoryEntry createBatch(List<StartChildEntry> starts) {
+    StartChildEntry.Builder batch = starts.getFirst().toBuilder();
+    int sizeBytes = starts.getFirst().getSerializedSize();
+    for (StartChildEntry start :
+        starts.subList(1, Math.min(starts.size(), Limits.MAX_CHILD_BATCH))) {
+      sizeBytes += start.getSerializedSize();
+      if (sizeBytes > Limits.PAGE_BYTES) {
+        break;
+      }
+      batch.addFollowing(start);
+    }
+    return HistoryEntry.newBuilder().setStartChild(batch).build();
+  }
+
+  /**
+   * A wait records its names, so each names at most twice as many children as the last one read.
+   * The history then stays linear in the number of children, however slowly they close.
+   */
+  <R> List<R> awaitResults(List<? extends ChildRun<? extends R>> children) {
+    Map<String, Child<?>> pendingByName = new LinkedHashMap<>();
+    for (ChildRun<?> run : children) {
+      if (run instanceof Child<?> child && !child.claimOutcome()) {
+        pendingByName.putIfAbsent(child.getEventName(), child);
+      }
+    }
+    int nameCount = INITIAL_AWAITED_CHILD_COUNT;
+    while (!pendingByName.isEmpty()) {
+      List<String> names = pendingByName.keySet().stream().limit(nameCount).toList();
+      List<MailboxEvent> events =
+          waits.await(names, names.size(), WaitOptions.NO_TIMEOUT).getEventsList();
+      for (MailboxEvent event : events) {
+        unclaimedOutcomes.add(event);
+        pendingByName.computeIfPresent(
+            event.getName(), (name, child) -> child.claimOutcome() ? null : child);
+      }
+      nameCount = Math.min(2 * events.size(), Limits.MAX_NAME_COUNT);
+    }
+    List<R> results = new ArrayList<>(children.size());
+    children.forEach(child -> results.add(child.awaitResult()));
+    return results;
   }
 
   long send(String runId, EventKey<?> key, @Nullable Object payload) {
@@ -151,9 +219,10 @@ final class RunMessenger implements ScopedState {
 
     @Override
     public R awaitResult() {
-      if (outcome == null) {
-        outcome = awaitOutcome();
+      while (!claimOutcome()) {
+        unclaimedOutcomes.add(waits.awaitEvent(getEventName()));
       }
+      Objects.requireNonNull(outcome);
       if (outcome.getStatus() != RunStatus.RUN_STATUS_COMPLETED) {
         boolean cancelled = outcome.getStatus() == RunStatus.RUN_STATUS_CANCELLED;
         throw new ChildFailedException(runId, cancelled, outcome.getFailure().getMessage());
@@ -161,33 +230,42 @@ final class RunMessenger implements ScopedState {
       return decoder.decodeChildResult(outcomeSequence, outcome.getResult(), resultType);
     }
 
-    /** Children with one run ID share an event name, so the reference ID identifies the sender. */
-    private MailboxEvent awaitOwnEvent() {
-      String name = Limits.CHILD_EVENT_PREFIX + runId;
-      String prefix = instanceId == 0 ? "" : OutboxReferenceIds.formatPrefix(instanceId);
-      for (int index = 0; ; index++) {
-        if (index == unclaimedOutcomes.size()) {
-          unclaimedOutcomes.add(waits.awaitEvent(name));
-        }
-        MailboxEvent event = unclaimedOutcomes.get(index);
-        if (event.getName().equals(name) && event.getReferenceId().startsWith(prefix)) {
-          return unclaimedOutcomes.remove(index);
-        }
-      }
+    String getEventName() {
+      return Limits.CHILD_EVENT_PREFIX + runId;
     }
 
-    private ChildOutcome awaitOutcome() {
+    /** Returns false if no wait has read this child's outcome. */
+    boolean claimOutcome() {
+      if (outcome != null) {
+        return true;
+      }
       Claim claim = claimsByChildPosition.get(position);
-      MailboxEvent event = claim == null ? awaitOwnEvent() : claim.event();
+      MailboxEvent event = claim == null ? removeOwnEvent() : claim.event();
+      if (event == null) {
+        return false;
+      }
       if (claim == null && position < cursor.getScopeStartPosition()) {
         claimsByChildPosition.put(position, new Claim(event, cursor.getPosition()));
       }
       outcomeSequence = event.getSequence();
       try {
-        return ChildOutcome.parseFrom(event.getPayload().getData());
+        outcome = ChildOutcome.parseFrom(event.getPayload().getData());
       } catch (InvalidProtocolBufferException e) {
         throw cursor.crash(e);
       }
+      return true;
+    }
+
+    /** Children with one run ID share an event name, so the reference ID identifies the sender. */
+    private @Nullable MailboxEvent removeOwnEvent() {
+      String prefix = instanceId == 0 ? "" : OutboxReferenceIds.formatPrefix(instanceId);
+      for (int index = 0; index < unclaimedOutcomes.size(); index++) {
+        MailboxEvent event = unclaimedOutcomes.get(index);
+        if (event.getName().equals(getEventName()) && event.getReferenceId().startsWith(prefix)) {
+          return unclaimedOutcomes.remove(index);
+        }
+      }
+      return null;
     }
   }
 }

@@ -13,7 +13,6 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
-import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Query;
@@ -153,13 +152,14 @@ final class EngineNode implements Network, KeyValueReader {
     if (delivery == null) {
       return false;
     }
-    var completion =
-        CompleteDelivery.newBuilder()
-            .setInstanceId(delivery.instanceId())
-            .setDeliveryId(delivery.deliveryId())
-            .setResult(apply(delivery.command()));
-    var command = Command.newBuilder().setRunId(run.getRunId()).setCompleteDelivery(completion);
-    return apply(command.build()).getCode() == ResultCode.RESULT_CODE_OK;
+    // Leaves a part of a large batch unanswered, as an unavailable partition would.
+    Map<String, CommandResult> answers = new HashMap<>();
+    delivery.commands().reversed().stream()
+        .limit(100)
+        .forEach(command -> answers.put(command.getRunId(), apply(command)));
+    apply(delivery.command());
+    return apply(delivery.createCompletion(run.getRunId(), answers)).getCode()
+        == ResultCode.RESULT_CODE_OK;
   }
 
   private RunHandle getRun(String runId) {
