@@ -9,6 +9,11 @@ public interface FitnessInputs {
     return 0;
   }
 
+  /** Returns whether the JVM is still compiling a leader's code, which counts as catching up. */
+  default boolean isWarmingUp() {
+    return false;
+  }
+
   /** Returns NO_WORKERS or NO_CLIENTS if they reach other nodes but not this one, or else FIT. */
   default Fitness getReachability() {
     return Fitness.FITNESS_FIT;

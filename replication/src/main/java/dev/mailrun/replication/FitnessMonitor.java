@@ -88,7 +88,7 @@ final class FitnessMonitor {
       if (impairedTicks >= CONFIRMATION_TICKS) {
         transferLeaderships(ledGroups);
       }
-    } else if (catchingUp) {
+    } else if (catchingUp || inputs.isWarmingUp()) {
       setFitness(Fitness.FITNESS_CATCHING_UP);
     } else {
       setFitness(tickCount < recoveryEndTick ? Fitness.FITNESS_RECOVERING : Fitness.FITNESS_FIT);

@@ -62,6 +62,7 @@ public final class Node {
   private @Nullable ReplicaHost replicaHost;
   private long mapVersion;
   private long freeDiskBytes;
+  private boolean warmingUp;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
     this.config = config;
@@ -158,6 +159,11 @@ public final class Node {
     return new BackupSession(backupId, partitions);
   }
 
+  /** A node that is warming up asks for no leadership, but votes and can be elected. */
+  void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
+  }
+
   public ClusterMember getClusterMember() {
     return member;
   }
@@ -218,7 +224,8 @@ public final class Node {
         ReplicaHost.open(nodeId, config.replication(), hostEnvironment, stateMachines);
     replicaHost = host;
     host.setFitnessInputs(
-        new NodeFitnessInputs(environment, workerDiscovery, clientService.getReachability()));
+        new NodeFitnessInputs(
+            environment, workerDiscovery, clientService.getReachability(), () -> warmingUp));
     host.start();
     return host;
   }

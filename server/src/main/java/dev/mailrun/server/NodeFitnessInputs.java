@@ -5,16 +5,22 @@ import dev.mailrun.replication.FitnessInputs;
 import dev.mailrun.replication.OperationTimer;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
 import dev.mailrun.server.rpc.ClientReachability;
+import java.util.function.BooleanSupplier;
 
 /** Tells replication how long store reads wait, and whether workers and clients reach the node. */
 final class NodeFitnessInputs implements FitnessInputs {
   private final NodeEnvironment environment;
   private final WorkerDiscovery workers;
   private final ClientReachability clients;
+  private final BooleanSupplier isWarmingUp;
   private final OperationTimer readTimer;
 
   NodeFitnessInputs(
-      NodeEnvironment environment, WorkerDiscovery workers, ClientReachability clients) {
+      NodeEnvironment environment,
+      WorkerDiscovery workers,
+      ClientReachability clients,
+      BooleanSupplier isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
     this.environment = environment;
     this.workers = workers;
     this.clients = clients;
@@ -30,6 +36,11 @@ final class NodeFitnessInputs implements FitnessInputs {
       environment.storage().prefetcher().execute(() -> environment.loop().execute(readTimer::stop));
     }
     return latencyNanos;
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return isWarmingUp.getAsBoolean();
   }
 
   @Override

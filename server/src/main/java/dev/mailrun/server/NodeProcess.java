@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,8 @@ public final class NodeProcess implements AutoCloseable {
       StoreSettings store,
       String httpListenAddress,
       HttpSettings http,
-      NodeSecurity security) {}
+      NodeSecurity security,
+      Duration warmUp) {}
 
   private final StoreDirectory storeDirectory;
   private final NettyEventLoop loop;
@@ -142,6 +144,9 @@ public final class NodeProcess implements AutoCloseable {
     newNode.start(
         () -> {
           startHttpApi(newNode, settings, registry);
+          if (settings.warmUp().isPositive()) {
+            new WarmUp().runBeside(newNode, loop, settings.warmUp());
+          }
           onStarted.accept(newNode);
         });
   }

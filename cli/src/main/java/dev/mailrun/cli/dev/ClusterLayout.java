@@ -98,6 +98,10 @@ public record ClusterLayout(
                 "--listen=" + HOST,
                 "--port=" + getHttpPort(index),
                 "--seeds=" + seeds));
+    // The nodes share a machine, which their warm-ups would saturate.
+    if (nodes.options().stream().noneMatch(option -> option.startsWith("--warm-up"))) {
+      arguments.add("--warm-up=0s");
+    }
     if (credentials != null) {
       arguments.add("--credentials=" + credentials.getNodeDirectory());
     }

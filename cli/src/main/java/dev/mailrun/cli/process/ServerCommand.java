@@ -51,6 +51,7 @@ public final class ServerCommand implements Callable<Integer> {
       sources.printSettings(spec.commandLine().getOut());
       return ExitCode.OK;
     }
+    System.setErr(new WarmUpLogFilter(System.err));
     NodeProcess node = NodeProcess.start(config, settings);
     ProcessLifetime.addShutdownHook(node::close);
     LoggerFactory.getLogger(ServerCommand.class)

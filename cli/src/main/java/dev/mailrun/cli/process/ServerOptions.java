@@ -100,6 +100,12 @@ final class ServerOptions {
   private Duration maxLinger = NodeConfig.Resources.DEFAULT.maxLinger();
 
   @Option(
+      names = "--warm-up",
+      paramLabel = "DURATION",
+      description = "How long a node compiles its code under a synthetic load before it leads.")
+  private Duration warmUp = Duration.ofSeconds(10);
+
+  @Option(
       names = "--http-max-connections",
       paramLabel = "N",
       description = "Above it, the longest-idle connection is closed.")
@@ -173,6 +179,7 @@ final class ServerOptions {
         new StoreSettings(blockCacheBytes, memtableBytes).withRecordLog(recordLog),
         network.getHttpListenAddress(),
         http,
-        network.loadSecurity());
+        network.loadSecurity(),
+        warmUp);
   }
 }

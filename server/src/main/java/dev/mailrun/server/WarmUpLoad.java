@@ -1,0 +1,163 @@
+package dev.mailrun.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender and the worker of a {@link WarmUp}, on one connection. It keeps a fixed number of runs
+ * in flight, each with three events and a step after each event.
+ */
+final class WarmUpLoad implements ConnectionHandler {
+  private static final String NAME = "warm-up";
+  private static final int CONCURRENT_RUNS = 32;
+  private static final int EVENTS_PER_RUN = 3;
+  private static final long WAIT_TIMEOUT_MILLIS = 86_400_000;
+  private static final Payload PAYLOAD =
+      Payload.newBuilder()
+          .setContentType("application/json")
+          .setData(ByteString.copyFromUtf8("1".repeat(200)))
+          .build();
+
+  private final Map<Long, Task> tasksByCommitRequestId = new HashMap<>();
+  private long lastRequestId;
+  private final AtomicLong completedRunCount = new AtomicLong();
+
+  long getCompletedRunCount() {
+    return completedRunCount.get();
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    ClientFrame.Builder output =
+        ClientFrame.newBuilder()
+            .setWorkerHello(
+                WorkerHello.newBuilder()
+                    .setWorkerId(NAME)
+                    .setBuildId(NAME)
+                    .addWorkflows(NAME)
+                    .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION))
+            .setCredits(4 * CONCURRENT_RUNS)
+            .setCreditBytes(16 << 20);
+    for (int count = 0; count < CONCURRENT_RUNS; count++) {
+      startRun(output);
+    }
+    connection.send(output.build());
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
+    NodeFrame input = NodeFrame.parseFrom(bytes);
+    ClientFrame.Builder output = ClientFrame.newBuilder().setCredits(input.getTasksCount());
+    for (Task task : input.getTasksList()) {
+      output.setCreditBytes(output.getCreditBytes() + task.getSerializedSize());
+      addRequest(
+          output,
+          Request.newBuilder().setTaskToken(task.getToken()).setCommand(createCommit(task)));
+      tasksByCommitRequestId.put(lastRequestId, task);
+    }
+    for (Response response : input.getResponsesList()) {
+      Task task = tasksByCommitRequestId.remove(response.getId());
+      if (task != null && response.getResult().getCode() == ResultCode.RESULT_CODE_OK) {
+        continueRun(output, task);
+      }
+    }
+    connection.send(output.build());
+  }
+
+  @Override
+  public void onClose(Connection connection, @Nullable Throwable cause) {
+    throw new IllegalStateException("The warm-up node closed the connection", cause);
+  }
+
+  private void continueRun(ClientFrame.Builder output, Task task) {
+    if (countEvents(task) == EVENTS_PER_RUN) {
+      completedRunCount.incrementAndGet();
+      Query.Builder query = Query.newBuilder().setRunId(task.getRunId());
+      addRequest(
+          output,
+          Request.newBuilder().setQuery(query.setDescribe(DescribeRun.getDefaultInstance())));
+      startRun(output);
+      return;
+    }
+    SendEvent.Builder send =
+        SendEvent.newBuilder()
+            .setName(NAME)
+            .setReferenceId("event-" + lastRequestId)
+            .setPayload(PAYLOAD);
+    Request.Builder request =
+        Request.newBuilder()
+            .setCommand(Command.newBuilder().setRunId(task.getRunId()).setSend(send));
+    addRequest(output, request);
+    if (countEvents(task) == 1) {
+      addRequest(output, request); // A duplicate.
+    }
+  }
+
+  private void startRun(ClientFrame.Builder output) {
+    StartRun.Builder start =
+        StartRun.newBuilder()
+            .setWorkflow(NAME)
+            .setInput(PAYLOAD)
+            .setRequestToken(lastRequestId + 1);
+    addRequest(
+        output,
+        Request.newBuilder()
+            .setCommand(Command.newBuilder().setRunId("run-" + lastRequestId).setStart(start)));
+  }
+
+  private static Command createCommit(Task task) {
+    CommitTask.Builder commit =
+        CommitTask.newBuilder()
+            .setInstanceId(task.getInstanceId())
+            .setGeneration(task.getGeneration())
+            .setKeyScheme(task.getKeyScheme())
+            .setPosition(task.getHistoryLength());
+    if (countEvents(task) > 0) {
+      commit.addEntries(
+          HistoryEntry.newBuilder()
+              .setStep(StepEntry.newBuilder().setName(NAME).setResult(PAYLOAD)));
+    }
+    if (countEvents(task) == EVENTS_PER_RUN) {
+      commit.setComplete(PAYLOAD);
+    } else {
+      WaitEntry.Builder wait = WaitEntry.newBuilder().addNames(NAME).setMaxEvents(1);
+      commit.addEntries(
+          HistoryEntry.newBuilder()
+              .setWait(countEvents(task) == 0 ? wait.setTimeoutMs(WAIT_TIMEOUT_MILLIS) : wait));
+    }
+    return Command.newBuilder().setRunId(task.getRunId()).setCommit(commit).build();
+  }
+
+  /** The history alternates between waits and steps, and ends with a wait. */
+  private static int countEvents(Task task) {
+    return (task.getHistoryLength() + 1) / 2;
+  }
+
+  private void addRequest(ClientFrame.Builder output, Request.Builder request) {
+    output.addRequests(request.setId(++lastRequestId));
+  }
+}
