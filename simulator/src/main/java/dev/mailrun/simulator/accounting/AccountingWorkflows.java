@@ -10,6 +10,7 @@ import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 public final class AccountingWorkflows {
   static final String ORDER = "order";
   static final String FORWARDING_ORDER = "forwarding-order";
+  static final String COLLECTING_ORDER = "collecting-order";
   static final String PARENT = "parent";
   static final EventKey<Payment> PAYMENT = EventKey.of("payment", Payment.class);
   static final String BOOKING_STEP = "book";
 
   private static final String CHILD = "child";
+  private static final WaitOptions BATCH_OPTIONS = WaitOptions.timeout(Duration.ofMillis(400));
 
   record Payment(long id) {}
 
@@ -57,6 +60,7 @@ public final class AccountingWorkflows {
         WorkflowDefinition.of(ORDER, OrderPlan.class, workflows::runOrder),
         WorkflowDefinition.of(FORWARDING_ORDER, OrderPlan.class, workflows::runOrder)
             .forwardUnreadTo(ORDER),
+        WorkflowDefinition.of(COLLECTING_ORDER, OrderPlan.class, workflows::runCollectingOrder),
         WorkflowDefinition.of(PARENT, ParentPlan.class, AccountingWorkflows::runParent),
         WorkflowDefinition.of(CHILD, String.class, workflows::runChild));
   }
@@ -67,8 +71,7 @@ public final class AccountingWorkflows {
       plan = plan.skipBatch();
       processPayments(
           context,
-          context.waitForBatch(
-              List.of(PAYMENT), plan.batchSize(), WaitOptions.timeout(Duration.ofMillis(400))),
+          context.waitForBatch(List.of(PAYMENT), plan.batchSize(), BATCH_OPTIONS),
           plan.fails() && plan.batchCount() == 0 && !plan.drains());
       if (plan.continuesAsNew()) {
         return context.continueAsNew(plan);
@@ -78,6 +81,16 @@ public final class AccountingWorkflows {
       processPayments(context, context.closeMailbox(), plan.fails());
     }
     ledger.closeListener.accept(context.runId());
+    return true;
+  }
+
+  /** Decodes its payments only after its last wait, when the first ones may be sealed. */
+  private boolean runCollectingOrder(WorkflowContext context, OrderPlan plan) {
+    List<Received<?>> events = new ArrayList<>();
+    for (int count = 0; count < 2 + plan.batchCount(); count++) {
+      events.addAll(context.waitForBatch(List.of(PAYMENT), plan.batchSize(), BATCH_OPTIONS));
+    }
+    processPayments(context, events, false);
     return true;
   }
 

@@ -37,6 +37,12 @@ public final class PaymentWorkload {
           .limit(8)
           .toList();
 
+  private static final List<String> WORKFLOWS =
+      List.of(
+          AccountingWorkflows.ORDER,
+          AccountingWorkflows.FORWARDING_ORDER,
+          AccountingWorkflows.COLLECTING_ORDER);
+
   private final Ledger ledger;
   private final Requests requests;
   private final SplittableRandom random;
@@ -83,8 +89,7 @@ public final class PaymentWorkload {
             random.nextBoolean(),
             random.nextInt(3) == 0,
             random.nextInt(3) == 0);
-    String workflow =
-        random.nextBoolean() ? AccountingWorkflows.ORDER : AccountingWorkflows.FORWARDING_ORDER;
+    String workflow = WORKFLOWS.get(random.nextInt(WORKFLOWS.size()));
     requests.submit(
         runId,
         createStart(workflow, plan),
@@ -92,7 +97,8 @@ public final class PaymentWorkload {
           startedRunIds.add(runId);
           planPayments(runId, plan.drains() && random.nextInt(16) == 0);
           requests.planAfter(random.nextInt(2_000), () -> repeatStart(runId, workflow, plan));
-          if (random.nextInt(4) == 0) {
+          // A termination accounts only for the events of the last wait.
+          if (random.nextInt(4) == 0 && !workflow.equals(AccountingWorkflows.COLLECTING_ORDER)) {
             var terminate = Command.newBuilder().setTerminate(TerminateRun.getDefaultInstance());
             requests.planAfter(
                 random.nextInt(1_200), () -> requests.submit(runId, terminate, _ -> {}));
