@@ -10,8 +10,9 @@ import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * absent, as for a large state, or where code without the scope wrote the history. And a body can
  * be replayed where its record is no substitute: if it threw, since only the body can recreate the
  * exception, and if it recorded a version, since that marker keeps code without the version away.
+ *
+ * <p>A scope can end without an entry or a record, so the next record may belong to an enclosing or
+ * a later scope with the same name. Their ordinals differ, and are equal in every execution.
  */
 final class ScopeRunner {
   /** An iteration is recorded if its record exceeds the entries since the last by at most this. */
@@ -35,7 +39,12 @@ final class ScopeRunner {
   private final ValueConverter values;
   private final StepKeys stepKeys;
   private final List<ScopedState> scopedStates;
-  private final List<String> openNames = new ArrayList<>();
+  private final List<OpenScope<?>> openScopes = new ArrayList<>();
+
+  /** For the scopes that began at {@link #ordinalKeyPosition}, after the last result or state. */
+  private final Map<String, Integer> lastOrdinalsByName = new HashMap<>();
+
+  private int ordinalKeyPosition;
 
   ScopeRunner(
       HistoryCursor cursor,
@@ -53,7 +62,7 @@ final class ScopeRunner {
     var scope = new OpenScope<>(kind, name, type);
     int outerStartPosition = cursor.getScopeStartPosition();
     cursor.setScopeStartPosition(scope.startPosition);
-    openNames.add(name);
+    openScopes.add(scope);
     try {
       Loop<S> outcome = Loop.next(initialState);
       while (!outcome.isLast()) {
@@ -62,9 +71,25 @@ final class ScopeRunner {
       }
       return outcome.state();
     } finally {
-      openNames.removeLast();
+      openScopes.removeLast();
       cursor.setScopeStartPosition(outerStartPosition);
     }
+  }
+
+  private int allocateOrdinal(String name) {
+    // Unlike the position, the key position does not depend on when version markers are skipped.
+    if (ordinalKeyPosition != cursor.getKeyPosition()) {
+      ordinalKeyPosition = cursor.getKeyPosition();
+      lastOrdinalsByName.clear();
+    }
+    int lastOrdinal = lastOrdinalsByName.getOrDefault(name, -1);
+    for (OpenScope<?> enclosing : openScopes) {
+      if (enclosing.name.equals(name)) {
+        lastOrdinal = Math.max(lastOrdinal, enclosing.ordinal);
+      }
+    }
+    lastOrdinalsByName.put(name, lastOrdinal + 1);
+    return lastOrdinal + 1;
   }
 
   private boolean canRecord() {
@@ -75,7 +100,7 @@ final class ScopeRunner {
     private final MarkerKind kind;
     private final String name;
     private final TypeToken<S> type;
-    private final int recursionDepth;
+    private final int ordinal;
     private int startPosition;
     private int skipFrom;
     private long iterationCount;
@@ -90,7 +115,7 @@ final class ScopeRunner {
       this.kind = kind;
       this.name = name;
       this.type = type;
-      this.recursionDepth = Collections.frequency(openNames, name);
+      this.ordinal = allocateOrdinal(name);
       this.startPosition = cursor.getPosition();
       this.skipFrom = startPosition;
       this.passedBytesAtRecord = cursor.getPassedBytes();
@@ -127,7 +152,7 @@ final class ScopeRunner {
       }
       MarkerEntry marker = entry.getMarker();
       return marker.getName().equals(name)
-              && marker.getScope().getRecursionDepth() == recursionDepth
+              && marker.getScope().getRecursionDepth() == ordinal
               && marker.getScope().getStartPosition() <= startPosition
           ? marker
           : null;
@@ -174,6 +199,7 @@ final class ScopeRunner {
       startPosition = scope.getStartPosition();
       skipFrom = scope.getSkipFrom();
       iterationCount = marker.getValue();
+      lastOrdinalsByName.clear();
       passedBytesAtRecord = cursor.getPassedBytes();
       scopedStates.forEach(state -> state.restoreState(scope));
       return new Loop<>(
@@ -188,7 +214,7 @@ final class ScopeRunner {
       return ScopeRecord.newBuilder()
           .setStartPosition(startPosition)
           .setSkipFrom(cursor.getPosition())
-          .setRecursionDepth(recursionDepth);
+          .setRecursionDepth(ordinal);
     }
 
     private String describeValue() {

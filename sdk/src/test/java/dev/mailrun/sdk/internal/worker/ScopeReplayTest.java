@@ -171,6 +171,39 @@ final class ScopeReplayTest {
   }
 
   @Test
+  void scopeThatThrewWithoutAnEntryDoesNotTakeTheNextScopesResult() {
+    harness.run(
+        (context, unused) -> {
+          List<Integer> numbers = new ArrayList<>();
+          for (String text : List.of("x", "7", "y", "z", "8")) {
+            try {
+              numbers.add(context.scope("parse", Integer.class, () -> Integer.parseInt(text)));
+            } catch (NumberFormatException e) {
+              context.retireVersion("default-number", 1);
+              numbers.add(-1);
+            }
+          }
+          context.waitFor(AMOUNT);
+          return numbers;
+        });
+    sendAmounts(1);
+    assertThat(harness.getResultJson()).isEqualTo("[-1,7,-1,-1,8]");
+  }
+
+  @Test
+  void addedScopeWithoutAnEntryDoesNotTakeTheNextScopesResult() {
+    harness.run((context, unused) -> context.waitFor(AMOUNT).payload());
+    harness.deploy(
+        (context, unused) ->
+            List.of(
+                context.scope("item", Integer.class, () -> 0),
+                context.scope("item", Integer.class, () -> context.waitFor(AMOUNT).payload()),
+                context.waitFor(AMOUNT).payload()));
+    sendAmounts(5, 6);
+    assertThat(harness.getResultJson()).isEqualTo("[0,5,6]");
+  }
+
+  @Test
   void skippedScopeStillCountsAsHavingDeliveredTheCancellation() {
     harness.run(
         (context, unused) -> {
