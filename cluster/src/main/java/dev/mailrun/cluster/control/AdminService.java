@@ -73,8 +73,7 @@ final class AdminService implements ClusterAdmin {
     if (controller != null && call.hasAdmin()) {
       new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
     } else if (controller != null && call.hasReplacePartitionId()) {
-      new ControllerCommands(controller, onReply)
-          .replacePartition(call.getReplacePartitionId(), senderId);
+      new ControllerCommands(controller, onReply).replacePartition(call, senderId);
     } else {
       recoveries.onCall(call, onReply);
     }

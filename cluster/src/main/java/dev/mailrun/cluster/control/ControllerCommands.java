@@ -10,6 +10,7 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.cluster.wire.SetIntentRequest;
 import dev.mailrun.protocol.ClusterMap;
@@ -40,10 +41,13 @@ final class ControllerCommands {
   }
 
   /** Gives the slots of a leaderless partition to a new, empty one on {@code nodeId}. */
-  void replacePartition(int partitionId, int nodeId) {
+  void replacePartition(Call call, int nodeId) {
+    int partitionId = call.getReplacePartitionId();
     Topology topology = controller.getTopology();
     PartitionInfo lost = topology.findGroup(partitionId);
+    // A call is repeated for seconds, in which another recovery can put the partition in service.
     if (lost == null
+        || (call.hasInspectedPartition() && !lost.equals(call.getInspectedPartition()))
         || topology.findNode(nodeId) == null
         || !controller.canPropose()
         || !controller.isWarmedUp()

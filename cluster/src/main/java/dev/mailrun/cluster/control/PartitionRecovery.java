@@ -96,6 +96,12 @@ final class PartitionRecovery extends GroupRecovery {
       return "The slots are still being split off; recover partition %d first"
           .formatted(group.getParentId());
     }
+    if (survivorId == 0
+        && listLostNodeIds().isEmpty()
+        && !inspectionsByNodeId.containsKey(context.getNodeId())) {
+      return "Another recovery may be creating the partition; repeat this on one of nodes %s"
+          .formatted(inspectionsByNodeId.keySet());
+    }
     if (survivorId == 0 && hasOverlappingReplica()) {
       return "This node holds an outdated replica of these slots; use another node";
     }
@@ -125,7 +131,7 @@ final class PartitionRecovery extends GroupRecovery {
   void recreateGroup() {
     calls.send(
         route::chooseController,
-        Call.newBuilder().setReplacePartitionId(group.getId()),
+        Call.newBuilder().setReplacePartitionId(group.getId()).setInspectedPartition(group),
         reply -> {
           if (reply.hasReplacement()) {
             bootstrapReplacement(reply.getReplacement().getId());
