@@ -87,7 +87,7 @@ final class EventList {
     }
     ByteString prefix = StoredEvent.newBuilder().setReferenceId(referenceId).build().toByteString();
     for (int index = 0; index < unpaged.getInlineCount(); index++) {
-      if (unpaged.get(index).startsWith(prefix)) {
+      if (hasPrefix(unpaged.get(index), prefix)) {
         return getPagedCount() + index + 1;
       }
     }
@@ -100,7 +100,7 @@ final class EventList {
       long sequence = match - 1 - toPageIndex(match);
       for (ByteString event : getPage(toPageNumber(match)).getEventsList()) {
         sequence++;
-        if (event.startsWith(prefix)) {
+        if (hasPrefix(event, prefix)) {
           return sequence;
         }
       }
@@ -276,6 +276,14 @@ final class EventList {
 
   private SealedStateOrBuilder getState() {
     return record.getSealedOrBuilder();
+  }
+
+  /** Compares the last byte first, because {@link ByteString#startsWith} allocates. */
+  private static boolean hasPrefix(ByteString item, ByteString prefix) {
+    int lastIndex = prefix.size() - 1;
+    return item.size() > lastIndex
+        && item.byteAt(lastIndex) == prefix.byteAt(lastIndex)
+        && item.startsWith(prefix);
   }
 
   private static StoredEvent parseEvent(ByteString item) {

@@ -22,6 +22,7 @@ import java.util.List;
  */
 final class Sealer {
   private static final int MAX_PAGES_PER_COMMAND = 16;
+  private static final int MIN_BACKLOG_EVENTS = 4;
 
   private record LoadedEntry(StoredEntry stored, HistoryEntry entry, List<StoredEvent> events) {
     long computeQuotaBytes() {
@@ -110,12 +111,20 @@ final class Sealer {
   private static boolean isBlockDue(Run run, boolean needsPurge) {
     SealLimits limits = run.limits.seal();
     int entryCount = run.history.countSealableEntries();
-    // A purge costs a command. The first block waits longer, so that a short run has none.
-    int factor = needsPurge || run.record.getSealedOrBuilder().getEntryCount() == 0 ? 2 : 1;
+    int factor = getBlockSizeFactor(run.record, needsPurge);
     return entryCount >= limits.getDueEntryCount()
         || (entryCount >= factor * limits.minEntryCount()
             && run.record.getSealedOrBuilder().getUnsealedBytes()
                 >= (long) factor * limits.blockBytes());
+  }
+
+  /** Makes blocks larger if each costs a command, and the first, so that a short run has none. */
+  private static int getBlockSizeFactor(RunRecord.Builder record, boolean needsPurge) {
+    if (needsPurge) {
+      // Without a backlog, one purge lets the later commands seal by themselves again.
+      return record.getUnreadCount() >= MIN_BACKLOG_EVENTS ? 8 : 2;
+    }
+    return record.getSealedOrBuilder().getEntryCount() == 0 ? 2 : 1;
   }
 
   /** Returns the entries of the next block, or none if that needs a read which is not allowed. */
