@@ -15,6 +15,13 @@ final class PeerFitness {
   /** Nodes that share a group exchange a batch at least every 10 ticks. */
   private static final int SILENCE_TIMEOUT_TICKS = 30;
 
+  private static final int TRANSFER_TICKS = 10;
+
+  /** For this long after a peer's failure, its successors may be working off its backlog. */
+  private static final int TAKEOVER_TICKS = 100;
+
+  private static final long CONGESTED_ROUND_TRIP_MICROS = 500_000;
+
   private static final class Peer {
     FitnessReport report = FitnessReport.getDefaultInstance();
 
@@ -27,11 +34,19 @@ final class PeerFitness {
     long roundTripMicros;
 
     int silentTicks;
+
+    /** The leader count after the transfers that this node has started, until {@link #transferEndTick}. */
+    int expectedLeaderCount;
+
+    long transferEndTick;
   }
 
   private final EventLoop loop;
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private FitnessReport ownReport = FitnessReport.getDefaultInstance();
+ private long tickCount;
+ private long impairedPeerCount;
+ private long takeoverEndTick;
 
   PeerFitness(EventLoop loop) {
     this.loop = loop;
@@ -72,6 +87,33 @@ final class PeerFitness {
 
   void tick() {
     peersById.values().removeIf(peer -> ++peer.silentTicks > SILENCE_TIMEOUT_TICKS);
+    tickCount++;
+    long previousCount = impairedPeerCount;
+    impairedPeerCount = peersById.values().stream().filter(PeerFitness::isImpaired).count();
+    if (impairedPeerCount > previousCount) {
+      takeoverEndTick = tickCount + TAKEOVER_TICKS;
+    }
+  }
+
+  /** The reports of a peer behind a congested link are outdated. */
+  private static boolean isImpaired(Peer peer) {
+    return peer.report.getFitness() >= Fitness.FITNESS_SLOW_VALUE
+        || peer.roundTripMicros > CONGESTED_ROUND_TRIP_MICROS;
+  }
+
+  /** Keeps simultaneous transfers from all choosing the same successor. */
+  void countTransfer(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    if (peer != null) {
+      peer.expectedLeaderCount = estimateLeaderCount(nodeId) + 1;
+      peer.transferEndTick = tickCount + TRANSFER_TICKS;
+    }
+  }
+
+  int estimateLeaderCount(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    int expectedCount = peer != null && tickCount < peer.transferEndTick ? peer.expectedLeaderCount : 0;
+    return Math.max(expectedCount, getReport(nodeId).getLeaderCount());
   }
 
   /** Returns the default report for a peer that is silent or of the first release. */
@@ -85,12 +127,13 @@ final class PeerFitness {
     return peer == null ? 0 : peer.roundTripMicros;
   }
 
-  boolean hasFitMajority() {
+  /** Returns whether most peers are fit, and none has just failed. */
+boolean hasFitMajority() {
     long fitCount =
         peersById.values().stream()
             .filter(peer -> peer.report.getFitness() == Fitness.FITNESS_FIT_VALUE)
             .count();
-    return 2 * fitCount > peersById.size();
+    return 2 * fitCount > peersById.size() && tickCount >= takeoverEndTick;
   }
 
   long computeMedianRoundTripMicros() {

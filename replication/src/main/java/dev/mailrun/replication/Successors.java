@@ -16,15 +16,16 @@ final class Successors {
    * @return false if there is no such voter
    */
   static boolean transferLeadership(RaftNode leader, PeerFitness peers, Fitness leastFitness) {
-    return !leader.canPropose()
-        || leader.getMembership().voters().stream()
+    if (!leader.canPropose()) { return true; }
+ int successorId = leader.getMembership().voters().stream()
             .filter(leader::isFollowerResponsive)
             .filter(id -> peers.getReport(id).getFitness() <= leastFitness.getNumber())
             .min(
                 Comparator.<Integer>comparingInt(id -> peers.getReport(id).getFitness())
-                    .thenComparingInt(id -> peers.getReport(id).getLeaderCount())
+                    .thenComparingInt(peers::estimateLeaderCount)
                     .thenComparingLong(id -> -leader.getMatchIndex(id)))
-            .map(leader::transferLeadership)
-            .orElse(false);
+            .orElse(0);
+ peers.countTransfer(successorId);
+ return successorId != 0 && leader.transferLeadership(successorId);
   }
 }

@@ -346,6 +346,13 @@ public final class ClusterClient {
   }
 
   private void handleOverload(Operation operation, Response response) {
+    // Only a leader gives this answer. If it is a new one, the overload is a burst that ends.
+    router.recordLeader(operation);
+    if (router.isFailingOver()) {
+      operation.lastFailure = getMessage(response);
+      backOff(operation);
+      return;
+    }
     if (!(operation.call instanceof Call.OfQuery)) {
       getWindow(operation.slot).recordRefusal(loop.getNanoTime());
     }

@@ -26,6 +26,10 @@ final class Route {
   final SequencedSet<Operation> waitingOperations = new LinkedHashSet<>();
   int targetNodeId;
 
+/** The node that last answered as the leader, or 0. */
+ int confirmedNodeId;
+
+
   /** A leader to which this client has no connection, so that the target relays to it, or 0. */
   int unreachableNodeId;
 
@@ -76,13 +80,14 @@ final class Route {
     }
   }
 
-  /** Turns to the next replica, which serves or names the leader, while an answer is overdue. */
-  void leaveTargetIfOverdue(long nowNanos) {
-    if (findSampleConnection() != null && nowNanos - sampleDeadlineNanos > 0) {
-      sampleDeadlineNanos = nowNanos + ANSWER_TIMEOUT_NANOS;
-      sampleOverdue = true;
-      selectNextReplica();
+  /** Returns true once in each {@link #ANSWER_TIMEOUT_NANOS} for which a command is unanswered. */
+  boolean pollOverdue(long nowNanos) {
+    if (findSampleConnection() == null || nowNanos - sampleDeadlineNanos <= 0) {
+      return false;
     }
+    sampleDeadlineNanos = nowNanos + ANSWER_TIMEOUT_NANOS;
+    sampleOverdue = true;
+    return true;
   }
 
   /** Returns the connection to a former leader that still owes an overdue answer, if any. */

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Router implements NodeConnection.Listener {
   private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  private final EventLoop loop;
+  /** The time in which a new leader works off the calls that waited for it. */
+ private static final long FAILOVER_BACKLOG_NANOS = MILLISECONDS.toNanos(3_000);
+
+private final EventLoop loop;
   private final RandomGenerator random;
   private final ClusterClient.Settings settings;
   private final ClusterClient client;
@@ -42,6 +45,7 @@ final class Router implements NodeConnection.Listener {
   private String lastConnectionFailure = "";
   private ByteString nodeHello = ByteString.EMPTY;
   private int refreshCount;
+ private long failoverEndNanos;
   private boolean refreshThrottled;
   private boolean closed;
 
@@ -54,12 +58,18 @@ final class Router implements NodeConnection.Listener {
     this.random = random;
     this.settings = settings;
     this.client = client;
+ this.failoverEndNanos = loop.getNanoTime();
     this.pool = new ConnectionPool(context, this::createHello, this);
     this.refreshCount = random.nextInt(Short.MAX_VALUE);
   }
 
   @Nullable RoutingTable getTable() {
     return table;
+  }
+
+  /** Returns whether some partition has just changed its leader. */
+  boolean isFailingOver() {
+    return loop.getNanoTime() - failoverEndNanos < 0;
   }
 
   String getLastConnectionFailure() {
@@ -92,12 +102,24 @@ final class Router implements NodeConnection.Listener {
     }
   }
 
+  /** Notes a change of leader, without releasing the operations that wait for one. */
+  void recordLeader(Operation operation) {
+    Route route = findRoute(operation.slot);
+    if (route != null && route.confirmedNodeId != operation.lastNodeId) {
+      if (route.confirmedNodeId != 0) {
+        failoverEndNanos = loop.getNanoTime() + FAILOVER_BACKLOG_NANOS;
+      }
+      route.confirmedNodeId = operation.lastNodeId;
+    }
+  }
+
   /** Records that the last attempt of {@code operation} was answered by a leader. */
   void confirmLeader(Operation operation) {
     Route route = findRoute(operation.slot);
     if (route == null) {
       return;
     }
+    recordLeader(operation);
     if (route.resume()) {
       route.targetNodeId = operation.lastNodeId;
       List.copyOf(route.waitingOperations).forEach(this::dispatch);
@@ -160,7 +182,11 @@ final class Router implements NodeConnection.Listener {
 
   private boolean trySend(Route route, Operation operation) {
     long nowNanos = loop.getNanoTime();
-    route.leaveTargetIfOverdue(nowNanos);
+    if (route.pollOverdue(nowNanos)) {
+      // The next replica serves or names the leader. Any answer of the leader resumes the route.
+      route.selectNextReplica();
+      suspendRoute(route);
+    }
     if (route.unreachableNodeId != 0 && findConnection(route.unreachableNodeId) != null) {
       route.unreachableNodeId = 0;
     }
