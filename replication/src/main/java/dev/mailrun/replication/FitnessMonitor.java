@@ -121,13 +121,19 @@ final class FitnessMonitor {
     latencyMicros = Math.max(pathMicros, applyMicros);
     reportedLatencyMicros =
         Math.max(latencyMicros, Math.max(pathSampleMicros, applyTicks * tickMicros));
+    if (!exceedsPeers(pathMicros, applyMicros)) {
+      return false;
+    }
+    // A median outlasts a slowdown of all nodes, and does not end on all of them at once.
+    return fitness == Fitness.FITNESS_SLOW
+        || (exceedsPeers(pathSampleMicros, applyTicks * tickMicros)
+            && (isStalled() || peers.canTakeLoad()));
+  }
+
+  private boolean exceedsPeers(long pathMicros, long applyMicros) {
     // The peers' apply delays are rounded down to ticks.
-    boolean exceedsPeers =
-        pathMicros > computeLimitMicros(peerLatencyMicros)
-            || applyMicros > computeLimitMicros(peerLatencyMicros + tickMicros);
-    // The load that one node sheds must not make its successors shed theirs.
-    return exceedsPeers
-        && (isStalled() || fitness == Fitness.FITNESS_SLOW || peers.hasFitMajority());
+    return pathMicros > computeLimitMicros(peerLatencyMicros)
+        || applyMicros > computeLimitMicros(peerLatencyMicros + tickMicros);
   }
 
   private static long smoothLatency(LatencyWindow window, long sampleMicros) {

@@ -35,7 +35,10 @@ final class PeerFitness {
 
     int silentTicks;
 
-    /** The leader count after the transfers that this node has started, until {@link #transferEndTick}. */
+    /**
+     * The leader count after the transfers that this node has started, until {@link
+     * #transferEndTick}.
+     */
     int expectedLeaderCount;
 
     long transferEndTick;
@@ -44,9 +47,9 @@ final class PeerFitness {
   private final EventLoop loop;
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private FitnessReport ownReport = FitnessReport.getDefaultInstance();
- private long tickCount;
- private long impairedPeerCount;
- private long takeoverEndTick;
+  private long tickCount;
+  private long impairedPeerCount;
+  private long takeoverEndTick;
 
   PeerFitness(EventLoop loop) {
     this.loop = loop;
@@ -112,7 +115,8 @@ final class PeerFitness {
 
   int estimateLeaderCount(int nodeId) {
     Peer peer = peersById.get(nodeId);
-    int expectedCount = peer != null && tickCount < peer.transferEndTick ? peer.expectedLeaderCount : 0;
+    int expectedCount =
+        peer != null && tickCount < peer.transferEndTick ? peer.expectedLeaderCount : 0;
     return Math.max(expectedCount, getReport(nodeId).getLeaderCount());
   }
 
@@ -128,7 +132,7 @@ final class PeerFitness {
   }
 
   /** Returns whether most peers are fit, and none has just failed. */
-boolean hasFitMajority() {
+  boolean canTakeLoad() {
     long fitCount =
         peersById.values().stream()
             .filter(peer -> peer.report.getFitness() == Fitness.FITNESS_FIT_VALUE)

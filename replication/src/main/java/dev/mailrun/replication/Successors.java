@@ -16,8 +16,11 @@ final class Successors {
    * @return false if there is no such voter
    */
   static boolean transferLeadership(RaftNode leader, PeerFitness peers, Fitness leastFitness) {
-    if (!leader.canPropose()) { return true; }
- int successorId = leader.getMembership().voters().stream()
+    if (!leader.canPropose()) {
+      return true;
+    }
+    int successorId =
+        leader.getMembership().voters().stream()
             .filter(leader::isFollowerResponsive)
             .filter(id -> peers.getReport(id).getFitness() <= leastFitness.getNumber())
             .min(
@@ -25,7 +28,7 @@ final class Successors {
                     .thenComparingInt(peers::estimateLeaderCount)
                     .thenComparingLong(id -> -leader.getMatchIndex(id)))
             .orElse(0);
- peers.countTransfer(successorId);
- return successorId != 0 && leader.transferLeadership(successorId);
+    peers.countTransfer(successorId);
+    return successorId != 0 && leader.transferLeadership(successorId);
   }
 }

@@ -202,6 +202,7 @@ final class ImpairedNodeScenarios {
                 command,
                 2 * timeout.toNanos(),
                 result -> {
+                  simulation.scheduler.trace("probe", result.getCode(), result.getMessage());
                   if (isAcceptable(result.getCode(), timeout.equals(RECOVERY_TIMEOUT))) {
                     failure.cancel();
                   }

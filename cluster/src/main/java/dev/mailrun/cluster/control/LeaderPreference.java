@@ -33,6 +33,9 @@ final class LeaderPreference {
    */
   private static final int MAX_UNSTABLE_TICKS = 5;
 
+  /** A leader that must leave its group waits this long for a preferred one, which may be unfit. */
+  private static final int MAX_LEAVING_TICKS = 10;
+
   private static final int NO_GROUP = -1;
 
   /** A leader accepts no command during a transfer, so one that failed is not repeated soon. */
@@ -43,8 +46,14 @@ final class LeaderPreference {
    *
    * @param votingTickCount the ticks for which it has been a voter in {@code term}, and not suspect
    * @param stableTickCount the consecutive stable ticks among those
+   * @param leavingTickCount the consecutive ticks in which only the leader had yet to leave a move
    */
-  private record Progress(long term, long commitIndex, long votingTickCount, int stableTickCount) {
+  private record Progress(
+      long term,
+      long commitIndex,
+      long votingTickCount,
+      int stableTickCount,
+      int leavingTickCount) {
     boolean isPreparable() {
       return stableTickCount >= STABLE_TICKS - PREPARATION_TICKS
           || votingTickCount >= MAX_UNSTABLE_TICKS;
@@ -73,19 +82,25 @@ final class LeaderPreference {
       if (replica.role() == ReplicaStatus.Role.FOLLOWER && replica.leaderNodeId() != 0) {
         Progress progress = measureProgress(replica);
         next.put(replica.groupId(), progress);
-        if (progress.isPreparable() && isPreferred(replica.groupId(), context.getNodeId())) {
+        if (progress.isPreparable() && shouldLead(replica.groupId(), progress)) {
           candidates.add(replica);
         }
       }
     }
     progressByGroupId = next;
     ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
-    boolean canLead =
-        context.clock().isAvailable() && context.replicas().getFitness() == Fitness.FITNESS_FIT;
-    if (ticksUntilRequest == 0 && canLead) {
+
+    if (ticksUntilRequest == 0 && context.clock().isAvailable()) {
       requestPreparedGroup(candidates);
       prepareNextGroup(candidates);
     }
+  }
+
+  private boolean shouldLead(int groupId, Progress progress) {
+    Fitness fitness = context.replicas().getFitness();
+    return progress.leavingTickCount() >= MAX_LEAVING_TICKS
+        ? fitness == Fitness.FITNESS_FIT || fitness == Fitness.FITNESS_RECOVERING
+        : fitness == Fitness.FITNESS_FIT && isPreferred(groupId, context.getNodeId());
   }
 
   /** Removes the prepared group from {@code candidates}, and asks for it if it was among them. */
@@ -120,7 +135,7 @@ final class LeaderPreference {
     Transfer last = transfersByGroupId.get(groupId);
     if (replica != null
         && (last == null || last.term() != replica.term())
-        && isPreferred(groupId, senderId)
+        && (isPreferred(groupId, senderId) || canReplaceLeavingLeader(replica, senderId))
         && context.replicas().transferLeadership(groupId, senderId)) {
       transfersByGroupId.put(groupId, new Transfer(replica.term(), now));
     }
@@ -133,14 +148,28 @@ final class LeaderPreference {
         || previous.term() != replica.term()
         || replica.suspect()
         || !replica.voters().contains(context.getNodeId())) {
-      return new Progress(replica.term(), replica.commitIndex(), 0, 0);
+      return new Progress(replica.term(), replica.commitIndex(), 0, 0, 0);
     }
     int stableTickCount =
         previous.commitIndex() <= replica.appliedIndex()
             ? Math.min(previous.stableTickCount() + 1, STABLE_TICKS)
             : 0;
     return new Progress(
-        replica.term(), replica.commitIndex(), previous.votingTickCount() + 1, stableTickCount);
+        replica.term(),
+        replica.commitIndex(),
+        previous.votingTickCount() + 1,
+        stableTickCount,
+        canReplaceLeavingLeader(replica, context.getNodeId())
+            ? previous.leavingTickCount() + 1
+            : 0);
+  }
+
+  private boolean canReplaceLeavingLeader(ReplicaStatus replica, int nodeId) {
+    PartitionInfo group = context.getTopology().findGroup(replica.groupId());
+    List<Integer> desired = group == null ? List.of() : Topology.getDesiredNodeIds(group);
+    return desired.contains(nodeId)
+        && !desired.contains(replica.leaderNodeId())
+        && replica.voters().containsAll(desired);
   }
 
   private boolean isPreferred(int groupId, int nodeId) {

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,21 @@ class LeaderHandoverTest {
     }
 
     cluster.waitUntil("leaderships return", () -> countLeaderships(faultyNode) >= 3);
+    cluster.verifyKeys();
+  }
+
+  @Test
+  void drainEndsAlthoughAPreferredLeaderIsUnfit() {
+    faultyNode.host.setDiskNearlyFull(true);
+    cluster.runSeconds(5);
+
+    cluster.nodes.stream()
+        .filter(node -> node != faultyNode)
+        .limit(3)
+        .forEach(node -> cluster.setIntent(node.name, NodeIntent.NODE_INTENT_DRAIN));
+    cluster.waitUntilSettled();
+
+    assertThat(countLeaderships(faultyNode)).isZero();
     cluster.verifyKeys();
   }
 

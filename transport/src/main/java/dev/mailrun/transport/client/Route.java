@@ -26,9 +26,8 @@ final class Route {
   final SequencedSet<Operation> waitingOperations = new LinkedHashSet<>();
   int targetNodeId;
 
-/** The node that last answered as the leader, or 0. */
- int confirmedNodeId;
-
+  /** The node that last answered as the leader, or 0. */
+  int confirmedNodeId;
 
   /** A leader to which this client has no connection, so that the target relays to it, or 0. */
   int unreachableNodeId;

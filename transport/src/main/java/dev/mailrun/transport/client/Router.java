@@ -26,9 +26,9 @@ final class Router implements NodeConnection.Listener {
   private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** The time in which a new leader works off the calls that waited for it. */
- private static final long FAILOVER_BACKLOG_NANOS = MILLISECONDS.toNanos(3_000);
+  private static final long FAILOVER_BACKLOG_NANOS = MILLISECONDS.toNanos(3_000);
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final RandomGenerator random;
   private final ClusterClient.Settings settings;
   private final ClusterClient client;
@@ -45,7 +45,7 @@ private final EventLoop loop;
   private String lastConnectionFailure = "";
   private ByteString nodeHello = ByteString.EMPTY;
   private int refreshCount;
- private long failoverEndNanos;
+  private long failoverEndNanos;
   private boolean refreshThrottled;
   private boolean closed;
 
@@ -58,7 +58,7 @@ private final EventLoop loop;
     this.random = random;
     this.settings = settings;
     this.client = client;
- this.failoverEndNanos = loop.getNanoTime();
+    this.failoverEndNanos = loop.getNanoTime();
     this.pool = new ConnectionPool(context, this::createHello, this);
     this.refreshCount = random.nextInt(Short.MAX_VALUE);
   }
