@@ -10,9 +10,9 @@ import java.io.UncheckedIOException;
 
 /** Writes what {@link FrameDecoder} reads. One instance serves all connections of a loop. */
 final class FrameEncoder {
-  private static final int SCRATCH_BYTES = 256 << 10;
+  private static final int MAX_SCRATCH_BYTES = 4 << 20;
 
-  private final byte[] scratch = new byte[SCRATCH_BYTES];
+  private byte[] scratch = new byte[0];
 
   ByteBuf encodePreamble() {
     return allocate(2 * Integer.BYTES)
@@ -25,6 +25,9 @@ final class FrameEncoder {
     if (length > Limits.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "Frame length " + length + " exceeds the limit of " + Limits.MAX_FRAME_BYTES + " bytes");
+    }
+    if (length > scratch.length && length <= MAX_SCRATCH_BYTES) {
+      scratch = new byte[Math.min(2 * length, MAX_SCRATCH_BYTES)];
     }
     byte[] bytes = length <= scratch.length ? scratch : new byte[length];
     try {
