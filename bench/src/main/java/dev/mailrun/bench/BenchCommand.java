@@ -127,7 +127,8 @@ public final class BenchCommand implements Callable<Integer> {
             cluster.httpThreadCount,
             cluster.httpConnectionCount,
             load.jsonPayloads || load.kind != WorkloadKind.SHORT)) {
-      Sender sender =
+      http.setKeepAlive(!cluster.closesHttpConnections);
+Sender sender =
           cluster.sendInterface == ClusterOptions.Interface.http
                   || load.kind == WorkloadKind.WEBHOOK
               ? http

@@ -47,8 +47,10 @@ final class ClusterOptions {
       description = "The most HTTP connections, over all nodes (default: ${DEFAULT-VALUE}).")
   int httpConnectionCount = 8_192;
 
-  @Option(
-      names = "--http-threads",
+  @Option(names = "--http-close", description = "Open a new connection for each HTTP send.")
+boolean closesHttpConnections;
+
+@Option( names = "--http-threads",
       paramLabel = "N",
       description = "I/O threads for HTTP (default: ${DEFAULT-VALUE}).")
   int httpThreadCount = 2;

@@ -163,7 +163,7 @@ final class LoadOptions {
 
   @Option(
       names = "--retry-refused",
-      description = "Repeat a send after each retryable refusal, after its Retry-After or 1 s.")
+      description = "Repeat a send after each retryable refusal, after its Retry-After or a backoff.")
   boolean retriesRefused;
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.mailrun.bench.load;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,7 +32,8 @@ public final class Dispatcher {
   private record Retry(long dueNanos, Runnable action) {}
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final long POLL_INTERVAL_NANOS = 200_000;
+  private static final int MAX_BACKOFF_DOUBLINGS = 4;
+private static final long POLL_INTERVAL_NANOS = 200_000;
 
   private final MailrunClient client;
   private final Sender sender;
@@ -61,7 +63,7 @@ public final class Dispatcher {
     return unknownCount;
   }
 
-  /** Makes {@link #send} repeat after each retryable refusal, after its Retry-After or 1 s. */
+  /** Makes {@link #send} repeat after each retryable refusal. */
   public void setRetriesRefused(boolean enabled) {
     retriesRefused = enabled;
   }
@@ -76,19 +78,19 @@ public final class Dispatcher {
   void send(Event event, AnswerListener listener) {
     openCount++;
     event.beginSend();
-    attemptSend(event, listener, false);
+    attemptSend(event, listener, false, 0);
   }
 
   /** Does the same as {@link #send}, but also repeats the send after a retryable refusal. */
   void sendUntilAdmitted(Event event, AnswerListener listener) {
     openCount++;
     event.beginSend();
-    attemptSend(event, listener, true);
+    attemptSend(event, listener, true, 0);
   }
 
-  private void attemptSend(Event event, AnswerListener listener, boolean repeatsRefused) {
+  private void attemptSend(Event event, AnswerListener listener, boolean repeatsRefused, int retryCount) {
     boolean storedBefore = event.isStored();
-    var retryAfterSeconds = new AtomicInteger(1);
+    var retryAfterSeconds = new AtomicInteger();
     sender
         .send(event.content, retryAfterSeconds::set)
         .whenComplete(
@@ -100,11 +102,11 @@ public final class Dispatcher {
                     boolean isRetryable =
                         answer instanceof SendResult.Refused refused
                             && refused.code().isRetryable();
-                    Runnable retry = () -> attemptSend(event, listener, repeatsRefused);
+                    Runnable retry = () -> attemptSend(event, listener, repeatsRefused, retryCount + 1);
                     if (isRetryable && retriesRefused) {
                       retriedRefusalCount++;
-                      retries.add(
-                          new Retry(nanoTime + SECONDS.toNanos(retryAfterSeconds.get()), retry));
+                      long delayNanos = computeRetryDelay(retryAfterSeconds.get(), retryCount);
+retries.add(new Retry(nanoTime + delayNanos, retry));
                     } else if (!(repeatsRefused && isRetryable)
                         && event.recordAnswer(answer, storedBefore)) {
                       openCount--;
@@ -116,7 +118,12 @@ public final class Dispatcher {
             });
   }
 
-  private void noteFailure(@Nullable SendResult answer, @Nullable Throwable failure) {
+  /** Without a Retry-After, a sender backs off exponentially, with jitter. */
+private static long computeRetryDelay(int retryAfterSeconds, int retryCount) {
+long backoffNanos = SECONDS.toNanos(1L << Math.min(retryCount, MAX_BACKOFF_DOUBLINGS));
+return retryAfterSeconds > 0 ? SECONDS.toNanos(retryAfterSeconds) : ThreadLocalRandom.current().nextLong(backoffNanos, 2 * backoffNanos); }
+
+private void noteFailure(@Nullable SendResult answer, @Nullable Throwable failure) {
     if (failure != null) {
       unknownCount++;
       lastFailure = failure.toString();

@@ -1,5 +1,6 @@
 package dev.mailrun.bench.load;
 
+import io.netty.handler.codec.http.HttpUtil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -54,6 +55,7 @@ public final class HttpSender implements Sender, AutoCloseable {
   private final List<Node> nodes = new ArrayList<>();
   private final String accessToken;
   private final boolean json;
+private boolean keepAlive = true;
 
   /** The addresses in {@code options} are HTTP ports. {@code maxConnections} is over all nodes. */
   public HttpSender(ConnectionOptions options, int threadCount, int maxConnections, boolean json) {
@@ -71,8 +73,9 @@ public final class HttpSender implements Sender, AutoCloseable {
     }
   }
 
-  @Override
-  public CompletableFuture<SendResult> send(Event.Content content) {
+  public void setKeepAlive(boolean enabled) { keepAlive = enabled; }
+
+@Override public CompletableFuture<SendResult> send(Event.Content content) {
     return send(content, _ -> {});
   }
 
@@ -88,7 +91,8 @@ public final class HttpSender implements Sender, AutoCloseable {
         .set(
             HttpHeaderNames.CONTENT_TYPE,
             json ? HttpHeaderValues.APPLICATION_JSON : HttpHeaderValues.APPLICATION_OCTET_STREAM);
-    return node.pools
+    HttpUtil.setKeepAlive(request, keepAlive);
+return node.pools
         .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
         .execute(request)
         .handle(
