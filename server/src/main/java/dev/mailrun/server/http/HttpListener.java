@@ -61,20 +61,20 @@ final class HttpListener implements Closeable {
   }
 
   private Channel bind(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
-    var handshakeLimiter = new HandshakeLimiter(loop);
+    NettyEventLoop firstLoop = tls == null ? loop : createHandshakeLoop();
+var handshakeLimiter = HandshakeLimiter.createForDedicatedLoop(firstLoop);
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel accepted) {
             if (tls != null) {
               handshakeLimiter.addTlsHandlers(accepted, tls);
-            }
-            server.addConnection(accepted);
+accepted.pipeline().addLast(new ConnectionHandover(loop.getGroup(), server::addConnection)); } else { server.addConnection(accepted); }
           }
         };
     // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
     ChannelFuture result =
-        loop.createServerBootstrap()
+        loop.createServerBootstrap(firstLoop)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES)
@@ -91,7 +91,13 @@ final class HttpListener implements Closeable {
     return result.channel();
   }
 
-  private void tick() {
+  /** A handshake costs as much as several requests, so no request may wait behind one. */
+private NettyEventLoop createHandshakeLoop() {
+var handshakeLoop = new NettyEventLoop("mailrun-tls", loop::reportFailure);
+var _ = loop.getGroup().terminationFuture().addListener(_ -> handshakeLoop.close());
+return handshakeLoop; }
+
+private void tick() {
     server.tick(loop.getNanoTime());
     if (channel.isOpen()) {
       loop.schedule(TICK_INTERVAL.toNanos(), this::tick);

@@ -1,5 +1,6 @@
 package dev.mailrun.transport.netty;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -7,7 +8,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 /** Closes the connections that one listening socket accepts while too many are open. */
 final class AcceptLimiter extends ChannelInboundHandlerAdapter {
   private final int maxConnectionCount;
-  private int connectionCount;
+  
+/** A connection may close on another loop. */
+private final AtomicInteger connectionCount = new AtomicInteger();
 
   AcceptLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
@@ -16,13 +19,13 @@ final class AcceptLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var accepted = (Channel) message;
-    if (connectionCount >= maxConnectionCount) {
+    if (connectionCount.get() >= maxConnectionCount) {
       // The ordinary close() needs a channel that is registered with a loop.
       accepted.unsafe().closeForcibly();
       return;
     }
-    connectionCount++;
-    var unused = accepted.closeFuture().addListener(closed -> connectionCount--);
+    connectionCount.incrementAndGet();
+    var unused = accepted.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
     context.fireChannelRead(accepted);
   }
 }

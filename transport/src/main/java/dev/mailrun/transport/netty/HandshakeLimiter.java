@@ -35,16 +35,21 @@ public final class HandshakeLimiter {
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   private final EventLoop loop;
+private final long maxDelayNanos;
   private final SequencedSet<InputQueue> waitingQueues = new LinkedHashSet<>();
   private long nextSliceNanos;
   private boolean sliceScheduled;
 
-  public HandshakeLimiter(EventLoop loop) {
-    this.loop = loop;
+  public HandshakeLimiter(EventLoop loop) { this(loop, MAX_DELAY_NANOS); }
+
+private HandshakeLimiter(EventLoop loop, long maxDelayNanos) { this.loop = loop; this.maxDelayNanos = maxDelayNanos;
     this.nextSliceNanos = loop.getNanoTime();
   }
 
-  /** Adds server-side TLS to the empty pipeline of an accepted {@code channel}. */
+  /** Orders and bounds the handshakes of a loop that has no other work, without delaying them. */
+public static HandshakeLimiter createForDedicatedLoop(EventLoop loop) { return new HandshakeLimiter(loop, 0); }
+
+/** Adds server-side TLS to the empty pipeline of an accepted {@code channel}. */
   public void addTlsHandlers(Channel channel, SslContext context) {
     SslHandler tls = context.newHandler(channel.alloc());
     channel.pipeline().addLast(createHandler(channel, tls.handshakeFuture()), tls);
@@ -68,7 +73,7 @@ public final class HandshakeLimiter {
       waitingQueues.removeLast().forwardInput();
       durationNanos = loop.getNanoTime() - startNanos;
     }
-    long delayNanos = Math.min(DELAY_PER_SLICE_DURATION * durationNanos, MAX_DELAY_NANOS);
+    long delayNanos = Math.min(DELAY_PER_SLICE_DURATION * durationNanos, maxDelayNanos);
     nextSliceNanos = startNanos + durationNanos + delayNanos;
     sliceScheduled = false;
     scheduleSlice();

@@ -75,9 +75,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * accepts one connection per poll, so a busy loop would leave a burst in the kernel's queue for
    * many seconds.
    */
-  public ServerBootstrap createServerBootstrap() {
+  public ServerBootstrap createServerBootstrap() { return createServerBootstrap(this); }
+
+/** Does the same for connections that begin on {@code connectionLoop}. */
+public ServerBootstrap createServerBootstrap(NettyEventLoop connectionLoop) {
     return new ServerBootstrap()
-        .group(loop)
+        .group(loop, connectionLoop.loop)
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .handler(new AcceptLimiter(maxConnectionsPerPort))
         .option(ChannelOption.SO_REUSEADDR, true)

@@ -1,0 +1,77 @@
+package dev.mailrun.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Follows the TLS handler of a new connection, and moves the connection from the handshake thread
+ * to the serving loop once the handshake is complete. Input that was decrypted by then, which is at
+ * most that of one poll, is passed on afterwards. The channel's registration orders the accesses of
+ * the two threads.
+ */
+final class ConnectionHandover extends ChannelInboundHandlerAdapter {
+  private final EventLoopGroup servingLoop;
+  private final Consumer<Channel> onMoved;
+  private final Queue<Object> earlyInput = new ArrayDeque<>(1);
+
+  ConnectionHandover(EventLoopGroup servingLoop, Consumer<Channel> onMoved) {
+    this.servingLoop = servingLoop;
+    this.onMoved = onMoved;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    earlyInput.add(message);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      var _ = context.deregister();
+    }
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    if (channel.isOpen()) {
+      // Netty still uses the pipeline on this thread after this method returns.
+      context
+          .executor()
+          .execute(
+              () -> {
+                var _ = servingLoop.register(channel);
+              });
+    }
+  }
+
+  @Override
+  public void channelRegistered(ChannelHandlerContext context) {
+    if (servingLoop.next().inEventLoop()) {
+      onMoved.accept(context.channel());
+      while (!earlyInput.isEmpty()) {
+        context.fireChannelRead(earlyInput.remove());
+      }
+      context.fireChannelReadComplete();
+      context.pipeline().remove(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = context.close();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    earlyInput.forEach(ReferenceCountUtil::release);
+    earlyInput.clear();
+  }
+}
