@@ -128,7 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
             cluster.httpConnectionCount,
             load.jsonPayloads || load.kind != WorkloadKind.SHORT)) {
       http.setKeepAlive(!cluster.closesHttpConnections);
-Sender sender =
+      Sender sender =
           cluster.sendInterface == ClusterOptions.Interface.http
                   || load.kind == WorkloadKind.WEBHOOK
               ? http

@@ -48,9 +48,10 @@ final class ClusterOptions {
   int httpConnectionCount = 8_192;
 
   @Option(names = "--http-close", description = "Open a new connection for each HTTP send.")
-boolean closesHttpConnections;
+  boolean closesHttpConnections;
 
-@Option( names = "--http-threads",
+  @Option(
+      names = "--http-threads",
       paramLabel = "N",
       description = "I/O threads for HTTP (default: ${DEFAULT-VALUE}).")
   int httpThreadCount = 2;

@@ -163,7 +163,8 @@ final class LoadOptions {
 
   @Option(
       names = "--retry-refused",
-      description = "Repeat a send after each retryable refusal, after its Retry-After or a backoff.")
+      description =
+          "Repeat a send after each retryable refusal, after its Retry-After or a backoff.")
   boolean retriesRefused;
 
   @Option(

@@ -19,6 +19,7 @@ import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.dev.ServerAotTrainingCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ForkCommand;
+import dev.mailrun.cli.process.GatewayCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
 import dev.mailrun.protocol.PrintableText;
@@ -49,6 +50,7 @@ public final class Main {
   private static final List<Subcommand> SUBCOMMANDS =
       List.of(
           new Subcommand("server", ServerCommand.class),
+          new Subcommand("gateway", GatewayCommand.class),
           new Subcommand("worker", WorkerCommand.class),
           new Subcommand("dev", DevCommand.class),
           new Subcommand("demo", DemoCommand.class),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.cli.dev.LocalResources;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.server.security.CredentialsDirectory;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -21,6 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +80,59 @@ class SecuredClusterTest {
     assertThat(run("worker", "cancel", "secured").error()).contains("permission_denied");
     for (int node = 0; node < 3; node++) {
       assertThat(cluster.getNode(node).getLogFile()).content().doesNotContain("mr1_");
+    }
+  }
+
+  @Test
+  void aGatewayChecksTokensAndForwardsEachNewConnectionsSendOnce() throws Exception {
+    int port = LocalResources.findFreePorts(1);
+    Process gateway =
+        cluster
+            .getInstallation()
+            .createProcess(
+                "gateway",
+                "--port=" + port,
+                "--credentials=" + credentials.getNodeDirectory(),
+                "--addresses=" + String.join(",", cluster.getClientAddresses()))
+            .redirectError(directory.resolve("gateway.log").toFile())
+            .start();
+    SSLContext tls = ApiClient.createTlsContext(credentials.getCaFile());
+    try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
+        ExecutorService senders = Executors.newFixedThreadPool(8)) {
+      var http = new TestHttp(client, "https://127.0.0.1:" + port);
+      TestCluster.waitUntil(
+          "the gateway is ready",
+          () -> requestOnNewConnection(tls, port, "GET /health/ready", "").contains("200 OK"));
+      String target = "/v1/runs/gateway/events/a?startWorkflow=idle";
+      assertThat(http.post(target, "").summary()).isEqualTo("401 unauthenticated");
+
+      String send = "POST " + target + "&token=" + readToken("send");
+      var sends = new ArrayList<Callable<String>>();
+      for (int index = 0; index < 50; index++) {
+        String body = "x".repeat(1_000 * index);
+        sends.add(() -> requestOnNewConnection(tls, port, send, body));
+      }
+      for (Future<String> reply : senders.invokeAll(sends)) {
+        assertThat(reply.get()).contains("202 Accepted");
+      }
+      assertThat(run("read", "describe", "gateway").output()).contains("50 accepted");
+    } finally {
+      gateway.destroy();
+    }
+    assertThat(gateway.waitFor(TestCluster.TIMEOUT)).isTrue();
+  }
+
+  /** Returns the whole response, or an empty string if the port is not open. */
+  private static String requestOnNewConnection(
+      SSLContext tls, int port, String requestLine, String body) throws IOException {
+    try (Socket socket =
+        tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      String head = " HTTP/1.1\r\nConnection: close\r\nContent-Length: " + body.length();
+      socket.getOutputStream().write((requestLine + head + "\r\n\r\n" + body).getBytes(US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+    } catch (ConnectException notListening) {
+      return "";
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.mailrun.bench.load;
 
-import java.util.concurrent.ThreadLocalRandom;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ public final class Dispatcher {
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
-private static final long POLL_INTERVAL_NANOS = 200_000;
+  private static final long POLL_INTERVAL_NANOS = 200_000;
 
   private final MailrunClient client;
   private final Sender sender;
@@ -88,7 +88,8 @@ private static final long POLL_INTERVAL_NANOS = 200_000;
     attemptSend(event, listener, true, 0);
   }
 
-  private void attemptSend(Event event, AnswerListener listener, boolean repeatsRefused, int retryCount) {
+  private void attemptSend(
+      Event event, AnswerListener listener, boolean repeatsRefused, int retryCount) {
     boolean storedBefore = event.isStored();
     var retryAfterSeconds = new AtomicInteger();
     sender
@@ -102,11 +103,12 @@ private static final long POLL_INTERVAL_NANOS = 200_000;
                     boolean isRetryable =
                         answer instanceof SendResult.Refused refused
                             && refused.code().isRetryable();
-                    Runnable retry = () -> attemptSend(event, listener, repeatsRefused, retryCount + 1);
+                    Runnable retry =
+                        () -> attemptSend(event, listener, repeatsRefused, retryCount + 1);
                     if (isRetryable && retriesRefused) {
                       retriedRefusalCount++;
                       long delayNanos = computeRetryDelay(retryAfterSeconds.get(), retryCount);
-retries.add(new Retry(nanoTime + delayNanos, retry));
+                      retries.add(new Retry(nanoTime + delayNanos, retry));
                     } else if (!(repeatsRefused && isRetryable)
                         && event.recordAnswer(answer, storedBefore)) {
                       openCount--;
@@ -119,11 +121,14 @@ retries.add(new Retry(nanoTime + delayNanos, retry));
   }
 
   /** Without a Retry-After, a sender backs off exponentially, with jitter. */
-private static long computeRetryDelay(int retryAfterSeconds, int retryCount) {
-long backoffNanos = SECONDS.toNanos(1L << Math.min(retryCount, MAX_BACKOFF_DOUBLINGS));
-return retryAfterSeconds > 0 ? SECONDS.toNanos(retryAfterSeconds) : ThreadLocalRandom.current().nextLong(backoffNanos, 2 * backoffNanos); }
+  private static long computeRetryDelay(int retryAfterSeconds, int retryCount) {
+    long backoffNanos = SECONDS.toNanos(1L << Math.min(retryCount, MAX_BACKOFF_DOUBLINGS));
+    return retryAfterSeconds > 0
+        ? SECONDS.toNanos(retryAfterSeconds)
+        : ThreadLocalRandom.current().nextLong(backoffNanos, 2 * backoffNanos);
+  }
 
-private void noteFailure(@Nullable SendResult answer, @Nullable Throwable failure) {
+  private void noteFailure(@Nullable SendResult answer, @Nullable Throwable failure) {
     if (failure != null) {
       unknownCount++;
       lastFailure = failure.toString();

@@ -1,6 +1,5 @@
 package dev.mailrun.bench.load;
 
-import io.netty.handler.codec.http.HttpUtil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -20,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
@@ -55,7 +55,7 @@ public final class HttpSender implements Sender, AutoCloseable {
   private final List<Node> nodes = new ArrayList<>();
   private final String accessToken;
   private final boolean json;
-private boolean keepAlive = true;
+  private boolean keepAlive = true;
 
   /** The addresses in {@code options} are HTTP ports. {@code maxConnections} is over all nodes. */
   public HttpSender(ConnectionOptions options, int threadCount, int maxConnections, boolean json) {
@@ -73,9 +73,12 @@ private boolean keepAlive = true;
     }
   }
 
-  public void setKeepAlive(boolean enabled) { keepAlive = enabled; }
+  public void setKeepAlive(boolean enabled) {
+    keepAlive = enabled;
+  }
 
-@Override public CompletableFuture<SendResult> send(Event.Content content) {
+  @Override
+  public CompletableFuture<SendResult> send(Event.Content content) {
     return send(content, _ -> {});
   }
 
@@ -92,7 +95,7 @@ private boolean keepAlive = true;
             HttpHeaderNames.CONTENT_TYPE,
             json ? HttpHeaderValues.APPLICATION_JSON : HttpHeaderValues.APPLICATION_OCTET_STREAM);
     HttpUtil.setKeepAlive(request, keepAlive);
-return node.pools
+    return node.pools
         .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
         .execute(request)
         .handle(

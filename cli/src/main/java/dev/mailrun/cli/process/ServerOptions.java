@@ -7,14 +7,10 @@ import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeProcess;
-import dev.mailrun.server.http.HttpSettings;
 import dev.mailrun.storage.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -105,44 +101,7 @@ final class ServerOptions {
       description = "How long a node compiles its code under a synthetic load before it leads.")
   private Duration warmUp = Duration.ofSeconds(10);
 
-  @Option(
-      names = "--http-max-connections",
-      paramLabel = "N",
-      description = "Above it, the longest-idle connection is closed.")
-  private int httpMaxConnections = HttpSettings.DEFAULTS.maxConnections();
-
-  @Option(
-      names = "--http-max-buffered",
-      paramLabel = "SIZE",
-      converter = Units.SizeConverter.class,
-      description = "The memory for all request and response bodies.")
-  private long httpMaxBufferedBytes = HttpSettings.DEFAULTS.maxBufferedBytes();
-
-  @Option(
-      names = "--http-idle-timeout",
-      paramLabel = "DURATION",
-      description = "How long a connection may stay open without a request.")
-  private Duration httpIdleTimeout = HttpSettings.DEFAULTS.idleTimeout();
-
-  @Option(
-      names = "--http-transfer-timeout",
-      paramLabel = "DURATION",
-      description = "How long a client may take to send a body or read a response.")
-  private Duration httpTransferTimeout = HttpSettings.DEFAULTS.transferTimeout();
-
-  @Option(
-      names = "--http-request-timeout",
-      paramLabel = "DURATION",
-      description = "How long a request is retried within the cluster before it gets a 503.")
-  private Duration httpRequestTimeout = HttpSettings.DEFAULTS.requestTimeout();
-
-  @Option(
-      names = "--http-allowed-hosts",
-      split = "\\s*,\\s*",
-      splitSynopsisLabel = ",",
-      paramLabel = "HOST",
-      description = "Further host names for a loopback node without credentials.")
-  private List<String> httpAllowedHosts = List.of();
+  @Mixin private HttpOptions http = new HttpOptions();
 
   NodeConfig createNodeConfig() throws IOException {
     if (historyRetention.isZero() || runRetention.isZero() || runQuotaBytes == 0) {
@@ -164,21 +123,11 @@ final class ServerOptions {
   }
 
   NodeProcess.Settings createProcessSettings() throws IOException {
-    var http =
-        new HttpSettings(
-            httpMaxConnections,
-            httpMaxBufferedBytes,
-            httpIdleTimeout,
-            httpTransferTimeout,
-            httpRequestTimeout,
-            httpAllowedHosts.stream()
-                .map(host -> host.toLowerCase(Locale.ROOT))
-                .collect(Collectors.toSet()));
     return new NodeProcess.Settings(
         dataDirectory,
         new StoreSettings(blockCacheBytes, memtableBytes).withRecordLog(recordLog),
         network.getHttpListenAddress(),
-        http,
+        http.createSettings(),
         network.loadSecurity(),
         warmUp);
   }

@@ -30,7 +30,7 @@ final class HealthMetrics {
   static void register(
       MeterRegistry registry, ClusterMember member, @Nullable Instant certificateExpiry) {
     var metrics = new HealthMetrics(registry, member);
-    metrics.registerProcessMeters();
+    registerProcessMeters(registry);
     metrics.registerReplicaMeters();
     metrics.addGauge(
         "mailrun.certificate.expiry.seconds",
@@ -41,7 +41,7 @@ final class HealthMetrics {
                 : (double) certificateExpiry.getEpochSecond());
   }
 
-  private void registerProcessMeters() {
+  static void registerProcessMeters(MeterRegistry registry) {
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);

@@ -10,6 +10,7 @@ import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.netty.Addresses;
 import dev.mailrun.transport.netty.NettyEventLoop;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Connects the HTTP API to a running node. */
+/** Connects the HTTP API to a running node or gateway. */
 public final class HttpApi {
   /** The parts of the node that the API uses. */
   public record Environment(
@@ -64,10 +65,36 @@ public final class HttpApi {
             environment.registry(),
             security.webhooks(),
             environment.backupSessions());
-    InetSocketAddress parsed = Addresses.parse(address);
-    var resolved =
-        new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
     return new HttpListener(
-        environment.loop(), resolved, routes, settings, security, environment.registry());
+        environment.loop(),
+        resolveAddress(address),
+        routes,
+        settings,
+        security,
+        environment.registry());
+  }
+
+  /** Does the same as {@link #start} for a gateway, which is ready once it has the cluster map. */
+  public static Closeable startGateway(
+      NettyEventLoop loop,
+      ClusterClient client,
+      String address,
+      HttpSettings settings,
+      NodeSecurity security)
+      throws IOException {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    HealthMetrics.registerProcessMeters(registry);
+    List<Route> routes =
+        RouteTable.createGatewayRoutes(
+            new ClusterRunService(client, settings.requestTimeout()),
+            () -> client.getRoutingTable() != null,
+            registry,
+            security.webhooks());
+    return new HttpListener(loop, resolveAddress(address), routes, settings, security, registry);
+  }
+
+  private static InetSocketAddress resolveAddress(String address) throws IOException {
+    InetSocketAddress parsed = Addresses.parse(address);
+    return new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
   }
 }

@@ -62,14 +62,19 @@ final class HttpListener implements Closeable {
 
   private Channel bind(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
     NettyEventLoop firstLoop = tls == null ? loop : createHandshakeLoop();
-var handshakeLimiter = HandshakeLimiter.createForDedicatedLoop(firstLoop);
+    var handshakeLimiter = HandshakeLimiter.createForDedicatedLoop(firstLoop);
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel accepted) {
             if (tls != null) {
               handshakeLimiter.addTlsHandlers(accepted, tls);
-accepted.pipeline().addLast(new ConnectionHandover(loop.getGroup(), server::addConnection)); } else { server.addConnection(accepted); }
+              accepted
+                  .pipeline()
+                  .addLast(new ConnectionHandover(loop.getGroup(), server::addConnection));
+            } else {
+              server.addConnection(accepted);
+            }
           }
         };
     // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
@@ -92,12 +97,13 @@ accepted.pipeline().addLast(new ConnectionHandover(loop.getGroup(), server::addC
   }
 
   /** A handshake costs as much as several requests, so no request may wait behind one. */
-private NettyEventLoop createHandshakeLoop() {
-var handshakeLoop = new NettyEventLoop("mailrun-tls", loop::reportFailure);
-var _ = loop.getGroup().terminationFuture().addListener(_ -> handshakeLoop.close());
-return handshakeLoop; }
+  private NettyEventLoop createHandshakeLoop() {
+    var handshakeLoop = new NettyEventLoop("mailrun-tls", loop::reportFailure);
+    var _ = loop.getGroup().terminationFuture().addListener(_ -> handshakeLoop.close());
+    return handshakeLoop;
+  }
 
-private void tick() {
+  private void tick() {
     server.tick(loop.getNanoTime());
     if (channel.isOpen()) {
       loop.schedule(TICK_INTERVAL.toNanos(), this::tick);

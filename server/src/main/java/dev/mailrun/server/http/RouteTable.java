@@ -14,13 +14,12 @@ import java.util.stream.Stream;
 final class RouteTable {
   private RouteTable() {}
 
-  static List<Route> createRoutes(
+  /** Returns the routes that need only a client of the cluster. */
+  static List<Route> createGatewayRoutes(
       RunService runs,
-      ClusterAdmin admin,
       BooleanSupplier readiness,
       PrometheusMeterRegistry registry,
-      Map<String, Webhook> webhooks,
-      Function<String, BackupSession> backupSessions) {
+      Map<String, Webhook> webhooks) {
     var sendRoutes = new SendRoutes(runs);
     return Stream.of(
             sendRoutes.getRoutes(),
@@ -30,10 +29,23 @@ final class RouteTable {
             new RunQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),
             new DeadLetterRoutes(runs).getRoutes(),
+            new MonitoringRoutes(readiness, registry).getRoutes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  static List<Route> createRoutes(
+      RunService runs,
+      ClusterAdmin admin,
+      BooleanSupplier readiness,
+      PrometheusMeterRegistry registry,
+      Map<String, Webhook> webhooks,
+      Function<String, BackupSession> backupSessions) {
+    return Stream.of(
+            createGatewayRoutes(runs, readiness, registry, webhooks),
             new ClusterRoutes(admin).getRoutes(),
             new BackupRoutes(backupSessions).getRoutes(),
             new RestoreRoutes(runs).getRoutes(),
-            new MonitoringRoutes(readiness, registry).getRoutes(),
             new ConsoleRoutes().getRoutes(),
             List.of(
                 StaticResources.createRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))

@@ -1,16 +1,16 @@
 package dev.mailrun.transport.netty;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Closes the connections that one listening socket accepts while too many are open. */
 final class AcceptLimiter extends ChannelInboundHandlerAdapter {
   private final int maxConnectionCount;
-  
-/** A connection may close on another loop. */
-private final AtomicInteger connectionCount = new AtomicInteger();
+
+  /** A connection may close on another loop. */
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
   AcceptLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;

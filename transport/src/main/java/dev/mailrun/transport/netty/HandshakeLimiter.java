@@ -35,21 +35,27 @@ public final class HandshakeLimiter {
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   private final EventLoop loop;
-private final long maxDelayNanos;
+  private final long maxDelayNanos;
   private final SequencedSet<InputQueue> waitingQueues = new LinkedHashSet<>();
   private long nextSliceNanos;
   private boolean sliceScheduled;
 
-  public HandshakeLimiter(EventLoop loop) { this(loop, MAX_DELAY_NANOS); }
+  public HandshakeLimiter(EventLoop loop) {
+    this(loop, MAX_DELAY_NANOS);
+  }
 
-private HandshakeLimiter(EventLoop loop, long maxDelayNanos) { this.loop = loop; this.maxDelayNanos = maxDelayNanos;
+  private HandshakeLimiter(EventLoop loop, long maxDelayNanos) {
+    this.loop = loop;
+    this.maxDelayNanos = maxDelayNanos;
     this.nextSliceNanos = loop.getNanoTime();
   }
 
   /** Orders and bounds the handshakes of a loop that has no other work, without delaying them. */
-public static HandshakeLimiter createForDedicatedLoop(EventLoop loop) { return new HandshakeLimiter(loop, 0); }
+  public static HandshakeLimiter createForDedicatedLoop(EventLoop loop) {
+    return new HandshakeLimiter(loop, 0);
+  }
 
-/** Adds server-side TLS to the empty pipeline of an accepted {@code channel}. */
+  /** Adds server-side TLS to the empty pipeline of an accepted {@code channel}. */
   public void addTlsHandlers(Channel channel, SslContext context) {
     SslHandler tls = context.newHandler(channel.alloc());
     channel.pipeline().addLast(createHandler(channel, tls.handshakeFuture()), tls);

@@ -75,10 +75,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * accepts one connection per poll, so a busy loop would leave a burst in the kernel's queue for
    * many seconds.
    */
-  public ServerBootstrap createServerBootstrap() { return createServerBootstrap(this); }
+  public ServerBootstrap createServerBootstrap() {
+    return createServerBootstrap(this);
+  }
 
-/** Does the same for connections that begin on {@code connectionLoop}. */
-public ServerBootstrap createServerBootstrap(NettyEventLoop connectionLoop) {
+  /** Does the same for connections that begin on {@code connectionLoop}. */
+  public ServerBootstrap createServerBootstrap(NettyEventLoop connectionLoop) {
     return new ServerBootstrap()
         .group(loop, connectionLoop.loop)
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
