@@ -63,6 +63,7 @@ public final class WorkerCore {
   private long mapVersion = -1;
   private Set<String> reclaimAddresses = Set.of();
   private long tickCount;
+  private long lastTickNanos;
   private long lastCommitId;
   private int stateMachineVersion = MIN_STATE_MACHINE_VERSION;
 
@@ -164,6 +165,7 @@ public final class WorkerCore {
     if (hasStopped()) {
       return;
     }
+    dropTasksAfterPause();
     tickCount++;
     loop.schedule(TICK_NANOS, this::tick);
     Map<String, Integer> workerCounts = new HashMap<>();
@@ -185,6 +187,16 @@ public final class WorkerCore {
       List.copyOf(sessions.values()).get(random.nextInt(sessions.size())).requestMap(mapVersion);
     }
     reconcileSessions();
+  }
+
+  /** Other workers have the tasks by now, and must not lose a race to reclaim them. */
+  private void dropTasksAfterPause() {
+    long nowNanos = loop.getNanoTime();
+    if (tickCount > 0
+        && nowNanos - lastTickNanos > TimeUnit.MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS)) {
+      tasks.releaseAll();
+    }
+    lastTickNanos = nowNanos;
   }
 
   private void reconcileSessions() {
