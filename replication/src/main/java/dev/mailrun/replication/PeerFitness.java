@@ -137,7 +137,10 @@ final class PeerFitness {
         peersById.values().stream()
             .filter(peer -> peer.report.getFitness() == Fitness.FITNESS_FIT_VALUE)
             .count();
-    return 2 * fitCount > peersById.size() && tickCount >= takeoverEndTick;
+    // If this node's own link is congested, all peers seem to have failed.
+    return 2 * fitCount > peersById.size()
+        && (tickCount >= takeoverEndTick
+            || computeMedianRoundTripMicros() > CONGESTED_ROUND_TRIP_MICROS / 2);
   }
 
   long computeMedianRoundTripMicros() {

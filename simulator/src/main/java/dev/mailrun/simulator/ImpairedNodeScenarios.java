@@ -19,7 +19,8 @@ import java.util.Objects;
 
 /**
  * A leader stays alive, but is slow or partly unreachable for far longer than P7 allows a timeout
- * to be late. P7 must hold throughout, and from 5 s on every command must be answered quickly.
+ * to be late. P7 must hold throughout, and from 5 s on every command must be answered quickly. That
+ * needs the limits of production: small ones delay a burst of commands without any fault.
  */
 final class ImpairedNodeScenarios {
   /** No such run exists, which only a committed entry of the impaired node's partition can say. */

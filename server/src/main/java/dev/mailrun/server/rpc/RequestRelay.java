@@ -36,7 +36,7 @@ final class RequestRelay implements NodeConnection.Listener {
   private final Budget budget;
   private final Supplier<@Nullable ClusterMap> mapSupplier;
   private final ClientSession session;
-  private final String accessToken;
+  private final ClientHello clientHello;
   private final Map<Integer, NodeConnection> connectionsByNodeId = new HashMap<>();
   private final Map<Long, RelayedRequest> requestsById = new HashMap<>();
 
@@ -50,7 +50,7 @@ final class RequestRelay implements NodeConnection.Listener {
     this.budget = budget;
     this.mapSupplier = mapSupplier;
     this.session = session;
-    this.accessToken = hello.getAccessToken();
+    this.clientHello = hello;
   }
 
   /** Returns false until the leader has answered a hello, so no request waits for a dead node. */
@@ -82,9 +82,9 @@ final class RequestRelay implements NodeConnection.Listener {
     if (map != null && !connectionsByNodeId.containsKey(nodeId)) {
       ClientHello hello =
           ClientHello.newBuilder()
-              .setAccessToken(accessToken)
+              .setAccessToken(clientHello.getAccessToken())
               .setClusterId(map.getClusterId())
-              .setRelayed(true)
+              .setRelayed(clientHello.getNodeHello().isEmpty())
               .build();
       for (NodeInfo node : map.getNodesList()) {
         if (node.getId() == nodeId) {
