@@ -2,7 +2,6 @@ package dev.mailrun.server.dispatch;
 
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.server.partition.DueQueue;
 import dev.mailrun.server.partition.Leadership;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -131,16 +130,6 @@ final class PartitionDispatcher implements Leadership.Service {
       count += queue.countDelayedRuns();
     }
     return count;
-  }
-
-  @Override
-  public void onCheckpointStart() {
-    activeQueues.forEach(queue -> queue.forEachQueue(DueQueue::onCheckpointStart));
-  }
-
-  @Override
-  public void onCheckpointStored() {
-    activeQueues.forEach(queue -> queue.forEachQueue(DueQueue::onCheckpointStored));
   }
 
   @Override

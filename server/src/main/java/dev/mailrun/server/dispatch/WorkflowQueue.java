@@ -10,7 +10,6 @@ import dev.mailrun.server.partition.Scheduler.Flow;
 import dev.mailrun.server.partition.Scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -142,14 +141,6 @@ final class WorkflowQueue {
   /** Returns the number of live runs that wait because this node commits tasks too slowly. */
   int countDelayedRuns() {
     return pool.isLimitedByCommits() ? live.size() : 0;
-  }
-
-  void forEachQueue(Consumer<DueQueue> action) {
-    action.accept(backlog);
-    action.accept(parked);
-    if (sweep != null) {
-      action.accept(sweep.queue());
-    }
   }
 
   private boolean startLiveRun() {

@@ -71,16 +71,6 @@ abstract class DueIndexService implements Leadership.Service {
     }
   }
 
-  @Override
-  public final void onCheckpointStart() {
-    queue.onCheckpointStart();
-  }
-
-  @Override
-  public final void onCheckpointStored() {
-    queue.onCheckpointStored();
-  }
-
   private boolean hasRoom(int group) {
     return tokenCountsByGroup.getOrDefault(group, 0) < Math.max(1, unusedTokenCount);
   }

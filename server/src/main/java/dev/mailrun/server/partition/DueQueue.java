@@ -73,6 +73,7 @@ public final class DueQueue {
   private final FairBuffer buffer = new FairBuffer();
   private final Cursor upcoming;
   private final Cursor backlog;
+  private long checkpointPhase;
 
   /** Creates a queue that starts by scanning every slot, and serves the groups that pass a test. */
   public DueQueue(Leadership leadership, Table table, String workflow, IntPredicate groupFilter) {
@@ -90,6 +91,7 @@ public final class DueQueue {
 
   /** Adds an entry that the index has now, or will have after the next checkpoint. */
   public void addRun(DueRun run) {
+    followCheckpoints();
     if (run.readyTime() <= leadership.getTime() + LOOKAHEAD_MILLIS) {
       buffer.addRun(run);
       buffer.evictRuns(capacity, backlog::addRun);
@@ -122,6 +124,7 @@ public final class DueQueue {
 
   /** Starts scans and sets the alarm, once per turn. Returns whether a run is due. */
   public boolean refill(long now) {
+    followCheckpoints();
     boolean hasDueRun = hasDueRun(now);
     leadership.requestTurnAt(buffer.findNextReadyTime(now));
     long scanTime = upcoming.getScanTime();
@@ -162,6 +165,7 @@ public final class DueQueue {
   }
 
   private void completeScan(Cursor cursor, DueIndexScan scan) {
+    followCheckpoints();
     cursor.scanInFlight = false;
     cursor.unread = scan.unread;
     for (SlotPosition position : scan.laterPositions) {
@@ -180,20 +184,27 @@ public final class DueQueue {
 
   /** Yields every entry of the index again, after the next checkpoint. */
   void rescanIndex() {
+    followCheckpoints();
     for (SlotPosition start : DueIndexScan.listSlotStarts(leadership.getReplica().getSlots())) {
       upcoming.dirty.lowerPosition(start.slot(), 0, null);
     }
     leadership.getReplica().requestCheckpoint();
   }
 
-  public void onCheckpointStart() {
-    upcoming.dirty.moveAllTo(upcoming.inCheckpoint);
-    backlog.dirty.moveAllTo(backlog.inCheckpoint);
-  }
-
-  public void onCheckpointStored() {
-    upcoming.inCheckpoint.moveAllTo(upcoming.stored);
-    backlog.inCheckpoint.moveAllTo(backlog.stored);
+  /** Must precede every change of a dirty position, which an earlier checkpoint does not cover. */
+  private void followCheckpoints() {
+    long currentPhase = leadership.getCheckpointPhase();
+    // Any three consecutive steps include a whole checkpoint.
+    for (long phase = Math.max(checkpointPhase, currentPhase - 3); phase < currentPhase; phase++) {
+      for (Cursor cursor : List.of(upcoming, backlog)) {
+        if (phase % 2 == 0) {
+          cursor.dirty.moveAllTo(cursor.inCheckpoint);
+        } else {
+          cursor.inCheckpoint.moveAllTo(cursor.stored);
+        }
+      }
+    }
+    checkpointPhase = currentPhase;
   }
 
   private void requestTurn() {

@@ -31,7 +31,7 @@ public final class Leadership {
   private final PartitionReader reader;
   private final List<Service> services = new ArrayList<>();
   private boolean active = true;
-  private boolean checkpointInFlight;
+  private long checkpointPhase;
   private long checkpointStartNanos;
 
   /** Work that a leader derives from the due indexes. */
@@ -45,10 +45,6 @@ public final class Leadership {
 
     /** Offers the flows that have due work to the scheduler, once per turn. */
     void poll();
-
-    void onCheckpointStart();
-
-    void onCheckpointStored();
 
     default void onLogTime(long logTime) {}
 
@@ -244,7 +240,7 @@ public final class Leadership {
   }
 
   void poll() {
-    if (checkpointInFlight) {
+    if (checkpointPhase % 2 == 1) {
       long elapsedNanos = context.loop().getNanoTime() - checkpointStartNanos;
       scheduler.getBudget().recordCheckpointInFlight(elapsedNanos);
     }
@@ -253,16 +249,20 @@ public final class Leadership {
     }
   }
 
+  /** Counts the starts and ends of checkpoints, so it is odd while one is in flight. */
+  long getCheckpointPhase() {
+    return checkpointPhase;
+  }
+
   void onCheckpointStart() {
-    checkpointInFlight = true;
+    checkpointPhase |= 1;
     checkpointStartNanos = context.loop().getNanoTime();
-    services.forEach(Service::onCheckpointStart);
     reader.onCheckpointStart();
   }
 
   void onCheckpointStored() {
-    checkpointInFlight = false;
-    services.forEach(Service::onCheckpointStored);
+    // The first checkpoint to be stored may have started before this term.
+    checkpointPhase += checkpointPhase % 2;
     reader.onCheckpointStored();
     context.turns().requestTurn();
   }

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
+import dev.mailrun.server.NodeMetrics;
 import dev.mailrun.transport.TurnScheduler.Phase;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,15 +36,13 @@ public final class Partitions implements StateMachine.Factory {
     this.context = context;
     this.loader = new RunLoader(context);
     this.scheduler = new Scheduler(context);
-    context
-        .metrics()
-        .addGauge(
+    NodeMetrics metrics = context.metrics();
+    metrics.addGauge("mailrun.scheduler.rate", "Background items allowed per second", scheduler.getBudget()::getRate);
+    metrics.addGauge(
             "mailrun.read.reserved.bytes",
             "Heap reserved for store reads",
             context.readBudget()::getReservedBytes);
-    context
-        .metrics()
-        .addGauge(
+    metrics.addGauge(
             "mailrun.runs.pinned",
             "Runs in memory that are in use or not yet stored",
             () -> partitions.stream().mapToInt(Partition::getPinnedRunCount).sum());

@@ -53,9 +53,6 @@ public final class Scheduler {
   Scheduler(PartitionContext context) {
     this.context = context;
     this.budget = new WorkBudget(context.loop().getNanoTime());
-    context
-        .metrics()
-        .addGauge("mailrun.scheduler.rate", "Background items allowed per second", budget::getRate);
   }
 
   private static int compareFlows(Flow first, Flow second) {
