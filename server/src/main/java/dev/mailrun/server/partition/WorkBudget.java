@@ -20,10 +20,10 @@ final class WorkBudget {
   /** Raises the minimum rate, so that timeouts and purges keep up under any overload. */
   private static final double TOKENS_PER_LIVE_COMMAND = 0.5;
 
-  private static final double GROWTH_FACTOR = 1.08;
-  private static final double SHRINK_FACTOR = 0.8;
+  private static final double GROWTH_FACTOR = 1.04;
+  private static final double SHRINK_FACTOR = 0.88;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(24);
-  private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(8);
+  private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_CHECKPOINT_NANOS = MILLISECONDS.toNanos(100);
   private static final long BASELINE_TIME_CONSTANT_NANOS = SECONDS.toNanos(2);
 

@@ -52,7 +52,7 @@ class WorkBudgetTest {
     runTurns(1_000, _ -> 50);
     assertThat(budget.getRate()).isEqualTo(WorkBudget.MIN_RATE);
 
-    runTurns(8_000, _ -> 50);
+    runTurns(16_000, _ -> 50);
     assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
   }
 
