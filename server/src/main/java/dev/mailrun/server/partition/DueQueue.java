@@ -21,8 +21,8 @@ public final class DueQueue {
   /** A scan reads this far, and starts when half is left, so one seek yields several entries. */
   private static final long LOOKAHEAD_MILLIS = 1_500;
 
-  /** Other indexes often gain entries that near, and would be scanned twice. */
-  private static final long RETENTION_EXTRA_LOOKAHEAD_MILLIS = 5_000;
+  /** Purges may be late, so their scans read further and wait for room instead of evicting. */
+  private static final long RETENTION_LOOKAHEAD_MILLIS = 6_000;
 
   /**
    * The earliest unread entry of each slot. A scan sees only the store, so a new position counts
@@ -129,10 +129,12 @@ public final class DueQueue {
     leadership.requestTurnAt(buffer.findNextReadyTime(now));
     long scanTime = upcoming.getScanTime();
     if (scanTime != NEVER && awaitTime(scanTime - LOOKAHEAD_MILLIS / 2, now)) {
-      long spanMillis =
-          LOOKAHEAD_MILLIS + (table == Table.RETENTION ? RETENTION_EXTRA_LOOKAHEAD_MILLIS : 0);
-      long horizon = Math.min(now, NEVER - 1 - spanMillis) + spanMillis;
-      startScan(upcoming, now - LOOKAHEAD_MILLIS, horizon);
+      if (table != Table.RETENTION) {
+        long horizon = Math.min(now, NEVER - 1 - LOOKAHEAD_MILLIS) + LOOKAHEAD_MILLIS;
+        startScan(upcoming, now - LOOKAHEAD_MILLIS, horizon);
+      } else if (buffer.getSize() <= capacity / 2) {
+        startScan(upcoming, 0, now + RETENTION_LOOKAHEAD_MILLIS);
+      }
     }
     boolean hasRoom = buffer.getSize() <= capacity / 2 || !hasDueRun;
     if (hasRoom && awaitTime(backlog.getScanTime(), now)) {

@@ -37,15 +37,18 @@ public final class Partitions implements StateMachine.Factory {
     this.loader = new RunLoader(context);
     this.scheduler = new Scheduler(context);
     NodeMetrics metrics = context.metrics();
-    metrics.addGauge("mailrun.scheduler.rate", "Background items allowed per second", scheduler.getBudget()::getRate);
     metrics.addGauge(
-            "mailrun.read.reserved.bytes",
-            "Heap reserved for store reads",
-            context.readBudget()::getReservedBytes);
+        "mailrun.scheduler.rate",
+        "Background items allowed per second",
+        scheduler.getBudget()::getRate);
     metrics.addGauge(
-            "mailrun.runs.pinned",
-            "Runs in memory that are in use or not yet stored",
-            () -> partitions.stream().mapToInt(Partition::getPinnedRunCount).sum());
+        "mailrun.read.reserved.bytes",
+        "Heap reserved for store reads",
+        context.readBudget()::getReservedBytes);
+    metrics.addGauge(
+        "mailrun.runs.pinned",
+        "Runs in memory that are in use or not yet stored",
+        () -> partitions.stream().mapToInt(Partition::getPinnedRunCount).sum());
     this.cacheBytes = cacheBytes;
   }
 

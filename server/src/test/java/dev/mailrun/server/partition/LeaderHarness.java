@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.SlotRange;
@@ -64,6 +65,7 @@ public final class LeaderHarness implements Replica {
   private final StateMachine machine;
   final RecordingRouter router = new RecordingRouter(loop);
   Executor scanExecutor = loop;
+  PartitionPolicy policy = PartitionEngine.DEFAULT_POLICY;
   boolean refusesProposals;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
   private long checkpointDelayNanos = MILLISECONDS.toNanos(20);
@@ -83,7 +85,7 @@ public final class LeaderHarness implements Replica {
                 store,
                 loop,
                 task -> scanExecutor.execute(task),
-                () -> PartitionEngine.DEFAULT_POLICY,
+                () -> policy,
                 metrics,
                 NodeLimits.DEFAULT,
                 new ReadBudget(loop, turns, READ_BUDGET_BYTES)),
