@@ -152,7 +152,7 @@ final class ScopeRunner {
       }
       MarkerEntry marker = entry.getMarker();
       return marker.getName().equals(name)
-              && marker.getScope().getRecursionDepth() == ordinal
+              && marker.getScope().getOrdinal() == ordinal
               && marker.getScope().getStartPosition() <= startPosition
           ? marker
           : null;
@@ -199,6 +199,13 @@ final class ScopeRunner {
       startPosition = scope.getStartPosition();
       skipFrom = scope.getSkipFrom();
       iterationCount = marker.getValue();
+      for (OpenScope<?> enclosing : openScopes) {
+        // At its start, it has skipped version markers that were recorded inside this scope.
+        if (enclosing.startPosition > startPosition) {
+          enclosing.startPosition = startPosition;
+          enclosing.skipFrom = startPosition;
+        }
+      }
       lastOrdinalsByName.clear();
       passedBytesAtRecord = cursor.getPassedBytes();
       scopedStates.forEach(state -> state.restoreState(scope));
@@ -214,7 +221,7 @@ final class ScopeRunner {
       return ScopeRecord.newBuilder()
           .setStartPosition(startPosition)
           .setSkipFrom(cursor.getPosition())
-          .setRecursionDepth(ordinal);
+          .setOrdinal(ordinal);
     }
 
     private String describeValue() {
