@@ -103,6 +103,16 @@ final class ConsoleTest {
   }
 
   @Test
+  void runViewShowsTheStateOfALoop() throws Exception {
+    http.startRun("parcel", "journey", "null");
+    http.send("parcel", "scan", "first", "{\"sentAtMicros\":0,\"delivered\":true,\"parcels\":[]}");
+    http.get("/v1/runs/parcel?waitMs=60000");
+    signIn("#/run?id=parcel");
+    browser.waitForText(".stack", "\"scanCount\": 1");
+    browser.waitForText(".timeline", "after iteration 1");
+  }
+
+  @Test
   void searchFiltersAndPages() throws Exception {
     for (int index = 0; index < 60; index++) {
       http.startRun("paged-" + index, "paged", "{}");

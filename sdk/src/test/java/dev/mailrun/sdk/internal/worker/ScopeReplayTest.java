@@ -149,6 +149,25 @@ final class ScopeReplayTest {
   }
 
   @Test
+  void continueAsNewInsideALoopStartsWithoutSkippedEntries() {
+    harness.run(
+        (context, input) ->
+            sumAmounts(
+                context,
+                amount -> {
+                  recordKey(context, "book");
+                  if (amount < 0) {
+                    context.continueAsNew(amount);
+                  }
+                }));
+    sendAmounts(1, 2, -1);
+    assertThat(harness.describe().getLoopsList()).isEmpty();
+    sendAmounts(4, 5, 0);
+    assertThat(harness.getResultJson()).isEqualTo("9");
+    assertThat(keys).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @Test
   void replaysAFailureAsItself() {
     harness.run(
         (context, unused) -> {
