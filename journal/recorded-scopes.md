@@ -49,6 +49,9 @@ the gain of scopes alone.
 - A record was first matched by name, start position and the number of enclosing scopes with that name.
   A scope that ended without any entry, by a caught exception, then returned the result of the next
   scope with its name. Records now have an ordinal.
+- `retireVersion` at the start of nested scopes parked the run: the outer scope began after the skipped
+  marker, and the inner one before it. `RandomScopeTest`, which compares generated handlers with and
+  without scopes, found that at seed 422. After the fix, 5,000 seeds passed.
 - A worker skips only the ranges of its task. One that cannot block, as in the simulator, therefore
   replays every iteration of the current task after each commit: a backlog of 10,000 events did not
   finish in 60 s. Real workers block instead, and the test kit extends the ranges after each commit.
