@@ -223,6 +223,29 @@ final class ScopeReplayTest {
   }
 
   @Test
+  void retiredVersionAtTheStartOfNestedScopesIsSkippedWithTheOuterOne() {
+    // The first task replays the version marker, and records the first iteration.
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.submitSend(WorkerHarness.RUN_ID, AMOUNT, 1);
+    harness.deploy(
+        (context, unused) ->
+            context.loop(
+                "outer",
+                Integer.class,
+                0,
+                sum -> {
+                  context.scope("inner", () -> context.retireVersion("booking", 1));
+                  recordKey(context, "book");
+                  int amount = context.waitFor(AMOUNT).payload();
+                  return amount == 0 ? Loop.exit(sum) : Loop.next(sum + amount);
+                }));
+    harness.waitUntilIdle();
+    sendAmounts(2, 3, 0);
+    assertThat(harness.getResultJson()).isEqualTo("6");
+    assertThat(harness.getLastTask().getHistoryCount()).isEqualTo(4);
+  }
+
+  @Test
   void skippedScopeStillCountsAsHavingDeliveredTheCancellation() {
     harness.run(
         (context, unused) -> {
