@@ -8,8 +8,10 @@ package dev.mailrun.storage;
  * @param blockCacheBytes the cache of data blocks
  * @param memtableBytes the size at which buffered writes are flushed to files
  * @param maxOpenFiles the file descriptors that the store may use
- * @param recordLog whether open runs are written to a {@link RecordLogStore}. It saves CPU on reads
- *     and compactions, and is off until it has been measured (journal/record-log.md).
+ * @param recordLog whether open runs are written to a {@link RecordLogStore}. It saves 9 to 19% of
+ *     the CPU of a send. It is off because it needs more disk space and bandwidth, and is
+ *     unmeasured beyond the page cache. Turn it on where CPU is the limit and the open runs fit in
+ *     memory (journal/record-log.md).
  */
 public record StoreSettings(
     long blockCacheBytes, long memtableBytes, int maxOpenFiles, boolean recordLog) {
