@@ -63,12 +63,18 @@ final class HttpConnectionPool {
             initializeChannel(channel, sslContext, target.getPort());
           }
         };
-    pool = new FixedChannelPool(bootstrap, initializer, maxConnections) {
-/** Netty skips closed connections recursively, and a surge leaves thousands of them. */
-@Override protected @Nullable Channel pollChannel() {
-Channel channel;
-do { channel = super.pollChannel(); } while (channel != null && !channel.isActive());
-return channel; } };
+    pool =
+        new FixedChannelPool(bootstrap, initializer, maxConnections) {
+          /** Netty skips closed connections recursively, and a surge leaves thousands of them. */
+          @Override
+          protected @Nullable Channel pollChannel() {
+            Channel channel;
+            do {
+              channel = super.pollChannel();
+            } while (channel != null && !channel.isActive());
+            return channel;
+          }
+        };
   }
 
   private void initializeChannel(Channel channel, @Nullable SslContext sslContext, int port) {
