@@ -41,7 +41,7 @@ ack p99 in ms, from 5 s into the fault. Without a fault most seconds had 25 to 4
 
 | Fault | Before | First version (f6e8922) | 7c9e89b |
 |---|---|---|---|
-| 100 ms of delay | 223 to 432 | 27 to 194 | 33 to 213, median 62 |
+| 100 ms of delay | 223 to 432 | 27 to 194 | 33 to 213, median 62; in a second run, on warmer nodes, 28 to 45, median 32 against 25 |
 | 5% loss | 32 to 553 | 23 to 540 | Not run |
 | 5 Mbit/s | Not run | 42 to 1,007; 7,866 refusals | 31 to 87, median 36 |
 | 100 disk operations a second | Not run | Not run | 22 to 54, median 25 |
