@@ -1,7 +1,7 @@
 # Pacing and admission
 
 The sections up to "What failed" describe the first design. The later ones replace its signal, its
-admission limit and its pace for storms.
+admission limit and its pace for storms. [One scheduler](scheduler.md) has since replaced all pacing.
 
 ## Problem
 
