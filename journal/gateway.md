@@ -1,0 +1,19 @@
+# New TLS connections, and the gateway
+
+## Handshakes
+
+Many webhook senders connect for each request. Handshakes had a quarter of the node's loop, which gave
+300 to 665 connections a second.
+
+| Option | Verdict |
+|---|---|
+| A larger share of the loop | Not built. Every request and Raft message would wait behind handshakes. |
+| Netty's executor for delegated TLS tasks | Not built. It moves only a part of a handshake. |
+| All of HTTP on another thread | Not built. Every request would cross threads twice. |
+| **Handshakes on their own thread, which then hands the connection to the loop** | Chosen. Established connections cost what they did. |
+
+Three nodes on two AMD EPYC cores each took `--workload webhook --rate 6000`. A second generator then sent
+`--workload webhook --http-close --rate 2000` to one node, with its TLS session cache off. In one short
+run the node kept up with the 2,000 connections a second. **The other sends slowed:** ack p50 went from 11
+to 23 ms, and p99 from 22 to 62 ms. Both generators and the workers shared one VM of 8 cores, so the
+node's part in that is unknown. A lower priority for the handshake thread was not tried.
