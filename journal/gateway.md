@@ -14,6 +14,12 @@ Many webhook senders connect for each request. Handshakes had a quarter of the n
 
 Three nodes on two AMD EPYC cores each took `--workload webhook --rate 6000`. A second generator then sent
 `--workload webhook --http-close --rate 2000` to one node, with its TLS session cache off. In one short
-run the node kept up with the 2,000 connections a second. **The other sends slowed:** ack p50 went from 11
+run the node kept up with the 2,000 connections a second, at an ack p99 of 449 ms, using 1.5 cores in
+place of 0.7. **The other sends slowed:** ack p50 went from 11
 to 23 ms, and p99 from 22 to 62 ms. Both generators and the workers shared one VM of 8 cores, so the
 node's part in that is unknown. A lower priority for the handshake thread was not tried.
+
+## The gateway
+
+`mailrun gateway` is the node's HTTP server and run routes in front of a cluster client. It has one
+request loop, since more processes scale as well as more loops would, and need no shared state.

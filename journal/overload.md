@@ -50,3 +50,5 @@ was stopped 47 s after the surge, with 431,000 left and no check of the runs.
   one client got up to 680,000 refusals a second, nearly all from itself. The SDK has no `Retry-After`.
 - In the run of 36f6f4b, no answer was wrong, but 8 runs were unchecked because a request had no answer.
   The suspected cause is the recursion with which the generator's pool skipped closed connections.
+- Draining the virtual queue at 40% of the success rate, with a window of at least 128 commands, did not
+  remove the dips: 9,000 to 36,000 sends in a second, and 87,000 left after 57 s. It was not kept.
