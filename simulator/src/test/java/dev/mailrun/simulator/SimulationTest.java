@@ -15,8 +15,15 @@ import picocli.CommandLine;
 
 class SimulationTest {
   @Test
-  void fixedSeedsPassAndExerciseEveryFault() {
-    Map<String, Long> counters = runSeeds(Scenario::getDefault, 300);
+  void fixedSeedsPassAndExerciseEveryFaultAndMethod() throws Exception {
+    SeedCoverage.resetCoverage();
+    Map<String, Long> counters = runSeeds(Scenario::getDefault, 400);
+
+    checkReconfigurationStages();
+    // Only one of these in six has a run that kills its workers.
+    runSeeds(_ -> Scenario.STEPS, 24);
+
+    assertThat(SeedCoverage.listUnreachedMethods()).isEmpty();
 
     for (FaultKind kind : FaultKind.values()) {
       assertThat(counters).containsKey("faults." + kind);
@@ -26,8 +33,7 @@ class SimulationTest {
   }
 
   /** The default rotation has so few of these seeds that some stages occur about once. */
-  @Test
-  void reconfigurationSeedsCrashAtEveryStage() {
+  private static void checkReconfigurationStages() {
     Map<String, Long> counters = runSeeds(_ -> Scenario.RECONFIGURATION, 100);
 
     for (ReconfigurationStage stage : ReconfigurationStage.values()) {

@@ -65,7 +65,7 @@ final class HttpConnectionPool {
         };
     pool =
         new FixedChannelPool(bootstrap, initializer, maxConnections) {
-          /** Netty skips closed connections recursively, and a surge leaves thousands of them. */
+          // Netty skips closed connections recursively, and a surge leaves thousands of them.
           @Override
           protected @Nullable Channel pollChannel() {
             Channel channel;
