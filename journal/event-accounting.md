@@ -82,3 +82,14 @@ with any change to the simulated code.
 | Continue-as-new discards unread outcomes; later ones | `child-reuse` | 2; 1 |
 | Outbox reference IDs are reserved | `child-reuse` | 1 |
 | A denied delivery is repeated | `child-reuse` | 2 |
+
+## A refused child that started anyway
+
+One seed in 100,000 (`child-reuse` 14091 at d2448a2) gave a parent a fourth outcome. An attempt to start
+a child found the earlier run with that ID, the run was purged 1 ms later, and a second attempt of the
+same delivery then started the child. The parent had recorded the refusal.
+
+Postponing the purge at each refusal would keep the ID taken forever for a parent that retries. A start
+now waits instead, during the last two minutes of the retention, or its last half if that is shorter.
+An attempt that is delayed for longer than that still has the fault; closing it needs a deadline in
+the command.
