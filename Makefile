@@ -22,7 +22,7 @@ dist: build
 	rm -rf dist
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl testkit -am deploy
 	mkdir dist/$(ARCHIVE)
-	cp -R bin lib docs README.md LICENSE dist/maven dist/$(ARCHIVE)
+	cp -R bin lib docs README.md CHANGELOG.md LICENSE dist/maven dist/$(ARCHIVE)
 	rm -f dist/$(ARCHIVE)/lib/*.aot
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -r dist/$(ARCHIVE)

@@ -23,3 +23,14 @@ node's part in that is unknown. A lower priority for the handshake thread was no
 
 `mailrun gateway` is the node's HTTP server and run routes in front of a cluster client. It has one
 request loop, since more processes scale as well as more loops would, and need no shared state.
+
+Webhooks at 15,000 a second on the same six cores, one short run each:
+
+| Path | Cores used | Ack p50, p99, ms |
+|---|---|---|
+| HTTP on the nodes | 3.24 | 20.6, 56 |
+| Gateway, warm cluster | About 2.25 for the nodes and 0.66 for the gateway | 14.5, 44 |
+| Gateway, cold cluster | 2.2 to 3.5, and 0.70 | 14.5, 123 |
+
+The cold run had 979 attempts with an unknown outcome, all repeated successfully. The gateway sent only
+2xx answers, so connections failed. The cause is not known; `ConnectionHandover` is a suspect.

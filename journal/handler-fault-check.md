@@ -36,3 +36,5 @@ one trial. Sends carried one integer, and the handler read them with `waitForBat
   `HandlerThreadPool` do not. On 7311692 the worker's threads did.
 - The highest rate of small sends to one run is about a third of the release's, and still four times
   the required 5,000/s. The cause was not investigated.
+
+The test kit's step threads have since stopped inheriting thread locals, so it matches a worker.

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class AttemptThread extends Thread {
   private AttemptThread(Runnable attempt) {
-    super(attempt, "mailrun-test-step");
+    super(null, attempt, "mailrun-test-step", 0, /* inheritInheritableThreadLocals= */ false);
   }
 
   static void runAndJoin(Runnable attempt) {
