@@ -52,7 +52,7 @@ were up to 2.6 s late, and the followers' execution then kept all nodes saturate
 
 ## Result
 
-[docs/performance.md](../docs/performance.md#restart-and-catch-up) has the method. "Before" is 9cde89e with
+[Performance of 0.1.0](performance-0.1.0.md#restart-and-catch-up) has the method. "Before" is 9cde89e with
 the `replication` module of a499841. The two alternated on one cluster. Seconds from the launch:
 
 | Cores, downtime | | Ready | Caught up | Leads a partition |

@@ -69,7 +69,7 @@ runs (`--skew 0 --no-replace`), on 0e65ab3.
 | Defaults | 104; 98; 100 | 80; 44; 63 | 2.06; 1.82; 2.10 |
 | Huge pages for the heap and malloc | 98; 98; 109 | 49; 57; 122 | 2.03; 2.06; 2.06 |
 
-They stay off. The later runs of 5fb798d in [performance.md](../docs/performance.md) had a worse p99
+They stay off. The later runs of 5fb798d in [Performance of 0.1.0](performance-0.1.0.md) had a worse p99
 (270; 58; 130). Universal compaction of the indexes arrived in between, but the two commits were not
 timed against each other, so this may be noise.
 

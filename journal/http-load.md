@@ -33,7 +33,7 @@ a node reaches its own partitions without a socket.
 ## Each change by itself
 
 Twelve nodes of 2 cores on an idle 32-vCPU machine, with data in tmpfs, ran the first HTTP command of
-[performance.md](../docs/performance.md) for 18 s. The builds of each pair alternated.
+[Performance of 0.1.0](performance-0.1.0.md) for 18 s. The builds of each pair alternated.
 
 | Build | Server CPU a send, µs | Ack p50, ms | Ack p99, ms | TCP segments a second |
 |---|---|---|---|---|

@@ -247,7 +247,7 @@ checker rates and limits, with 2 checker workers instead of 4 and no warm-up of 
 were changed before the start. The power losses took 6 nodes each instead of 10. The benchmark ran 30 s
 longer, so that its own check would not saturate the nodes under the recorder's last runs.
 
-It ran once, and the history check passed. [Performance](../docs/performance.md#245-machines) has the figures.
+It ran once, and the history check passed. [Performance](performance-0.1.0.md#245-machines) has the figures.
 
 | Longest delay | 850 nodes, `2c60b72` | 220 nodes, `5b49897` |
 |---|---|---|

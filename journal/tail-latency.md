@@ -14,7 +14,7 @@ less than it needs. Young collections copied 17 to 29 MB, of which 16 MiB was th
 ## Options
 
 One run each, in this order, on an idle 32-vCPU machine at 8770083, with the first command of
-[performance.md](../docs/performance.md). "Nice" is 5 for store writes, and 8 for flushes, log file
+[Performance of 0.1.0](performance-0.1.0.md). "Nice" is 5 for store writes, and 8 for flushes, log file
 preparation, the C2 compiler and concurrent collector threads.
 
 | Variant | CPU µs | Ack p50 / p99 / p99.9, ms | Young pauses, ms |
