@@ -251,3 +251,38 @@ Each was compiled over the production classes of 933df19, and run once with `ver
 - `corrupt-disk` also hit the log's header in every run, so it never tested damage that is only in
   the middle of a log. The storage tests do.
 - The workload has no parallel steps, replay that departs from its history, retention or backup.
+
+## Results of 0.1.0
+
+The [commands](../docs/testing.md#fault-runner) are `mailrun verify record` and `check`, on six virtual
+machines of 2 AMD EPYC cores with TLS and tokens and a recorder of 8, unless a row names others.
+Traffic between the machines passes through tunnels, and their speeds differ by up to a factor of 2.
+A row is one run unless it gives a number. None gave a wrong answer.
+
+| Load and faults | Commit | Time limits |
+|---|---|---|
+| 30 minutes, 1.55 million runs, a worker killed every 20 s. 48 faults: power loss of one, two and all nodes; full, partial and one-way partitions; pauses; clock jumps; full, slow, emptied, restored and rolled-back disks; a destroyed, repaired and replaced machine. Splits and moves overlapped some. The full load met a new cluster at once | 83b6980 | Held |
+| The race: 6,554 waits a second with an event within 5 ms of the deadline, of which the event won 29%. 150 s, with a power loss, a partition, a clock jump and a kill after the first minute. The rate rose gradually at first | 9d445a8 | Held |
+| The race on a new cluster, at its full rate from the first second: 5,300 a second within 5 ms, for 30 s without a fault. Two runs | bf0ca62 | Held. **Missed in a third run**, in which one node had no ahead-of-time cache: sends took 2.4 s and decisions 1.4 s |
+| `mailrun bench` at 20,000 sends/s, which is the peak rate for six nodes, with a kill and a power loss | 9d445a8 | The longest acknowledgement took 1.3 s. **After the kill, up to 15% of sends were refused as overloaded, for 7 s** |
+| [`mailrun bench` alone](performance-0.1.0.md#zefra-on-twelve-nodes) at 40,000 sends/s on twelve nodes, with a kill | 3bf0d6d | The longest acknowledgement took 0.6 s, and nothing was refused |
+| [220 nodes](performance-0.1.0.md#245-machines) under 40,000 sends/s, with two power losses and a tenth of the machines cut off | 5b49897 | Held. **An earlier commit missed 57 on [850 nodes](performance-0.1.0.md#1000-machines)**, and that size was not repeated |
+| `mailrun verify faults --scale 0.5 --storm-period 10s`: three nodes and two workers on 8 cores of one machine, all 17 faults | 83b6980 | Held. After all workers had been down for 30 s, their handlers ran within 3.3 s of the new workers' launch |
+| `mailrun verify faults --faults kill-in-storm,kill-all,pause-leader --scale 0.2 --rate storm=2500 --storm-period 20s`: storms of 50,000, on 16 cores of one machine | 63e72d3 | Held during the faults. **Missed outside them**: the decision's p99 was 111 ms against 100, and its maximum 125 ms |
+
+The longest delays of the 30 minutes:
+
+| Situation | Send | Timeout decided | Handler has run |
+|---|---|---|---|
+| No fault | 0.5 s | 0.5 s, and 24 ms at p99 | 0.6 s |
+| One node is killed or loses power, also with its disk | 1.2 s | 1.1 s | 1.1 s |
+| One node is cut off or paused | 1.5 s | 1.3 s | 1.4 s |
+| One clock is wrong by an hour | 0.2 s | 0.3 s | 0.3 s |
+| One disk is slow or full | 3.1 s | 1.3 s | 2.2 s |
+| One disk is nearly full; sends are refused until other nodes lead | 7.6 s | 0.06 s | 0.3 s |
+| Two nodes lose power, from the return of one | 0.3 s | 0.5 s | 0.5 s |
+| All nodes lose power, from the return of all but one | 1.4 s | 1.2 s | 2.1 s |
+| All disks do 10 operations a second for 35 s, through a storm and a kill, from the end of that. Sends during it took up to 20 s | 2.5 s | 0.3 s | 0.5 s |
+
+A node has returned when its HTTP port answers. It opens that port after it has applied its log: all but
+one node were back 5 to 8 s after their processes had started.
