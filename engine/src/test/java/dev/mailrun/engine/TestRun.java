@@ -29,6 +29,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SendEvent;
@@ -188,8 +189,12 @@ record TestRun(TestPartition partition, String runId) {
     Delivery delivery = getNextDelivery();
     partition.apply(delivery.command());
     partition.now++;
-    assertThat(completeDelivery(delivery, partition.apply(delivery.command())).getCode())
-        .isEqualTo(RESULT_CODE_OK);
+    CommandResult answer = partition.apply(delivery.command());
+    if (delivery.command().hasStart() && Results.isRetryable(answer)) {
+      // As on a node, the start stays in the outbox until the run with its ID has expired.
+      return;
+    }
+    assertThat(completeDelivery(delivery, answer).getCode()).isEqualTo(RESULT_CODE_OK);
   }
 
   Task.Builder buildTask(int cachedGeneration, int cachedPosition) {
