@@ -93,3 +93,6 @@ Postponing the purge at each refusal would keep the ID taken forever for a paren
 now waits instead, during the last two minutes of the retention, or its last half if that is shorter.
 An attempt that is delayed for longer than that still has the fault; closing it needs a deadline in
 the command.
+
+The first version also waited for a closed run with a pending outbox, which does not expire. The engine's
+property test found that such a start could wait forever, so that run refuses at once.

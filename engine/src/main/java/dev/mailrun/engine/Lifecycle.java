@@ -67,6 +67,7 @@ final class Lifecycle {
     return context.isVersionAtLeast(2)
         && run.isClosed()
         && run.record.getDeadLetterCount() == 0
+        && run.record.getOutboxSince() == 0
         && context.now() - run.record.getClosedAt() >= retentionMillis - marginMillis;
   }
 

@@ -171,7 +171,9 @@ final class LocalNode implements RequestSession {
       answer = partition.apply(message.build());
     }
     if (answer.getCode() == RESULT_CODE_UNAVAILABLE) {
-      partition.schedule(Table.OUTBOX, senderId, partition.getTime());
+      // A start waits for the retention of the run with its ID to end, so the clock must advance.
+      partition.schedule(
+          Table.OUTBOX, senderId, partition.getTime() + (message.hasStart() ? 1_000 : 0));
       return;
     }
     partition.apply(delivery.createCompletion(senderId, Map.of(message.getRunId(), answer)));
