@@ -159,6 +159,13 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests start clusters, so each JVM gets eight cores. -->
+          <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <forkNumber>${surefire.forkNumber}</forkNumber>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <execution>
             <id>published-jars</id>

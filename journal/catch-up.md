@@ -11,7 +11,7 @@ Three failures under load had one subject, a node that is far behind:
 3. After a zone failed, a node with the whole log but 30 s of unapplied entries won elections, and
    served nothing for 13 to 35 s while the other survivor was current.
 
-A returning node now also [stores its leaders' checkpoints](checkpoint-history.md) instead of executing.
+A returning node now stores [retained checkpoints](#retained-checkpoints) instead of executing.
 
 ## Changes
 
@@ -89,3 +89,45 @@ with that error some seconds later, in both runs after the space had been freed 
 stayed up through 9 s of a full disk, refusing sends with `disk_full`. It replayed its log in under a second
 at the next start, and the benchmark found no wrong answer in 79,458 and 54,516 runs. Nothing was changed:
 continuing would need a retry of store calls, and a restart does the same with code that the simulator covers.
+
+## Retained checkpoints
+
+Twelve VMs of two cores took 40,000 sends/s, and one node was killed for 100 s. With the
+[history in memory](checkpoint-history.md) it was ready after 129 s, against a target of 15:
+
+- It needed snapshots of the groups whose leader had changed again after its death. The second successor
+  kept the log only from its own term on.
+- It executed most of the rest, on 0.2 to 0.4 cores of cold reads, in spite of the history.
+- The warm-up and the optimizing compiler took half of its CPU, and it kept judging itself slow.
+
+| Option | Judgement |
+|---|---|
+| A snapshot of the keys that changed | Not built. A random read for each key on the leader, and no usable state until the end. |
+| Copying the record log's segments | Not built. They mix all groups of a node, and replicas clean them independently. |
+| Every checkpoint in a file for 10 s | Not built. About 1 KB of page cache writes for each send and replica, for a rare event. |
+| **Files only for the checkpoints that a member misses** | aba99aa. Nothing is kept while all keep up. A restarted node executes its own log since its last flush, as it must after a power loss anyway. |
+| **The same without the entries** | ad80172. The member is stateless meanwhile, as during a snapshot, but each step is atomic. |
+
+The history, its page pool and the rule for a node's first minute are gone. A follower now stores
+checkpoints from wherever it stands. Snapshots remain for a member without state or beyond the log, and
+execution for gaps.
+
+Each row is one run. The store changed between the rows too, so no gain is isolated.
+
+| Build | Runs | Ports open, s | Ready, s | CPU seconds: store, loop, optimizing compiler |
+|---|---|---|---|---|
+| ea95f00, RocksDB | 20M | 11.2 | 129 | |
+| Files; warm-up after catch-up; compiler at nice 10; record log | 5M | 4.6 | 23.2 | 9.5, 4, 8 |
+| The same with the compiler at nice 0 | 5M | 6.9 | 28.0 | 9, 6, 12 |
+| Without entries; a bug started the warm-up at once | 5M | 5.1 | 26.7 | 10, 4, 10 |
+| Without entries; the AOT cache trained on the record log | 5M | 5.4 | 19.7 | 7.5, 4.5, 7 |
+| 52dd363, with 600 workers | 20M | 7.4 | 23.8 | 10, 4, 8 |
+
+**I expected more from skipping the entries.** The one thread that writes the store is the limit. It runs at
+half speed until its code is compiled, and a quarter to a third of it is cleaning. The tunnels between
+the VMs and the kernel take another half core.
+
+The first version held back the entries of every follower whose window of checkpoints was full. Both
+healthy followers then stopped commits in a burst, and `busy-completion` seed 132 failed. A follower that
+is served from memory is now never held back. Counting a briefly unwritable connection as a miss wrote 2%
+of large checkpoints to files on all replicas (906211b).

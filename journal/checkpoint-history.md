@@ -1,5 +1,7 @@
 # A restarted node stores its leaders' checkpoints
 
+The history in memory was removed in aba99aa. [catch-up.md](catch-up.md#retained-checkpoints) describes its successor.
+
 ## Problem
 
 A node with 5M runs must serve within 10 s of a restart. On the twelve VMs it took 14.9 s, and 41 and

@@ -27,8 +27,8 @@ timeout had 24 hours to go.
 Wrong guesses: the 1 s cap on published uncertainty put an interval 2 ms ahead in 1 of 1,000 seeds,
 and was removed. Clamping a clock 1.5 ms inside the agreement stopped backward slewing.
 
-Open: in 1 of 1,000 seeds of `WrongClocksTest`, one node had no interval 4 to 6 s after all faults
-ended. The cause is unknown.
+In 1 of 1,000 seeds of `WrongClocksTest`, one node had no interval 4 to 6 s after all faults ended.
+clock-lag.md has the cause, and removes most of the second cost.
 
 ## The rewind
 

@@ -1,5 +1,7 @@
 # Compaction at five million runs a node
 
+Open runs have since moved to the [record log](record-log.md), which also changed these options.
+
 ## Problem
 
 On twelve nodes, compaction took 30 to 65% of a core, more than the event loop. On three nodes it

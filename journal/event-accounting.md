@@ -25,7 +25,7 @@ earlier deletion and were changed. An event that was read under version 1 keeps 
 
 ## Re-sends
 
-The source records the target before the first attempt, and uses `committed_at` like a run-to-run send,
+The source records the target before the first attempt, and has a delivery stamp like a run-to-run send,
 so that a refusal holds for attempts still in flight. Re-sends have negative delivery IDs: an open run
 can commit a send while a re-send is in flight, and one counter would give it the re-send's answer.
 
@@ -46,7 +46,7 @@ So a re-send restarts the retention.
 | The run ID and a stored counter | Two more keys for each child, for the parent's life |
 | The run ID and the number of its outcomes in the mailbox | Chosen. The reference IDs are there already; a search takes one lookup for a new ID |
 
-It assumes, as every delivery does, that a message is not in transit for a whole run retention.
+It assumes, as every delivery does, that the sender records the answer within a run retention.
 
 Outcomes keep their event name, so released workers still receive them. The SDK selects the outcome by
 the instance ID in its reference ID. A released worker can still get an earlier child's result within
@@ -89,10 +89,23 @@ One seed in 100,000 (`child-reuse` 14091 at d2448a2) gave a parent a fourth outc
 a child found the earlier run with that ID, the run was purged 1 ms later, and a second attempt of the
 same delivery then started the child. The parent had recorded the refusal.
 
-Postponing the purge at each refusal would keep the ID taken forever for a parent that retries. A start
-now waits instead, during the last two minutes of the retention, or its last half if that is shorter.
-An attempt that is delayed for longer than that still has the fault; closing it needs a deadline in
-the command.
+A run-to-run send had the same fault in three rarer forms: after a purge while time may lag, after a
+rewind of log time, and as a forward that started a purged follow-up run again.
 
-The first version also waited for a closed run with a pending outbox, which does not expire. The engine's
-property test found that such a start could wait forever, so that run refuses at once.
+| Option | Result |
+|---|---|
+| Postpone the purge at each refusal | A parent that retries keeps the ID taken forever. Not built |
+| Defer starts in the last two minutes of the retention | Built (eaa0b6c) and removed (93e215b). A longer delay still had the fault, and its first version waited forever for a run with a pending outbox |
+| A deadline in each attempt | A deposed leader that resumes from a pause would issue a new one, and a rewind revives an old one. Not built |
+| A stamp from the sender's log, and a fence at the receiver | Chosen. Its safety needs no clock |
+
+A deleted run raises its partition's fence to the highest stamp that it answered. The fence also stops
+unrelated deliveries, which then record a new stamp and lose one round trip. A new stamp of the fence
+plus one could starve a distant sender behind a stream of refusals, so it is up to 10 s ahead of time.
+A child stores nine more bytes, and the second event for a follow-up run usually needs a new stamp.
+
+Version 2 thereby lost three special cases: "not found" waited for log time to pass the stamp, one
+quota refusal also refused earlier sends that would fit, and a run remembered that it preceded a rewind.
+
+The simulator now repeats each outbox command after up to 30 s. Without the fence at deletion, 7
+of the first 8 `child-reuse` seeds fail, and so does seed 104 of the rotation; before, one in 100,000 did.

@@ -286,3 +286,91 @@ The longest delays of the 30 minutes:
 
 A node has returned when its HTTP port answers. It opens that port after it has applied its log: all but
 one node were back 5 to 8 s after their processes had started.
+
+## After the new store, scheduler and cluster time
+
+A third model that had written none of the product compared the specification's promises and
+`docs/guarantees.md` with the checker. All 25 labels had checks, with three gaps:
+
+| Gap | Change |
+|---|---|
+| `UNREAD_EVENTS` promises a re-send to exactly one run, but the workload never re-sent | 52dd363 re-sends one dead letter to two runs at once. F2 checked 5,464 |
+| `verify record` killed one worker at a time | f764043 adds `--max-worker-kills` |
+| `UNREAD_EVENTS` covers undecodable events, which the workload lacks | Listed among the promises that the fault runner does not check |
+
+### Method
+
+Six servers of 2 virtual cores and a recorder of 8, with TLS, tokens, AOT caches and a warm recorder. A
+script on each server followed a fixed schedule, kept the clock on the recorder's, and reported when each
+fault began and when the port answered again. It cut links with blackhole routes. The hosts injected
+power losses, and slow disks and links. In F1 and F2 the servers were 57 to 77% busy, including 2 to 10%
+of steal, and the largest clock correction was 2.7 ms, against a tolerance of 3.
+
+Wrong clocks and the copied node had the scope `none`, so they extended no limit. Two impaired nodes, a
+split into three and three, and slow disks on all nodes counted as a lost majority for all runs. That is
+lenient where a partition kept its majority.
+
+The F runs had `--workers 4 --worker-kill-interval 20s --max-worker-kills 3 --worker-deploy-interval 2m`,
+the default load, and these faults:
+
+| Kind | Faults |
+|---|---|
+| Power loss | One node; two nodes, twice; all nodes, twice, once with a clock a day ahead |
+| Kill | One node, also 30 ms into a storm, and twice for a minute; two nodes; all nodes in a storm; a rolling restart |
+| Disk | Emptied; restored from an older copy; one at 20 operations a second; all at 10 |
+| Network | A node cut off from one, three or all peers, or from clients; three and three; 100 ms; 5% loss; 5 Mbit/s for 75 s |
+| Clock | One an hour ahead and one an hour behind, across a restart; one a day ahead; two ahead by 3 and 0.3 s, across a partition |
+| Other | Pauses of one and two nodes; a copy of a running node, which exited with status 70 |
+
+### Runs
+
+No run gave a wrong answer.
+
+| Run | Commit | Load and faults | Runs | Time limits |
+|---|---|---|---|---|
+| F1 | 7e18e32, with the option of f764043 | As above, 30 min | 1,563,867 | Passed. Closest: a send 4.3 s after all disks had been slow, against 5 |
+| R1 | As F1 | 6,500 races a second for 180 s; a kill, a partition, a pause, a power loss, two wrong clocks | 1,170,010 | Passed. 5,620 a second were within 5 ms |
+| U1 | 7311692 to F1's | The earlier release's load and workers, 300 s; kills of an old and a new node during the upgrade, and one after it | 254,869 | Passed: sends 0.4 s |
+| O1 | 52dd363 | More steps, long runs and re-sends, 310 s; kills during start-up, catch-up and a refill; all nodes killed twice in 5 s | 188,197 | **Failed** 370 checks |
+| W1 | 52dd363 | `verify faults --scale 0.5 --storm-period 10s --workers 3` on 8 cores, with 8 faults of workers, disks, connections and placement | 182,093 | **Failed** 148 checks |
+| F2 | 64806c4 | As F1, and a lost machine | 1,565,076 | Passed. After all nodes had returned: sends 2.8 s, handlers 2.5 s |
+| R2 | 64806c4 | As R1 | 1,170,002 | Passed. 5,717 a second were within 5 ms, and the event won 37% |
+| U2 | 7311692 to 64806c4 | As U1 | 255,005 | Passed: sends 0.4 s |
+| W2 | 64806c4 | As W1 | 182,857 | Passed, with 965 ms against 1,000. Nothing had been fixed, so that is chance |
+
+- **F2 lost a machine without plan**, in its tenth minute. The cause is unknown, because its logs went with
+  it. The other five lost power 30 s later. An empty replacement answered after 144 s and was ready 14 s
+  after that. The fault log counts it as a crash from the workers' last answer. The slow disk and the delayed
+  link were postponed to later gaps in the schedule.
+- **F2's older copy went with that machine**, so a new one was taken from the running node. It lacked an SST
+  file. The restored node stopped with status 70, and at its next start moved the store away and refilled.
+- **O1's violations all follow one kill**, of up to 7.6 s: 284 sends and 86 of P7. An emptied node was still
+  being refilled and did not vote, so the partitions on both had no majority until the killed node returned
+  after 7.8 s. The fault log had ended the first fault when the port answered, 14 s before the node was
+  ready. The log was not corrected, and O1 was not repeated.
+- **With TLS, each SIGTERM of F1 logged a `BlockingOperationException`.** The HTTP listener waited for its
+  handshake thread on Netty's global executor. e9d5d54 removes the wait, and F2's six had none. Two process
+  tests passed without the fix, probably because the JVM exited first, so it has no test.
+- **The AOT training of 7311692 failed once in eight**, again with `node1 exited during start-up`. These machines
+  take outgoing ports from 16,384 on, which overlaps the training's ports. That is a guess.
+
+### Timeouts after all workers were down
+
+This miss is open. In W1, timeouts of 100 ms that the backlog's handlers had just opened reached the history
+1.0 to 1.4 s late, 3 s after the workers' launch. Outside a storm, the checker takes that time as the
+decision. The starting JVMs share the nodes' cores, so commits slow down and `WorkBudget` falls to its
+minimum of 4,000 tokens a second, which timeouts share with the backlog's tasks.
+
+These runs of 64806c4 had W1's load and only `stop-all-workers`, 15 s after the start. The first two rows
+alternated. "Decided" is the maximum of `mailrun_timer_lateness_seconds`.
+
+| Build | Decided, s | In the history, s | Violations in the fault |
+|---|---|---|---|
+| Unchanged | 0.72, 0.67, 0.94 | 1.7, 2.4, 2.2 | 773, 1,507, 1,196 |
+| Timeouts with weight 16 instead of 4 | 0.71, 0.56, 0.47 | 2.1, 1.7, 1.2 | 1,590, 231, 60 |
+| `MIN_RATE` of 16,000 | 0.68, 0.30 | 0.66, 0.60 | 0, 0 |
+
+My guess, the weights, was wrong: the minimum rate is the limit. It was not raised, because it also bounds
+the background work beside live sends under overload, and that cost was not measured. Two of the six failed
+runs also failed `TIMER_LATENESS` outside the fault, which was not examined. A run without AOT caches on a
+shared machine decided in 1.3 s and wrote in 3.3 s.

@@ -53,10 +53,9 @@ partitions, no leader can help, and it stayed at 160 to 620 ms.
 
 ## What failed
 
-- **Loss of 5% is not detected.** A third of the seconds have a stall of 100 ms or more, probably a
+- **Loss of 5% was not detected.** A third of the seconds have a stall of 100 ms or more, probably a
   retransmission timeout on one connection, which no median shows. The machine had retransmitted 1,796
-  segments, against 233 to 669 on those without loss or a rate limit, so TCP's counters are the next
-  thing to try.
+  segments, against 233 to 669 on those without loss or a rate limit, so [TCP's counters](#packet-loss) came next.
 - Simultaneous transfers all chose the follower that led the fewest groups. A node now counts the
   transfers that it has started.
 - Successors became `slow` while they worked off the backlog, and passed groups on. For 10 s after a
@@ -69,8 +68,59 @@ partitions, no leader can help, and it stayed at 160 to 620 ms.
 - The scenarios' limit of 150 ms failed in 1 of 1,200 seeds with no fault at all while they drew small
   limits. They now use the limits of production.
 
+## Packet loss
+
+Each peer connection's retransmissions, from `TCP_INFO`, now add 20 ms for each percent (cd8efce). With 5%
+loss the node was `slow` after 1.4 s. From 5 s on, the median second had an ack p99 of 47 ms, against about 42
+in the minutes around it.
+
+The first version damped idle links with a prior. With equal loss everywhere, the busiest node then seemed
+the worst and lost its group. A link now counts only by how far its lower bound exceeds the upper bound of
+the peer's best link.
+
+## Planned transfers
+
+`congested-link` seed 83015 was no fault of the impaired node. The controller moved a leadership between the
+two healthy nodes, and the old leader stepped down before it had applied its last entries, so their commands
+ended as unknown. A transfer now waits up to two ticks for those answers. During the election, replicas name
+the candidate, so a client no longer probes a third replica that may be the impaired one.
+
+## Flapping near saturation
+
+Three nodes at 30,000 sends/s had ten `slow` verdicts in five minutes, each during a compaction or a burst of
+compilation. The other two then saturated and refused a fifth of the sends. "Load on all nodes moves
+nothing" had held only for latencies that rise together. Reports now carry the CPU load, and a node whose
+median peer uses over half keeps its groups unless it stalls (aba99aa, 4a13e3a).
+
+## All faults at 52dd363
+
+The command above, with one node impaired for 40 s in every 80. A cell has the median and the worst of each
+second's ack p99, in ms. One run; none of 19.2 million sends was refused, and no answer was wrong.
+
+| Fault | The 19 s before | From 5 s into the fault | Worst second of the hand-over |
+|---|---|---|---|
+| 100 ms of delay | 30, 34 | 31, 63 | 404 |
+| 5% loss | 32, 90 | 36, 112 | 180 |
+| 5 Mbit/s | 33, 48 | 34, 71 | 1,004 |
+| 100 disk operations a second | 31, 42 | 32, 76 | 483 |
+| No path to clients and workers | 32, 60 | 29, 34 | 1,237 |
+
+The p99 of each whole phase was not obtained, because the faults began 4 s after the report's boundaries.
+Another node was then restarted. The 50 s in which it warmed up and led again had one second above 50 ms, at 65.
+
+## The tests fail without the mechanism
+
+With only the hand-over at a sync of 1 s, no distrust and no relaying, as in 7311692, these of the suite's
+first 400 seeds failed: `slow-reads` 5, `no-client-path` 5, `no-peer-path` 5, `no-worker-path` 3,
+`congested-link` 2, `delayed-link` 5, `lossy-link` 5, `slow-log` 4.
+
+Of 10,800 seeds of the nine scenarios at aba99aa, `no-worker-path` 88510 failed: the verdict took 6 s. The
+likely cause is that nodes which start together gossip in phase, so that some rounds get no message. The
+phase is now random, and all 10,800 passed at 487e2db.
+
 ## Limits
 
+- Loss is measured only with Netty's native transport, on Linux.
 - Only a replica relays, so a client must reach one replica of the partition.
 - A follower reads little, so slow reads may show again only when it prepares to lead.
 - A node with a permanently longer round trip than its peers, by over 20 ms, stays `slow` and not ready.

@@ -217,3 +217,40 @@ now `unchecked` (exit code 3) only if its third send or its storm's deadline is 
 
 This shows the mechanism, on three nodes with one clock. The twelve-node runs had no such logs, so
 their missing runs remain unproved individually.
+
+## With the record log and one linger
+
+Twelve VMs of two cores held 20M runs, on their 20 GiB root disks. Three VMs of eight cores ran 600 workers
+(`scripts/bench-workers 200 3`), and one the generator. Steal was 2 to 33% of a core. One run of 52dd363:
+
+```sh
+mailrun bench --addresses ADDRESSES --runs 20000000 --steady-state --rate 40000 --warmup 130s \
+  --duration 560s --split-at 300s,400s,480s --storm-runs 1000000 --storm-at 490s \
+  --check-after 3s --run-retention 2m --timeout 120s
+```
+
+| Phase | Ack p50, p99, ms | |
+|---|---|---|
+| Five minutes without a fault | 15, 49 | 171 µs a send; send to handler p99 120 ms |
+| A node's death and 100 s without it | 15, 52 | |
+| The 80 s from its start | 15, 41 | Ready after 23.8 s |
+| A storm of 1M | 19, 58 | Decided in 73 ms, handled in 14.1 s |
+
+Nothing was refused, and all 28,592,361 runs were right. The CPU figure is from `/proc`. The benchmark printed
+158 µs, which lacks one node's share, because that node was killed as the meter stopped. A node used 0.34 of a core
+in the event loop, 0.11 in the store, 0.055 in the log and 0.03 for reads. About a quarter of the loop is sockets and
+polling; the rest is spread thinly over engine and protobuf code, in entries of about seven sends.
+
+| Other rates | Result |
+|---|---|
+| 100,000/s from two generators, 120 s after 130 s, 4a13e3a | 99,210/s acknowledged and 0.8% refused; ack p99 176 and 207 ms; 108 µs a send. The refusals came in episodes, one of them while a VM had 65% steal. Nodes had 0.3 to 0.7 idle cores on average. |
+| 2,000/s to 200,000 further runs, 60 s, checked at the end | 0.143 of a core a node; ack p99 46 ms |
+| The same with `--check-after`, whose blocking reads end the deferral of turns; 4a13e3a | 0.36 of a core; ack p99 14 ms |
+
+These were tried and not kept, except for the 6 ms:
+
+| Change | Result |
+|---|---|
+| Scheduler slices of 0.1 ms for the loop, the log and the readers; also `SCHED_IDLE` for compaction and the compiler | Alternating every 5 s, the median second's p99 was 69, 72 and 75 ms |
+| Checkpoints in fragments between appends (21edbd8, removed in c102b48) | I expected less head-of-line blocking. Alternating every 5 s, the p99 was 27.8 ms without and 28.0 with them, and storms were alike |
+| At most 12, 6, 4 and 2.5 ms of queue delay in storms of 700,000 | Median second's p99 about 72, 57, 52 and 49 ms; handled in about 8, 11, 12 and 19 s. No value meets both targets |

@@ -38,3 +38,19 @@ one trial. Sends carried one integer, and the handler read them with `waitForBat
   the required 5,000/s. The cause was not investigated.
 
 The test kit's step threads have since stopped inheriting thread locals, so it matches a worker.
+
+## The same cases in the test suite
+
+| Case | Test |
+|---|---|
+| Runs after several worker deaths | `TaskFaultsTest.runsThatWereOnThreeLostWorkersExecuteConcurrently` |
+| At-most-once steps | `DeployTest.atMostOnceStepOfALostWorkerHasAnUnknownOutcome` |
+| A cancelled parked run | `CancellationTest.describeShowsTheCancellationOfAParkedRun` |
+| Thread locals, and a step's interrupt flag | `TaskFaultsTest`, `TestEnvironmentTest` and `DeployTest` |
+| Steps beyond the quota on two workers | `TaskFaultsTest.workerThatGetsARunBackDoesNotRepeatTheStepOfAnother`. It occupies the first worker instead of restarting nodes, so the run changes its worker every time |
+| Older libraries and a minimal runtime | `PublishedSdkIT` |
+| Order of sends, and `close()` | `PipelinedSendsTest` |
+
+Two of them were also run on 7311692, with its worker protocol. After two worker deaths, the 60 steps did
+not all start within 90 s. Beyond the quota, 25 steps gave 26 history entries. The quota test still passes
+if only `TaskHandler`'s rule against caching before a step is removed, so it does not cover that rule alone.

@@ -96,13 +96,44 @@ leader. Node 4 halted when that leader added it: in 4 of 1,000 `fork` seeds with
 Only voters take part in the unanimous election, so a learner whose log was suspect at its start now discards
 it and takes a snapshot. A leader needs nothing from a learner. Those 1,000 seeds pass.
 
-Refusing all copies whose placements differ would be complete, but was not built: a set of snapshots taken
-during an automatic move would be useless after a disaster.
+That was incomplete. Two of 100,000 seeds of the rotation stalled, because a node whose copy followed its removal had the
+longest log, no state, and refused its vote. `fork-across-moves` takes copies up to 3 s apart, or on both
+sides of a drain of three nodes. Of its first 500 seeds, 15 stalled, 3 elected two leaders and 2 lost a run.
+
+| Option | Result |
+|---|---|
+| Refuse copies whose placements differ | Not built. Snapshots taken during an automatic move would be useless after a disaster, and the stored map lags the logs |
+| Force a recovery of the newest copy | Not built. Two children of one split can tie on outdated answers, so it needs a coordinator |
+| Only the longest log of all nodes campaigns, and non-voters are emptied | 3 of 1,000 seeds stalled: one half of a split was in no copy |
+| **The same, and the parent splits again in that case** | 7,000 seeds pass, 500 of them with the drain of three |
+
+The argument is at the top of `ForkElections`. The cost is that a fork waits for all live nodes, where
+each partition waited for its replicas, and that each node connects to every other once.
+
+## A fork that is disturbed while it resumes
+
+A review added partitions, power losses and a slow node to the first seconds of `fork-across-moves`.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A copy had a split that no stored map had, because maps are written at most once a second. The fork gave the group ID to another split | A node halted in 1 of 6,000 seeds | Such a map is written at once, and the poll spreads the newest map |
+| A node compared its current replicas with answers from before a split, and chose to discard a valid half | In traces of 3 seeds. No seed lost data, which needs all replicas to do so | It judges its own answer in that poll |
+| The parent split again before another node had discarded the old upper half, which then joined the new one | In no seed as it was. With the discard delayed by 8 s, in 4 of 6,000 | The parent waits |
+
+Five real nodes were copied over 7 s of a drain, under sends. Three forks of those copies were started: without
+one controller's copy, with three rounds of `kill -9` around the resumption, and with both. Each answered `duplicate`
+for all 200 sends from before the first copy, within 3 s of the last node's start, and finished the drain.
+
+Each poll at first restarted the campaign of every candidate that had voted for itself. Two with equal logs
+then split the unanimous vote for up to 60 terms, and in 2 of 100,000 seeds a second fork arrived before the
+controller had recorded the tokens. A replica now campaigns early only when it becomes electable.
 
 ## Remaining gaps
 
-- From reading: a later copy that is a voter in its own configuration can still campaign, and can hold a split
-  that no other copy knows. If all replicas moved between the copies, both sets can elect a leader.
+- If every former replica of a partition was copied after it left, and every later one before it joined, no
+  copy has the partition. It stays unavailable.
+- A node can log a split without having received its map, if that is delayed by over a report interval. If it is
+  copied then, and all others before that map, the fork does not know the split.
 - A copy that runs 7311692 sends no node hello, and passes a client port as a client.
 - A fork that stopped before its controller recorded the tokens is not told from a later one with its name.
 - Nodes that are named as lost but only cut off are a second cluster until they reach a survivor.

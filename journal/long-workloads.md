@@ -28,5 +28,5 @@ I expected the figures of 45 s runs to roughly hold. They did not:
 | `long-plain` | 120 at 20,000/s | 414 at 12,000/s (6a0e5a9), 506 at 8,000/s (3ccf457) |
 
 The runs of 6a0e5a9 had an ack p99 of 187 ms with no refusal, and 352 ms with 9.5% refused. The
-difference was not profiled. Purges, compaction and reads that miss the block cache are the suspects.
+difference was [RocksDB's compactions, flushes and reads](long-run-cost.md).
 Three replicas of 100,000 long runs reached 20 GB, so 300,000 need a disk for each node.

@@ -55,3 +55,18 @@ row from a cold start. These are short runs, not steady state.
 | Ordered | 9,900; 11,300; 19,800; 16,100 | 0 |
 
 With ordering switched off, the `pipelining` scenario fails its first seed.
+
+## One request for each linger
+
+With a warm cluster and events of 256 bytes, ordering did cost throughput. A request carried 256 sends,
+and each waited for the leader's linger of 8 ms, which allows 32,000 a second. A request of 128 sends or
+128 KiB now starts a turn at once, and may carry 768 sends.
+
+`PipelinedSendsBenchmark ADDRESS 6 256`, on three nodes of two cores, from a cold start:
+
+| | Sends/s, in thousands |
+|---|---|
+| 7311692, unordered | 37; 71; 43; 63; 40; 73 |
+| Ordered, ea95f00 | 22; 26; 29; 29; 27; 30 |
+| A large request does not linger | 29; 31; 42; 47; 48; 39 |
+| **Also 768 sends in a request** | 36; 39; 36; 57; 68; 63; 67 |

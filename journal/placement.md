@@ -357,3 +357,25 @@ drained or gets space, it fills and stops sooner. Its partitions then go on with
 ## Not built
 
 Partitions never merge. A cluster that shrinks a lot keeps many partitions per node.
+
+## Growing under load
+
+Three VMs of two cores with 500,000 runs accepted at most 40,000 sends/s. Nine more joined. One run each:
+
+| Build and options | Sends/s | Seconds with ack p99 above 100 ms | Worst, ms |
+|---|---|---|---|
+| ef42cd6 | 25,000 | 18 | 313 |
+| ad80172: chunks pause for two round trips; compiler at nice 12 | 25,000 | 19 | 926 |
+| One move for each sender, none to a warming node; `AlwaysPreTouch` | 20,000 | 2 | 141 |
+| 906211b with `AlwaysPreTouch` and without uncommon traps | 20,000 | 0 | 69 |
+| c1d1e4e with default options, including the shrinking to six | 20,000 | 11 | 352 |
+| 52dd363 with both options, including the shrinking | 20,000 | 2, and one at 100 | 141 |
+
+**The target of none is missed.** Shrinking to six had no such second in the first run. In the first two rows the slowest old node ran out of CPU,
+lagged as a follower, and promoted 570 MB onto untouched memory in pauses of 100 to 200 ms. The pause between chunks
+showed no gain by itself. In the second row I had also kept the balancer from warming nodes, but the first moves
+came from the rule that separates partitions from controllers.
+
+A first snapshot or transfer deoptimizes the turn's large methods, and the compiler takes 0.4 of a core for 20 s.
+With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` it takes 0.15. That is not the default, because the
+event loops of twelve nodes used about 0.37 of a core with it against 0.34, and storms were no better.

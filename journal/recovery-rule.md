@@ -85,3 +85,13 @@ Each was a one-line change, run against the module's tests with 25 random seeds.
 
 Random faults rarely produce the three-step sequence that exposes a rollback, so passing seeds say
 little about this rule. The scripted tests are the evidence.
+
+## A voter that missed a move
+
+`reconfiguration` seed 205238 at aba99aa lost acknowledged commands. A group moved from nodes 1, 2 and 3 to
+2, 3 and 4 while node 2 was isolated. Node 1 was then emptied and node 3 restored from an old volume. Both
+granted their votes to node 2, which won unanimously in the old configuration, although node 4 had everything.
+
+Delaying the votes of suspect replicas would help only while node 4 is reachable. A healthy voter now leaves
+only when all remaining voters are in sync, and so know the new one (ef42cd6). The cost is that a drain waits
+for a node that is down. A failed voter is still removed at once, because it would raise the quorum.

@@ -109,3 +109,24 @@ it led after 6.5 to 8.0 s. That load was lighter than Zefra's, under which the t
 - The first training wrote no cache. A recording JVM creates its output file at start-up, so the three
   nodes replaced each other's. The name now contains the process ID.
 - The two training loads sometimes started in one millisecond, and shared their run IDs.
+
+## A power loss of twelve nodes
+
+All twelve VMs were killed at 40,000 sends/s, and started with an empty page cache. The generator had 100,000
+sends waiting by then. One run each; times count from the launch.
+
+| Build | Runs | Replay, s | Ready, s | Ack p99 under 300 ms; under 100 ms, s |
+|---|---|---|---|---|
+| 86be5bf, compiler at nice 10 | 5M | 1.2 to 5.9 | 5.1 to 9.6 | 27; 34 |
+| ef42cd6, compiler at nice 0 | 5M | | 4.3 to 8.5 | 20; 29 |
+| ef42cd6, compiler at nice 10 | 5M | 0.8 to 3.7 | 4.6 to 7.9 | 16; 33 |
+| 906211b | 20M | | 6.2 to 10.0 | 42; 49 |
+| 52dd363, with unsynced writes dropped; 36,320 refusals | 20M | | 5.4 to 7.7 | 17; 19 |
+
+In the first row, five slow starters led nothing, and warmed up for 10 s beside overloaded peers. ef42cd6
+flushes every second instead of every four, lets other replicas wait longer for the last leader, and ignores the
+warm-up among cold peers. Those three were measured only together.
+
+The optimizing compiler needs 22 s of CPU for 1,555 methods, none over 0.7 s, and recompiles few. Two nodes each
+ran with other flags: `MaxInlineLevel=6`, no inlining of generated protobuf methods, no uncommon traps, and that
+with `InlineSmallCode=1000`. They needed 19 to 36 s, which is within the differences between the VMs.

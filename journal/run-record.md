@@ -83,6 +83,8 @@ engine-cpu.md describes how spilled items are read off the event loop.
 
 ## Patches
 
+Only release 0.1.0 creates them. The [record log](record-log.md) writes whole records.
+
 A shipment's record has 188, 733, 1,267 and 2,229 bytes after its start and its three events. Writing
 each version is 4,417 bytes for 2,229 of content, and a run with ten events is far worse. Every extra
 byte is also sent to two followers, and [compacted several times](compaction.md).

@@ -73,10 +73,81 @@ The changed product files went from 4,604 lines and 65 numeric constants to 4,60
   before, and take fewer than 60. At 32,000 sends/s with a retention of 20 s, on other VMs, the scan threads
   then took 0.04 cores, and a send 95 µs, with an ack p99 of 104 ms.
 
+## Live latency in a storm
+
+The scheduler's own methods were about 3% of the loop in a storm. The tail came from young collections, which
+took 10 to 20 ms about twice a second, against 5 ms every 1.7 s without a storm. A cheaper timeout does not
+lower it, because the budget then admits more. Each row is one run with three storms of 100,000 beside 20,000
+sends/s, with the record log and without the AOT cache.
+
+| Change | Storms, s | Live ack p99, ms |
+|---|---|---|
+| 3770600 | 3.9; 3.3; 3.6 | 48; 44; 60 |
+| A timeout's task starts with its expiry unless others wait (35eed55) | 4.0; 3.9; 3.0 | 55; 44; 40 |
+| That, and queues of 1,024 entries, for fewer survivors. Not kept. | 5.7; 4.3; 2.4 | 69; 45; 48 |
+| That change alone, and 3 ms of queue delay | 4.1; 3.4; 3.9 | 48; 38; 34 |
+
+On separate machines, a fixed 3 ms failed. The network's jitter held the rate near its minimum while the loop was
+25% busy, and the baseline sank to the fastest entries. The tolerance became twice the baseline less 3 ms, between
+3 and 12 ms, and a backlog moves the baseline only beyond it (df9f452). Three machines had the load that twelve
+have with 40,000 sends/s and a storm of a million:
+
+| Tolerance | Two storms of 250,000, s | Live ack p99, ms |
+|---|---|---|
+| 3 ms | 20.4; 12.3 | 47; 37 |
+| Following the baseline | 7.1; 4.7 | 47; 41 |
+
+Twelve machines at 40,000 sends/s, with an ack p99 of 33 ms, then had storms of 700,000, one run each. No upper
+limit met both 50 ms and 8 s for a million. Live sends come first, and 4 ms was nearly as fast as 6, so the tolerance is
+a constant again. Only the baseline's rule remains.
+
+| Upper limit of the tolerance, ms | 12 | 6 | **4** | 2.5 |
+|---|---|---|---|---|
+| Ack p99 of the median second, ms | 72 | 57 | 52 | 49 |
+| Storm, s | 8 | 11 | 12 | 19 |
+
+The loop's busy time would be a signal without jitter. It was not built, because it misses a slow follower or disk.
+
+A process's first storm is its worst, with the optimizing compiler on most of a core. The warm-up now has timeouts,
+and the compiler was as busy afterwards.
+
+Two runs of the first command at 52dd363, with AOT caches, had no wrong answer and no refusal. Unrelated timeouts took
+82 and 68 ms at most.
+
+| Spread | None | 40 ms | 1 s | 1 minute |
+|---|---|---|---|---|
+| Live ack p99, ms | 37; 49.9 | 37; 35 | 38; 43 | 24; 28 |
+| Latest handler after its deadline, s | 4.5; 4.2 | 3.1; 3.1 | 2.5; 2.2 | 0.16; 0.19 |
+
+## Short waits in a storm of their workflow
+
+A fault run found an ordinary timeout that was written after 1,129 ms. It had the workflow and the exact deadline
+of a storm of 6,000, which the minimum rate takes a second to write. It was decided on time.
+
+- Timeouts are now grouped by the power of two of their duration as well (6ad996d). A wait that equals the
+  storm's in that too is still part of it.
+- Since 35eed55, a timeout had paid for its task in advance, and again if the task had to wait for a worker. That
+  token is now returned.
+
+`TIMER_LATENESS` then held in every run of `verify faults --faults kill-worker-each-second,kill-several-workers` with
+AOT caches. Two runs without them violated it; the printed violations were in the first 40 s.
+
+## Size
+
+| | Lines | Numeric constants |
+|---|---|---|
+| The replaced mechanisms | 4,604 | 65 |
+| The first version | 4,603 | 46, and 5 weights |
+| Now | 4,542 | 46, and 5 weights with their token counts |
+
+The last row adds the net changes of 26ac552, 3770600, 35eed55, b7844ca, df9f452, 6ad996d and a5f4b6e to the scheduler,
+admission and timer files, because other features have changed those files too. One cursor class replaced the paged arrays of
+positions and the arithmetic on checkpoint phases.
+
 ## Open
 
-- A timeout of the storm's own workflow overtakes it only if it is due before or after all of the storm. The
-  same holds for one pair of workflows in 256, and for waits that began under version 1.
+- A timeout of the storm's own group overtakes it only if it is due before or after all of the storm. The
+  same holds for one pair of groups in 255, and for waits that began under version 1.
 - Timeouts are now recorded ahead of slow workers, which costs another read and write of each run. The old
   pacer held a storm back for them. That cost was not measured.
 - A batch of child starts counts toward the partition of its first child only.

@@ -1,5 +1,8 @@
 # Sealed history
 
+[A later entry](long-run-cost.md) measures this design in steady state, and revises its compressor, groups,
+fingerprints and conversion.
+
 ## The problem
 
 A task carried the whole history, which the leader read item by item, decoded and encoded again. A

@@ -38,7 +38,25 @@ key. The run was in the backup with an empty history. The source then selected o
 a restore marks earlier builds as unknown, so the restored run selected position keys. These differ
 for a step that follows a wait or `closeMailbox`.
 
-Unknown builds now use the scheme of the backup's state machine version, and 600 seeds pass. Writing
-the scheme into the restored run was not built, because it would exclude workers of the first release.
-A version 2 backup still cannot tell that its source went on to select position keys, as it does for
-such a worker, or for a run that has been runnable since version 1.
+The first fix gave unknown builds the scheme of the backup's state machine version, and 600 seeds passed.
+But the source can go on to select the other scheme: a 0.1.0 worker takes the run after a version 2
+backup, or a new worker after a version 1 backup. The same holds for later generations and children.
+
+| Option | Result |
+|---|---|
+| Refuse backups during an upgrade | Workers may stay at 0.1.0 for months |
+| Keep 0.1.0 workers from new runs | They must keep working |
+| Decide at the run's start, and switch at a later continue-as-new | Any moment of switching has backups before it, whose later generations get other keys |
+| Decide at the run's start, and inherit for good | Chosen, and the only one built |
+
+A run has position keys if it starts within a day of version 1, or of a 0.1.0 worker that gets tasks
+from its partition. The price is that a perpetual run from that time never gets occurrence keys, and
+position keys survive a restore only if the history repeats entry for entry. Two cases cannot be closed
+while 0.1.0 keeps its behaviour: a child that version 1 started after the backup has an instance ID from
+its arrival time, and a 0.1.0 worker that appears after a day without any takes runs that expected none.
+
+A review narrowed the second case. It also covered every child of a run with occurrence keys in a mixed
+fleet. Such runs now go to a 0.1.0 worker only while the workflow has no newer one. An attached 0.1.0 build
+becomes active in the log without a task, so that later runs get position keys and it still shares the load.
+What remains needs a workflow with only 0.1.0 workers, which must keep working, or a leader change before
+a run's first commit while one is attached: the new leader cannot know that it had no task of that run.

@@ -1,5 +1,17 @@
 # Timing against 0.1.0
 
+## With the record log
+
+7311692 and ae4c4f6 ran alternately on an otherwise idle machine, with the
+[command for `short`](../docs/performance.md#three-nodes-of-two-cores) at 40,000 sends/s. That page has all six runs.
+The median cost fell from 127 to 87 µs a send, and only the new commit sustained the rate.
+
+To fit the comparison into an hour, the release was measured for 150 s after the same warm-up, with purges but
+short of five minutes. The fixes up to 64806c4 came later. ea95f00 was not in the alternation, nor were long runs.
+A send costs less at higher rates, because turns have a fixed cost: 69 µs at 50,000/s, on another machine.
+
+## Before the record log
+
 **These are short runs, not steady state.** Each measures 40 s after a warm-up of 35 s on a new
 cluster. `--steady-state` only spreads the runs over their three waits.
 
@@ -35,3 +47,22 @@ Handler p99 is the send-to-handler latency. All refusals were `overloaded`.
 - 3ccf457 refuses faster: the p50 of a refusal was 0.4 ms, against 28 ms.
 - Its slowest acknowledgements were slower: 475, 1,434 and 1,196 ms, against 369, 729 and 721 ms.
 - Its setup started 43,078, 41,868 and 45,518 runs/s, against 41,115, 56,604 and 56,006.
+
+## Two suspected regressions of ea95f00
+
+**Worker CPU: not reproduced.** At 25,000 sends/s on three local nodes, the workers of ea95f00 and of 7311692
+both took 23.6 µs a send, and the servers 136 µs. The earlier figures came from saturated runs.
+
+**The tail with 5M runs: real.** One run each at 30,000 sends/s, on the same three VMs of two cores:
+
+| Commit | Ack p99, ms | Refused |
+|---|---|---|
+| 7311692 | 54 to 946 in single seconds | 2.5% |
+| ea95f00 | 500 to 6,000 in single seconds | About 20% |
+| f6358c4 with the record log, 120 s after a warm-up of 140 s | 54 | None |
+
+Near saturation, the nodes of ea95f00 judged themselves [unfit to lead](fitness.md) in turn, ten times in
+all. Each then led nothing for 45 to 80 s, which overloaded the other two. The last row has the corrected
+rule, and at 92 µs a send it is also further from saturation.
+
+[Ordered sends](ordered-sends.md) has the regression of one run's pipelined rate.

@@ -34,8 +34,25 @@ The second figures and the last row fell into a period in which latency doubled 
 **I expected less CPU at equal latency, and got slightly more.** A node now syncs once for each leader
 instead of once a turn. Aligning the lingers to cluster time saves a fifth of the WAL thread's wake-ups,
 and no measurable CPU. It should matter more with the eight leaders of a follower in a large cluster,
-which was not measured. The short poll interval costs about a tenth of the loop. It is kept because an
-expedited commit passes four polls; a busy run was not timed with the longer one.
+which was not measured. The short poll interval costs about a tenth of the loop. It was kept at first because an
+expedited commit passes four polls.
+
+## Heavy load
+
+Three nodes of two cores on the 32-vCPU VM, with the record log, 300,000 runs and 52,000 sends/s. The settings
+changed every 8 s, in four rounds. The figures are medians; those of latency are over 24 single seconds.
+
+| Linger, ms | Poll interval, ms | Checkpoint interval, ms | Server µs a send | Loop µs | Ack p50, p99, ms |
+|---|---|---|---|---|---|
+| 8 | 0.25 | 400 | 68.5 | 36.5 | 18, 53 |
+| **4** | 0.125 | 400 | 71.1 | 37.5 | 11, 32 |
+| 8 | **1** | 400 | 66.2 | 34.2 | 16, 43 |
+| 8 | 0 | 400 | 71.8 | 35.8 | 23, 75 |
+| 8 | 0.25 | 160 | 71.8 | 37.5 | 16, 45 |
+| 8 | 0.25 | 900 | 68.2 | 35.9 | 18, 49 |
+
+6784fa8 therefore halves the linger from 28,000 commands a second on a node, and polls eight times in a linger.
+A [busy run](#a-busy-run) now suspends the poll interval, which was the reason for the short one.
 
 ## A nearly idle node
 
@@ -51,10 +68,15 @@ Three VMs of two cores, at 500 sends/s in all:
 | 32 | Yes | 1.5 | 0.12 to 0.16 | 24, 44 |
 
 Without a linger, the largest items are fsync (13%), polling (13%), sending (8%) and cold reads (8%), and
-the kernel's context switches lead the leaf frames. Only fewer turns remove those. **The target of
-0.12 is missed, and such a node still does not linger:** 32 ms would limit a caller that waits for each
-answer to 30 calls a second, to save CPU that nothing else needs. Telling such callers from an open
-load would allow both, and was not built.
+the kernel's context switches lead the leaf frames. Only fewer turns remove those. But a linger of 32 ms would
+limit a caller that waits for each answer to 30 calls a second.
+
+Since 8e53395, a client marks its frames as deferrable once it has made 200 asynchronous requests a second
+for 5 s. If its rate then falls by a third, the load did depend on the answers: it stops, and tries again
+after 10 to 160 s. A node lingers for 32 ms only while all its requests are deferrable, and for 16 ms from 1,000
+commands a second; a first threshold of 6,000 gave ack p99 42 to 50 ms at 5,000 sends/s.
+On the same VMs, a node then took **0.12 to 0.13 cores** instead of 0.39, with ack p50 23 ms
+and p99 39 to 41 ms. One caller that waits, such as the benchmark's `--check-after`, restores the old cost.
 
 ## A busy run
 
@@ -69,8 +91,28 @@ starts cold.
 | 5536bb4, with less inlining (see below) | 230; 174; 399; 394 |
 | 7e579c5 | 119; 210; 247; then 317 to 371 in eight runs |
 
-**The target of 500 is missed.** The cycle was not profiled.
 Without other load and without a linger, the rate rose from 167 to 1,557 over eight runs.
+
+I expected the four delayed polls of a cycle to be the cause, but removing them alone changed nothing
+(259 to 459 against 322 to 432, warm). Timestamps of that build divide a mean cycle of 2.2 ms like this:
+
+| Part | Mean, µs | p50 |
+|---|---|---|
+| From the commit's arrival to the follower, with a full turn for all partitions | 328 | 240 |
+| The follower's write and fsync, with two thread hand-offs | 586 | 392 |
+| From there to the answer, with the entries of all partitions | 545 | 330 |
+| The worker and its sockets | 727 | 514 |
+
+Since deea785, such a commit proposes only its own partition's commands, and the leader and its followers
+poll without a delay. On eight cores of the 32-vCPU VM, with one for `BusyRunBenchmark` and 50,000 other runs:
+
+| | Runs 1 to 5, events/s | Runs 6 to 12 | Their median |
+|---|---|---|---|
+| f6358c4 | 96 to 236 | 392 to 490 | 418 |
+| deea785 | 237 to 432 | 467 to 577 | **542** |
+
+The target of 500 holds in the median once the worker's JVM is warm, and not in every run. At 6718112,
+runs 6 to 14 had 115 to 686 events/s, with a median of 509.
 
 ## Warm-up
 
@@ -99,8 +141,7 @@ The limit of 50 ms in every second is still missed. A restart of all nodes was n
 | Encoding commands and tasks on arrival, while they are in the processor's cache | 3% of the loop in one run: noise |
 | Transparent huge pages | The same |
 
-A command was already parsed only once: the leader keeps the batch that it proposed, and followers store
-checkpoints.
+The last two were [kept later](event-loop-cpu.md), with other changes.
 
 ## Against the release
 

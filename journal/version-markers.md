@@ -34,6 +34,16 @@ Declaring the markers in the workflow's definition would route without a wasted 
 written for 0.1.0 declare nothing. Instead a worker declines a history with a marker that it lacks, and
 the leader tries other builds before it parks the run.
 
+At first it tried only the builds of its own workers. With one canary among 9 to 24 nodes whose leaders
+restart, 39 of 100 `canary` seeds parked a run. Nodes now gossip a sighting for each build, and ask for
+a worker of any build that has not declined the run. Gossip of markers was the first idea, but a node
+learns that a build has a marker only when that build records it, so a restarted node, or a rollback
+build that only replays it, would announce nothing.
+
+News needs time, so a declined run also waits until its leader's term and its own runnable time exceed
+the gossip's worst delay: 4.5 s with three nodes, and 10.5 s with 1,000. That rule keeps no state for
+each run. Its cost is that a rollback to the previous build parks marked runs that much later.
+
 ## Keys
 
 Both schemes use one formula, with either the position or the name's occurrence as its number. They agree

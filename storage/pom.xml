@@ -7,18 +7,12 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>mailrun-storage</artifactId>
-  <description>Write-ahead log, RocksDB store and data directory</description>
+  <description>Write-ahead log, record log, RocksDB store and data directory</description>
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-store-api</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.mailrun</groupId>
-      <artifactId>mailrun-engine</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

@@ -152,7 +152,10 @@ final class Benchmark {
       startStorm(startMillis, plan.warmupSeconds() + second);
     }
     unrelatedTimeouts.startRuns(
-        unrelatedCount, startMillis + plan.warmupSeconds() * 1_000L, options.duration.toMillis());
+        dispatcher,
+        unrelatedCount,
+        startMillis + plan.warmupSeconds() * 1_000L,
+        options.duration.toMillis());
     if (startMillis == 0) {
       return PhaseClock.startingAt(System.currentTimeMillis() + 100);
     }
@@ -214,7 +217,7 @@ final class Benchmark {
     Population population = options.kind == WorkloadKind.SHORT ? shipments : journeys;
     var generator =
         new LoadGenerator(plan, clock, dispatcher, population, trackingRuns, workload.seed());
-    dispatcher.setRetriesRefused(options.retriesRefused);
+    dispatcher.setMaxBackoff(options.retriesRefused ? options.maxBackoff : null);
     int cpuEndSecond = options.listPartEndSeconds().getFirst();
     generator.generateLoad(
         timeline,
@@ -232,6 +235,9 @@ final class Benchmark {
     clusterMeters.forEach((name, meter) -> context.summary.addMaximum(name, meter.getUsage()));
     context.summary.addCount("cpu.generator", generatorCpu.getUsage());
     context.summary.addCount("unknownAttempts", dispatcher.getUnknownCount());
+    if (dispatcher.getUnknownCount() > 0) {
+      context.log.println("The last unknown outcome: " + dispatcher.getLastUnknownCause());
+    }
     context.summary.addCount("queuedForConnection", sender.getQueuedCount() - warmupQueuedCount);
   }
 

@@ -168,6 +168,12 @@ final class LoadOptions {
   boolean retriesRefused;
 
   @Option(
+      names = "--max-backoff",
+      paramLabel = "TIME",
+      description = "The limit of that backoff, which doubles from 1s (default: 32s).")
+  Duration maxBackoff = Duration.ofSeconds(32);
+
+  @Option(
       names = "--max-in-flight",
       paramLabel = "N",
       description = "Open requests above which sends are skipped (default: ${DEFAULT-VALUE}).")

@@ -1,5 +1,6 @@
 package dev.mailrun.bench;
 
+import dev.mailrun.bench.load.Dispatcher;
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.examples.WaitSequenceWorkflow;
@@ -9,11 +10,9 @@ import dev.mailrun.examples.WaitSequenceWorkflow.Result;
 import dev.mailrun.examples.WaitSequenceWorkflow.Wait;
 import dev.mailrun.sdk.MailrunClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
 /** Runs of a second workflow that only time out. They show whether other load delays timeouts. */
@@ -32,16 +31,16 @@ final class UnrelatedTimeouts {
   }
 
   /** Starts runs whose deadlines are spread evenly from {@code firstDeadlineMillis} on. */
-  void startRuns(int runCount, long firstDeadlineMillis, long spreadMillis) {
-    List<CompletableFuture<?>> starts = new ArrayList<>();
+  void startRuns(Dispatcher dispatcher, int runCount, long firstDeadlineMillis, long spreadMillis) {
+
     for (int index = 0; index < runCount; index++) {
       String runId = prefix + "-unrelated-" + index;
       long deadlineMillis = firstDeadlineMillis + index * spreadMillis / runCount;
       deadlinesByRunId.put(runId, deadlineMillis);
       var input = new Input(List.of(new Wait("event", null, deadlineMillis, false)));
-      starts.add(client.startAsync(runId, WaitSequenceWorkflow.NAME, input));
+      dispatcher.start(runId, WaitSequenceWorkflow.NAME, input, () -> {});
     }
-    starts.forEach(CompletableFuture::join);
+    dispatcher.requireOpenCount(0, timeout);
   }
 
   /** Checks each result, and records the time from the deadline to the handler's commit. */

@@ -95,6 +95,21 @@ final class CancellationTest extends HandlerTestBase {
   }
 
   @Test
+  void describeShowsTheCancellationOfAParkedRun() throws Exception {
+    startRun(
+        (_, _) -> {
+          throw new IllegalStateException("The handler crashes");
+        });
+    assertThat(waitUntilStopped(name).cancelRequested()).isFalse();
+
+    client.cancel(name, "test");
+
+    assertThat(waitUntilStopped(name).cancelRequested()).isTrue();
+    assertThat(cluster.runCommand("describe", name).output())
+        .contains("parked (cancellation requested)");
+  }
+
+  @Test
   void describeShowsTheStepThatDelaysACancellation() throws Exception {
     var options = StepOptions.DEFAULT.withBackoff(Duration.ofDays(1), Duration.ofDays(1));
     startRun(

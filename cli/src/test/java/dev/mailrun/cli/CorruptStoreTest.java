@@ -1,12 +1,15 @@
 package dev.mailrun.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.cli.dev.ChildProcess;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.ValuePatch;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.RecordLogStore;
 import dev.mailrun.storage.RocksStateStore;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
@@ -23,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Corrupts the RocksDB files of a real node process. */
+/** Corrupts the store of a real node process. */
 @Timeout(300)
 class CorruptStoreTest {
   private static final int HALT_EXIT_STATUS = 70;
@@ -63,7 +66,7 @@ class CorruptStoreTest {
       http.startWaits("run", "{'name': 'a'}");
       assertThat(http.send("run", "a", "large", createLargePayload()).status()).isIn(200, 202);
       Path dataDirectory = stopFirstNode(cluster);
-      Path payloadFile = corruptLargestTableFile(dataDirectory.resolve("store"));
+      Path payloadFile = corruptLargestFile(dataDirectory.resolve("store"), ".sst");
 
       restartAndWaitForHalt(node, http);
       assertThat(dataDirectory.resolve("store/CORRUPT")).content().contains("checksum");
@@ -82,14 +85,33 @@ class CorruptStoreTest {
     try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
       TestHttp http = cluster.getHttp(0);
       ChildProcess node = cluster.getNode(0);
-      http.startWaits("run", "{'name': 'a'}");
-      assertThat(http.send("run", "a", "first", "{}").status()).isIn(200, 202);
+      http.startWaits("other-run", "{'name': 'a'}");
       Path store = stopFirstNode(cluster).resolve("store");
       writeMismatchedPatch(store, "run");
 
       restartAndWaitForHalt(node, http);
 
       assertThat(store.resolve("CORRUPT")).content().contains("does not match");
+    }
+  }
+
+  @Test
+  void haltsWhenAReadFindsACorruptRecordInTheLog(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
+      TestHttp http = cluster.getHttp(0);
+      ChildProcess node = cluster.getNode(0);
+      http.startWaits("run", "{'name': 'a'}");
+      assertThat(http.send("run", "a", "first", createPayload(64 << 10)).status()).isIn(200, 202);
+      Path store = stopFirstNode(cluster).resolve("store");
+      node.restart();
+      cluster.waitUntilReady(0);
+      corruptLargestFile(store.resolve(RecordLogStore.DIRECTORY), ".segment");
+      var exitStatus = node.onExit();
+
+      assertPayloadIsUnavailable(http, 1);
+
+      assertThat(exitStatus.get()).isEqualTo(HALT_EXIT_STATUS);
+      assertThat(store.resolve("CORRUPT")).content().contains(".segment is damaged");
     }
   }
 
@@ -110,7 +132,7 @@ class CorruptStoreTest {
       cluster.waitUntilReady(0);
       waitUntilTableFilesAreStable(store);
 
-      corruptLargestTableFile(store);
+      corruptLargestFile(store, ".sst");
       assertThat(http.describeRun("run").path("status").asText()).isEqualTo("running");
       var exitStatus = node.onExit();
       assertPayloadIsUnavailable(http, 2);
@@ -171,21 +193,27 @@ class CorruptStoreTest {
     var patch = new ValuePatch.Builder(new byte[16]);
     patch.addCopy(0, 0, 16);
     var batch = new WriteBatch();
+    batch.put(Table.RUNS, key, "another record".repeat(2).getBytes(UTF_8));
     batch.patch(key, patch.build());
     try (StateStore store = RocksStateStore.open(directory, StoreSettings.DEFAULT)) {
       store.write(batch);
     }
   }
 
+  /** Returns a payload that is too large for the record log. */
   private static String createLargePayload() {
-    var bytes = new byte[256 << 10];
+    return createPayload(512 << 10);
+  }
+
+  private static String createPayload(int randomByteCount) {
+    var bytes = new byte[randomByteCount];
     new Random(1).nextBytes(bytes);
     return '"' + Base64.getEncoder().encodeToString(bytes) + '"';
   }
 
-  private static Path corruptLargestTableFile(Path store) throws IOException {
+  private static Path corruptLargestFile(Path directory, String suffix) throws IOException {
     Path file =
-        listFiles(store, ".sst").stream()
+        listFiles(directory, suffix).stream()
             .max(Comparator.comparingLong(path -> path.toFile().length()))
             .orElseThrow();
     byte[] bytes = Files.readAllBytes(file);

@@ -27,7 +27,7 @@ class DevCommandTest {
 
   @TempDir Path directory;
   private final List<ProcessHandle> processes = new ArrayList<>();
-  private int basePort = LocalResources.findFreePorts(40);
+  private int basePort = TestPorts.findFreePorts(40);
   private TestInstallation installation;
   private Path clusterDirectory;
 
@@ -62,7 +62,7 @@ class DevCommandTest {
     killed.reversed().forEach(ProcessHandle::destroyForcibly);
     waitUntilEnded(killed);
     Files.delete(clusterDirectory.resolve("cluster.json"));
-    basePort = LocalResources.findFreePorts(40);
+    basePort = TestPorts.findFreePorts(40);
     dev = startDev(3);
     cluster = waitForClusterFile(dev);
     for (int index = 0; index < RUN_COUNT; index++) {

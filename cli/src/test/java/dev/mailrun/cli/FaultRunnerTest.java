@@ -2,7 +2,6 @@ package dev.mailrun.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.cli.dev.LocalResources;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +24,7 @@ class FaultRunnerTest {
                 "verify",
                 "faults",
                 "--output-dir=" + output,
-                "--base-port=" + LocalResources.findFreePorts(30),
+                "--base-port=" + TestPorts.findFreePorts(30),
                 "--faults=pause-leader,kill-all,empty-disk",
                 "--fault-interval=1s",
                 "--rounds=1",
@@ -38,7 +37,19 @@ class FaultRunnerTest {
     assertThat(result.exitCode()).as("%s%s", result.output(), result.error()).isZero();
     assertThat(Files.readString(output.resolve("faults.log")))
         .contains("pause-leader", "kill-all", "empty-disk");
-    for (String promise : List.of("P1", "P2", "P3", "P4", "P5", "P6", "P8", "READS", "STEPS")) {
+    for (String promise :
+        List.of(
+            "P1",
+            "P2",
+            "P3",
+            "P4",
+            "P5",
+            "P6",
+            "P8",
+            "READS",
+            "STEPS",
+            "STEP_REPEATS",
+            "SEND_ORDER")) {
       assertThat(result.output()).containsPattern("\n" + promise + " +[1-9][0-9,]* +0 ");
     }
   }

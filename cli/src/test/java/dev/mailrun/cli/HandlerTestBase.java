@@ -3,9 +3,7 @@ package dev.mailrun.cli;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;
-import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.worker.Worker;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,11 +23,8 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One node process, and workers in this JVM that host a workflow with the name of the test. */
-abstract class HandlerTestBase {
+abstract class HandlerTestBase extends SdkTestBase {
   static final EventKey<Integer> GO = EventKey.of("go", Integer.class);
-
-  static TestCluster cluster;
-  static MailrunClient client;
 
   /** The side effects of steps, in order. */
   final List<String> effects = new CopyOnWriteArrayList<>();
@@ -42,17 +36,7 @@ abstract class HandlerTestBase {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = TestCluster.start(directory, 1, 0);
-    client =
-        MailrunClient.builder(ConnectionOptions.of(cluster.getClientAddresses()))
-            .requestTimeout(TestCluster.TIMEOUT)
-            .build();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    client.close();
-    cluster.close();
+    connectClient(TestCluster.start(directory, 1, 0));
   }
 
   @BeforeEach
@@ -67,7 +51,7 @@ abstract class HandlerTestBase {
 
   Worker startWorker(String buildId, Workflow<Void, ?> handler) throws InterruptedException {
     Worker worker =
-        Worker.builder(ConnectionOptions.of(cluster.getClientAddresses()))
+        Worker.builder(createConnection())
             .register(WorkflowDefinition.of(name, Void.class, handler))
             .buildId(buildId)
             .shutdownTimeout(Duration.ZERO)

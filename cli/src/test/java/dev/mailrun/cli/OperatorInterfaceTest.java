@@ -148,6 +148,21 @@ class OperatorInterfaceTest {
   }
 
   @Test
+  void theLauncherStartsANodeWithoutTheUsersLocale() throws Exception {
+    TestInstallation.Result result =
+        cluster
+            .getInstallation()
+            .run(
+                Map.of("LC_ALL", "de_DE.ISO-8859-1"),
+                "-J-XshowSettings:properties",
+                "server",
+                "--help");
+    assertThat(result.error())
+        .contains("sun.jnu.encoding = UTF-8")
+        .doesNotContain("user.language = de");
+  }
+
+  @Test
   void everyOperationAnswersAsTheOpenApiDocumentSays() throws Exception {
     TestHttp.Reply document = http.get("/openapi.yaml");
     var contract = new OpenApiContract(document.text());

@@ -35,7 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class ResourceLimitsTest {
   private static final int DESCRIPTOR_COUNT = 1_024;
-  private static final EventKey<String> DOCUMENT = EventKey.of("document", String.class);
+  private static final int WORKER_RUN_COUNT = 150;
+  private static final EventKey<String> DOCUMENT = LargeValueWorker.DOCUMENT;
   private static final String LARGE_TEXT = createIncompressibleText(1_000_000);
 
   private static TestCluster cluster;
@@ -157,6 +158,50 @@ class ResourceLimitsTest {
         assertThat(client.awaitResult("backlog-" + index, Integer.class, TestCluster.TIMEOUT))
             .isEqualTo(2 * LARGE_TEXT.length());
       }
+    }
+  }
+
+  @Test
+  void stepResultsThatExceedTheHeapOfAWorkerAreRecorded(@TempDir Path directory) throws Exception {
+    for (int index = 0; index < WORKER_RUN_COUNT; index++) {
+      client.start("render-" + index, "render", "x");
+    }
+
+    assertSmallWorkerCompletesRuns("render", directory);
+  }
+
+  @Test
+  void unreadEventsThatExceedTheHeapOfAWorkerAreRead(@TempDir Path directory) throws Exception {
+    for (int index = 0; index < WORKER_RUN_COUNT; index++) {
+      client.start("archive-" + index, "archive", "");
+      client.send("archive-" + index, DOCUMENT, LARGE_TEXT);
+    }
+
+    assertSmallWorkerCompletesRuns("archive", directory);
+  }
+
+  private static void assertSmallWorkerCompletesRuns(String workflow, Path directory)
+      throws Exception {
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx128m",
+            "-XX:+UseG1GC",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-cp",
+            System.getProperty("java.class.path"),
+            LargeValueWorker.class.getName(),
+            cluster.getClientAddresses().getFirst());
+    var worker = new ChildProcess("worker", command, directory.resolve("worker.log"));
+    try {
+      String completed = "/v1/runs?status=completed&workflow=" + workflow;
+      TestCluster.waitUntil(
+          "every run is completed",
+          () ->
+              !worker.isAlive() || http.readAllPages(completed, "runs").size() == WORKER_RUN_COUNT);
+      assertThat(worker.isAlive()).as(Files.readString(worker.getLogFile())).isTrue();
+    } finally {
+      worker.kill();
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.cli.client.ApiClient;
-import dev.mailrun.cli.dev.LocalResources;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.server.security.CredentialsDirectory;
@@ -85,7 +84,7 @@ class SecuredClusterTest {
 
   @Test
   void aGatewayChecksTokensAndForwardsEachNewConnectionsSendOnce() throws Exception {
-    int port = LocalResources.findFreePorts(1);
+    int port = TestPorts.findFreePorts(1);
     Process gateway =
         cluster
             .getInstallation()

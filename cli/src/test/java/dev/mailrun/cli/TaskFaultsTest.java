@@ -4,48 +4,38 @@ import static dev.mailrun.cli.TestCluster.TIMEOUT;
 import static dev.mailrun.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;
-import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.worker.Worker;
+import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** When steps repeat, and what holds them up, with workers in this JVM and three node processes. */
-final class TaskFaultsTest {
-  private static TestCluster cluster;
-  private static MailrunClient client;
-
+final class TaskFaultsTest extends SdkTestBase {
   private final Map<String, Integer> executionCounts = new ConcurrentHashMap<>();
   private final CountDownLatch stepsMayEnd = new CountDownLatch(1);
   private final List<Worker> workers = new ArrayList<>();
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = TestCluster.start(directory, 3, 0);
-    client = MailrunClient.builder(createConnection()).requestTimeout(TIMEOUT).build();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    client.close();
-    cluster.close();
+    connectClient(TestCluster.start(directory, 3, 0, "--run-quota=1MiB"));
   }
 
   @AfterEach
@@ -72,6 +62,84 @@ final class TaskFaultsTest {
     assertThat(client.describe("refused").orElseThrow().toString()).contains("257");
     assertThat(client.readHistory("refused")).hasSize(1);
     assertThat(executionCounts).containsEntry("charge", 1);
+  }
+
+  /** Beyond its quota the run parks at every commit, while its handler is blocked before a step. */
+  @Test
+  void workerThatGetsARunBackDoesNotRepeatTheStepOfAnother() throws Exception {
+    int stepCount = 25;
+    var workflow =
+        define(
+            "over-quota",
+            (context, _) -> {
+              int wrongResultCount = 0;
+              for (int index = 0; index < stepCount; index++) {
+                byte[] expected = new byte[50_000];
+                new Random(index).nextBytes(expected);
+                String stepId = "scan-" + index;
+                byte[] result =
+                    context.step(
+                        "scan",
+                        byte[].class,
+                        _ -> {
+                          countExecution(stepId);
+                          return expected;
+                        });
+                wrongResultCount += Arrays.equals(result, expected) ? 0 : 1;
+              }
+              return wrongResultCount;
+            });
+    startWorker(1, workflow, defineBlocking("occupying"));
+    client.start("over-quota", "over-quota", 0);
+    assertThat(waitUntilNotRunning("over-quota")).isEqualTo(RunState.PARKED);
+    startRuns("occupying", 40);
+    waitUntil(
+        "the first worker is busy",
+        () -> executionCounts.keySet().stream().anyMatch(id -> id.startsWith("occupying")));
+    Worker second = startWorker(1, workflow);
+    client.resume("over-quota");
+    assertThat(waitUntilNotRunning("over-quota")).isEqualTo(RunState.PARKED);
+    workers.remove(second);
+    second.close();
+
+    stepsMayEnd.countDown();
+    while (waitUntilNotRunning("over-quota") == RunState.PARKED) {
+      client.resume("over-quota");
+    }
+
+    assertThat(awaitResult("over-quota", Integer.class)).isZero();
+    assertThat(client.readHistory("over-quota")).hasSize(stepCount);
+    assertThat(executionCounts.values()).containsOnly(1);
+  }
+
+  @Test
+  void runsThatWereOnThreeLostWorkersExecuteConcurrently() throws Exception {
+    List<String> runIds = startRuns("suspect", 60);
+    for (int count = 0; count < 3; count++) {
+      CrashingWorker.takeTasks(cluster.getClientAddresses(), "suspect", runIds.size());
+    }
+
+    startWorker(64, defineBlocking("suspect"));
+
+    waitUntil("every step runs", () -> executionCounts.size() == runIds.size());
+    stepsMayEnd.countDown();
+    awaitResults(runIds);
+  }
+
+  @Test
+  void parallelStepsLackTheThreadLocalsOfTheirHandlerAsInTheTestKit() throws Exception {
+    var tenant = new InheritableThreadLocal<String>();
+    Step<Boolean> hasTenant = Step.of("read", Boolean.class, _ -> tenant.get() != null);
+    startWorker(
+        1,
+        define(
+            "thread-local",
+            (context, _) -> {
+              tenant.set("tenant");
+              return context.parallel(List.of(hasTenant, hasTenant)).contains(true);
+            }));
+
+    assertThat(awaitResult(startRuns("thread-local", 1).getFirst(), Boolean.class)).isFalse();
   }
 
   @Test
@@ -200,10 +268,6 @@ final class TaskFaultsTest {
         });
   }
 
-  private static WorkflowDefinition<Integer> define(String name, Workflow<Integer, ?> handler) {
-    return WorkflowDefinition.of(name, Integer.class, handler);
-  }
-
   private Worker startWorker(int maxConcurrentTasks, WorkflowDefinition<?>... workflows) {
     workers.add(
         Worker.builder(createConnection())
@@ -224,15 +288,16 @@ final class TaskFaultsTest {
 
   private static void awaitResults(List<String> runIds) throws Exception {
     for (String runId : runIds) {
-      assertThat(client.awaitResult(runId, Integer.class, TIMEOUT)).isZero();
+      assertThat(awaitResult(runId, Integer.class)).isZero();
     }
+  }
+
+  private static RunState waitUntilNotRunning(String runId) throws Exception {
+    waitUntil(runId + " is parked or closed", () -> getState(runId) != RunState.RUNNING);
+    return getState(runId);
   }
 
   private static RunState getState(String runId) {
     return client.describe(runId).orElseThrow().state();
-  }
-
-  private static ConnectionOptions createConnection() {
-    return ConnectionOptions.of(cluster.getClientAddresses());
   }
 }

@@ -61,7 +61,7 @@ public final class TestCluster implements AutoCloseable {
         new ClusterLayout(
             installation.getLauncher(),
             directory.resolve("cluster"),
-            LocalResources.findFreePorts(portCount),
+            TestPorts.findFreePorts(portCount),
             new ClusterLayout.Group(nodeCount, nodeOptions, List.of()),
             new ClusterLayout.Group(workerCount, JVM_OPTIONS, List.of()),
             credentials);

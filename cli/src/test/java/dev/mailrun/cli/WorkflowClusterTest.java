@@ -12,7 +12,6 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;
-import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.RunState;
@@ -28,33 +27,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Workflows through the SDK on three node processes, with workers in and outside this JVM. */
-final class WorkflowClusterTest {
+final class WorkflowClusterTest extends SdkTestBase {
   private static final EventKey<Integer> AMOUNT = EventKey.of("amount", Integer.class);
   private static final EventKey<Integer> FINISH = EventKey.of("finish", Integer.class);
   private static final byte[] BINARY_PAYLOAD = {0, (byte) 0xff, '{'};
 
-  private static TestCluster cluster;
-  private static MailrunClient client;
-
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = TestCluster.start(directory, 3, 2);
-    client =
-        MailrunClient.builder(ConnectionOptions.of(cluster.getClientAddresses()))
-            .requestTimeout(TestCluster.TIMEOUT)
-            .build();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    client.close();
-    cluster.close();
+    connectClient(TestCluster.start(directory, 3, 2));
   }
 
   @Test
@@ -272,18 +257,10 @@ final class WorkflowClusterTest {
     return context.waitFor(AMOUNT).payload() + context.waitFor(FINISH).payload();
   }
 
-  private static WorkflowDefinition<Integer> define(String name, Workflow<Integer, ?> handler) {
-    return WorkflowDefinition.of(name, Integer.class, handler);
-  }
-
   private static Worker startWorker(String buildId, WorkflowDefinition<?>... workflows) {
     return Worker.builder(ConnectionOptions.of(cluster.getClientAddresses().getFirst()))
         .buildId(buildId)
         .registerAll(List.of(workflows))
         .start();
-  }
-
-  private static <T> T awaitResult(String runId, Class<T> type) throws Exception {
-    return client.awaitResult(runId, type, TestCluster.TIMEOUT);
   }
 }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** Assembles the components that exist only once a node has an identity. */
 final class JoinedMember {
-  private static final long MAX_READY_APPLY_LAG = 2_048;
+
   private static final Logger LOG = LoggerFactory.getLogger(JoinedMember.class);
 
   /** What outlives the transition from a waiting node to a member. */
@@ -86,6 +86,7 @@ final class JoinedMember {
                 context.self(),
                 context.timeouts(),
                 context.environment(),
+                context.store(),
                 context.messenger(),
                 clock,
                 history,
@@ -154,7 +155,7 @@ final class JoinedMember {
     return status != null
         && status.leaderNodeId() != 0
         && !status.suspect()
-        && status.commitIndex() - status.appliedIndex() <= MAX_READY_APPLY_LAG;
+        && !replicas.isLagging();
   }
 
   private void bootstrapGroups() {

@@ -1,6 +1,7 @@
 package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.BlockGroup;
+import dev.mailrun.engine.format.BlockGroupOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.SealedStateOrBuilder;
@@ -26,7 +27,7 @@ final class BlockGroups {
     this.limits = limits;
   }
 
-  static int getEndPosition(BlockGroup group) {
+  static int getEndPosition(BlockGroupOrBuilder group) {
     int position = group.getFirstPosition() + (group.getLastEntry().isEmpty() ? 0 : 1);
     for (int index = 0; index < group.getBlocksCount(); index++) {
       position += group.getBlocks(index).getEntryCount();
@@ -98,25 +99,37 @@ final class BlockGroups {
     throw new IllegalStateException("Block group " + number + " lacks event " + sequence);
   }
 
-  /** Appends the contents of {@code addition} to the open group, and closes that if it is full. */
+  /** Appends {@code addition}, which is uncompressed, and closes the open group if it is full. */
   void extendOpenGroup(BlockGroup addition) {
-    BlockGroup group =
+    int blockCount = record.getOpenGroup().getBlocksCount();
+    BlockGroup.Builder group =
         record.getOpenGroup().toBuilder()
             .setFirstPosition(countClosedEntries(record))
-            .mergeFrom(addition)
-            .build();
-    record.setOpenGroup(group).getSealedBuilder().setEntryCount(getEndPosition(group));
-    // Large groups save the reads of tasks, and the tasks of a run with skipped ranges read few.
-    int maxBytes = limits.groupBytes() / (record.getSkippedBoundsCount() == 0 ? 1 : 3);
-    if (group.getSerializedSize() >= maxBytes || !group.getLastEntry().isEmpty()) {
-      closeOpenGroup();
+            .mergeFrom(addition);
+    record.getSealedBuilder().setEntryCount(getEndPosition(group));
+    if (isFull(group)) {
+      closeGroup(group);
+    } else {
+      record.setOpenGroup(
+          group.setBlocks(blockCount, HistoryBlocks.compressBlocks(addition.getBlocksList())));
     }
+  }
+
+  private boolean isFull(BlockGroup.Builder group) {
+    int contentBytes = 0;
+    for (int index = 0; index < group.getBlocksCount(); index++) {
+      contentBytes += group.getBlocks(index).getContentBytes();
+    }
+    // Large groups save the reads of tasks, and the tasks of a run with skipped ranges read few.
+    return contentBytes >= limits.groupBytes() / (record.getSkippedBoundsCount() == 0 ? 1 : 3)
+        || getEntryCount() - group.getFirstPosition() >= limits.getMaxEntryCount()
+        || !group.getLastEntry().isEmpty();
   }
 
   /** Discards all groups, which then await {@link #removeDiscarded}. */
   void discardAll() {
     if (record.hasOpenGroup()) {
-      closeOpenGroup();
+      closeGroup(record.getOpenGroup().toBuilder());
     }
     if (record.hasSealed()) {
       record
@@ -148,9 +161,13 @@ final class BlockGroups {
     return group;
   }
 
-  private void closeOpenGroup() {
-    BlockGroup group = record.getOpenGroup();
-    items.put(RunItems.Kind.BLOCK_GROUP, getOpenNumber(), group.toByteArray());
+  private void closeGroup(BlockGroup.Builder group) {
+    if (group.getBlocksCount() > 0) {
+      // Consecutive events are alike, so one block takes less space than several.
+      HistoryBlock joined = HistoryBlocks.compressBlocks(group.getBlocksList());
+      group.clearBlocks().addBlocks(joined);
+    }
+    items.put(RunItems.Kind.BLOCK_GROUP, getOpenNumber(), group.build().toByteArray());
     SealedState.Builder state = record.clearOpenGroup().getSealedBuilder();
     state.setEndGroup(state.getEndGroup() + 1);
     if (!group.getLastEntry().isEmpty() || group.getRetainedSequencesCount() > 0) {

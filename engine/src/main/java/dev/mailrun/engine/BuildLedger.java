@@ -15,7 +15,8 @@ public final class BuildLedger {
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
   private long unknownUntil;
-  private boolean unknownBuildsUseOccurrenceKeys;
+  private long protocol1ActiveAt;
+  private boolean hasActiveProtocol1Build;
   private long updateCount;
 
   /**
@@ -24,27 +25,27 @@ public final class BuildLedger {
    * @param unknownUntil a run that was runnable at this index time may have lost a task on any
    *     build
    */
-  public BuildLedger(
-      List<BuildRecord> records, long unknownUntil, boolean unknownBuildsUseOccurrenceKeys) {
+  public BuildLedger(List<BuildRecord> records, long unknownUntil, long protocol1ActiveAt) {
     records.forEach(record -> getRecords(record.getWorkflow()).add(record));
     this.unknownUntil = unknownUntil;
-    this.unknownBuildsUseOccurrenceKeys = unknownBuildsUseOccurrenceKeys;
+    this.protocol1ActiveAt = protocol1ActiveAt;
+    this.hasActiveProtocol1Build = records.stream().anyMatch(BuildLedger::isActiveProtocol1Build);
   }
 
   public BuildLedger createCopy() {
-    return new BuildLedger(listRecords(), unknownUntil, unknownBuildsUseOccurrenceKeys);
+    return new BuildLedger(listRecords(), unknownUntil, protocol1ActiveAt);
   }
 
-  boolean getUnknownBuildsUseOccurrenceKeys() {
-    return unknownBuildsUseOccurrenceKeys;
+  /** Returns the last index time at which a worker of protocol version 1 could get tasks, or 0. */
+  long getProtocol1ActiveAt() {
+    return protocol1ActiveAt;
   }
 
-  /**
-   * Makes a restored run without a history select the key scheme that it selected in the backup's
-   * cluster, where its steps may have run after the backup.
-   */
-  void setBackupVersion(int stateMachineVersion) {
-    unknownBuildsUseOccurrenceKeys = stateMachineVersion >= 2;
+  /** Records a log entry. State machine version 1 lists no builds, and all have protocol 1. */
+  void recordActivity(long indexTime, boolean followsVersion1) {
+    if (followsVersion1 || hasActiveProtocol1Build) {
+      protocol1ActiveAt = Math.max(protocol1ActiveAt, indexTime);
+    }
   }
 
   public List<BuildRecord> listRecords() {
@@ -79,6 +80,11 @@ public final class BuildLedger {
     if (record.getActive() || record.getTaskLostAt() > unknownUntil) {
       getRecords(record.getWorkflow()).add(record);
     }
+    if (record.getProtocolVersion() < 2) {
+      protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
+      hasActiveProtocol1Build =
+          listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
+    }
     if (!record.getActive()) {
       listRecords().stream()
           .filter(other -> !other.getActive())
@@ -87,7 +93,6 @@ public final class BuildLedger {
           .forEach(
               oldest -> {
                 markUnknownUntil(oldest.getTaskLostAt());
-                unknownBuildsUseOccurrenceKeys &= oldest.getProtocolVersion() >= 2;
                 remove(oldest);
               });
     }
@@ -99,7 +104,7 @@ public final class BuildLedger {
    */
   public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, long runnableSince) {
     if (runnableSince <= unknownUntil) {
-      return EarlierBuilds.newBuilder().setPositionKeys(!unknownBuildsUseOccurrenceKeys).build();
+      return EarlierBuilds.newBuilder().setPositionKeys(runnableSince <= protocol1ActiveAt).build();
     }
     List<String> changeIds = null;
     boolean positionKeys = false;
@@ -130,6 +135,10 @@ public final class BuildLedger {
     if (records.isEmpty()) {
       recordsByWorkflow.remove(build.getWorkflow());
     }
+  }
+
+  private static boolean isActiveProtocol1Build(BuildRecord record) {
+    return record.getActive() && record.getProtocolVersion() < 2;
   }
 
   private static boolean isSameBuild(BuildRecord first, BuildRecord second) {

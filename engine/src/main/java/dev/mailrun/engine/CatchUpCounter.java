@@ -1,6 +1,7 @@
 package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.CatchUpState;
+import dev.mailrun.protocol.CommandBatch;
 
 /**
  * Sums the time by which log time may have advanced faster than true time.
@@ -8,7 +9,9 @@ import dev.mailrun.engine.format.CatchUpState;
  * <p>After a suspension of most machines, log time lags and later catches up in one step, which
  * must not shorten a relative timeout. Each entry states an upper bound of true time, and a
  * catch-up reduces the gap between log time and that bound. The correction of wrong wall clocks
- * reduces the gap too, but then log time does not jump, so no more than its advance is counted.
+ * reduces the gap too, but then log time does not jump, so only the part of its advance that
+ * exceeds the elapsed time is counted. The bound may also rise with the catch-up, so a jump that
+ * the leader has measured in full counts whatever the gap does.
  */
 final class CatchUpCounter {
   /**
@@ -22,14 +25,20 @@ final class CatchUpCounter {
 
   private long gapMillis;
   private long totalMillis;
+  private long pendingMillis;
 
   CatchUpCounter(CatchUpState state) {
     this.gapMillis = state.getGapMs();
     this.totalMillis = state.getTotalMs();
+    this.pendingMillis = state.getPendingMs();
   }
 
   CatchUpState getState() {
-    return CatchUpState.newBuilder().setGapMs(gapMillis).setTotalMs(totalMillis).build();
+    return CatchUpState.newBuilder()
+        .setGapMs(gapMillis)
+        .setTotalMs(totalMillis)
+        .setPendingMs(pendingMillis)
+        .build();
   }
 
   long getTotalMillis() {
@@ -53,16 +62,26 @@ final class CatchUpCounter {
    * @param advanceMillis how far the entry advanced log time
    * @param newGapMillis its upper bound of true time, including the possible lag, minus log time
    */
-  void recordEntry(long advanceMillis, long newGapMillis, long possibleLagMillis) {
+  void recordEntry(
+      CommandBatch batch, long advanceMillis, long newGapMillis, long possibleLagMillis) {
     if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
       return;
     }
     long reductionMillis = gapMillis - newGapMillis;
+    long jumpMillis =
+        batch.hasElapsedMs()
+            ? Math.max(pendingMillis + advanceMillis - batch.getElapsedMs(), 0)
+            : TOLERANCE_MILLIS + advanceMillis;
+    boolean isJumpCertain =
+        batch.getElapsedIsComplete() && advanceMillis - batch.getElapsedMs() > TOLERANCE_MILLIS;
+    long catchUpMillis = isJumpCertain ? jumpMillis : Math.min(reductionMillis, jumpMillis);
     boolean lagEnded = newGapMillis <= TOLERANCE_MILLIS;
-    if (lagEnded || reductionMillis > TOLERANCE_MILLIS) {
-      totalMillis += Math.min(reductionMillis, advanceMillis + TOLERANCE_MILLIS);
+    if (lagEnded || isJumpCertain || reductionMillis > TOLERANCE_MILLIS) {
+      totalMillis += catchUpMillis;
+      pendingMillis = 0;
       gapMillis = lagEnded ? 0 : newGapMillis;
     } else {
+      pendingMillis = batch.hasElapsedMs() ? Math.max(catchUpMillis, 0) : 0;
       gapMillis = Math.max(gapMillis, newGapMillis);
     }
   }

@@ -44,6 +44,11 @@ final class ChildStarts {
     for (ChildAnswer answer : completion.getChildAnswersList()) {
       answersByRunId.put(answer.getRunId(), answer.getResult());
     }
+    long stamp =
+        answersByRunId.values().stream()
+            .mapToLong(CommandResult::getRenewedStamp)
+            .reduce(run.record.getDeliveryStamp(), Math::max);
+    answersByRunId.values().removeIf(DeliveryFence::isFenced);
     List<StartChildEntry> children = listChildren(entry);
     children.replaceAll(
         child -> {
@@ -60,7 +65,7 @@ final class ChildStarts {
     if (children.stream().anyMatch(child -> child.getResult() == RESULT_CODE_UNSPECIFIED)) {
       first.getStartChildBuilder().addAllFollowing(following);
       run.history.release(run.record.getOpenDelivery());
-      run.history.openDelivery(first.build(), run.record.getDeliveryCommittedAt());
+      run.history.openDelivery(first.build(), stamp);
       return 0;
     }
     run.history.resolveDelivery(first, now);
@@ -92,6 +97,8 @@ final class ChildStarts {
             .setParentInstanceId(instanceId);
     if (context.isVersionAtLeast(2)) {
       start
+          .setDeliveryStamp(run.record.getDeliveryStamp())
+          .setOccurrenceKeysAllowed(KeySchemes.allowsOccurrence(run))
           .setParentGeneration(run.record.getGeneration())
           .setInstanceId(Children.computeNextInstanceId(run, child.getRunId()));
     }

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class CommandItems {
 
   private CommandItems() {}
+
+  /** Returns false if {@link #createPrefetch} is needless. It decodes nothing. */
+  static boolean mayReadItems(RunHandle handle, Command.KindCase kind) {
+    return switch (kind) {
+      case SEND -> !isShort(handle);
+      case COMMIT -> handle.mayHaveUnsealedItems();
+      case TERMINATE, PURGE -> true;
+      default -> false;
+    };
+  }
+
+  /** A list spills when an item does not fit, and no item takes half of the list's space. */
+  private static boolean isShort(RunHandle handle) {
+    return handle.getEncodedSize() < handle.getInlineLimits().listBytes() / 2
+        && !handle.hasSealedFormat();
+  }
 
   /** Returns null if {@code command} is not expected to read the store. The run is loaded. */
   static @Nullable ItemPrefetch createPrefetch(
@@ -60,13 +77,10 @@ final class CommandItems {
   }
 
   private static @Nullable ItemPrefetch createSendPrefetch(RunHandle handle, SendEvent send) {
-    // A short record is not decoded before its command is applied. A list spills when an item does
-    // not fit, and no item takes two thirds of the list's space.
-    int minSpilledRecordBytes = handle.getInlineLimits().listBytes() / 3;
-    boolean isShort = handle.getEncodedSize() < minSpilledRecordBytes && !handle.hasSealedFormat();
-    Run run = isShort ? null : handle.getRun();
+    Run run = handle.getRun();
     return run != null
             && (run.events.mayReadToFind(send.getReferenceId())
+                || run.record.getSpilledNameCount() > 0
                 || (run.mailbox.hasSpilled() && run.record.getUnreadCount() > 0))
         ? handle.createPrefetch(copy -> readSendItems(copy.mailbox, send))
         : null;
@@ -100,22 +114,22 @@ final class CommandItems {
     }
   }
 
-  /** Reads the heads of the queues of the first names, within the limits of one outcome. */
+  /** Reads the heads of the queues of the names, within the limits of one outcome. */
   private static void readWaitItems(Mailbox mailbox, WaitEntry wait) {
     List<NameQueue> queues = new ArrayList<>();
-    int nameCount = Math.min(wait.getNamesCount(), RecordingReader.POINT_READ_COUNT);
-    for (int index = 0; index < nameCount; index++) {
-      queues.add(mailbox.getQueue(wait.getNames(index)));
-    }
+    wait.getNamesList().forEach(name -> queues.add(mailbox.getQueue(name)));
+    queues.removeIf(queue -> queue.getUnreadCount() == 0);
+    queues.sort(Comparator.comparingLong(NameQueue::getHeadSequence));
     int maxEventCount = Math.clamp(wait.getMaxEvents(), 1, Limits.MAX_OUTCOME_EVENTS);
     long remainingBytes = Limits.PAGE_BYTES;
     for (NameQueue queue : queues) {
-      long eventCount = Math.min(maxEventCount, queue.getUnreadCount());
+      // The heads of the earlier queues precede all events of this one.
+      long eventCount = Math.min(maxEventCount--, queue.getUnreadCount());
       long sequence = queue.getHeadSequence();
       for (; eventCount > 0 && remainingBytes > 0 && mailbox.hasEvent(sequence); eventCount--) {
         StoredEvent event = mailbox.getEvent(sequence);
-        remainingBytes -=
-            mailbox.toMailboxEvent(sequence, event, true).getPayload().getData().size();
+        mailbox.toMailboxEvent(sequence, event, true);
+        remainingBytes -= Mailbox.computeQuotaBytes(event);
         sequence = event.getNextSequence();
       }
     }

@@ -79,14 +79,16 @@ public final class CommandValidator {
     SendEvent send = command.getSend();
     return send.getTargetInstanceId() != 0
         || send.getRemainingForwardCount() != 0
-        || send.getCommittedAt() != 0
+        || send.getDeliveryStamp() != 0
         || send.hasTargetGeneration()
         || isOutboxStart(send.getStart())
         || isOutboxStart(command.getStart());
   }
 
   private static boolean isOutboxStart(StartRun start) {
-    return !start.getParentRunId().isEmpty() || start.getInstanceId() != 0;
+    return !start.getParentRunId().isEmpty()
+        || start.getInstanceId() != 0
+        || start.getDeliveryStamp() != 0;
   }
 
   private static void checkCommand(Command command) {
@@ -158,8 +160,8 @@ public final class CommandValidator {
     if (send.hasStart()) {
       check(
           send.getTargetInstanceId() == 0
-              && (send.getCommittedAt() == 0 || send.getStart().getInstanceId() != 0),
-          "A send with targetInstanceId, or with committedAt but no instanceId, cannot start a run");
+              && (send.getDeliveryStamp() == 0 || send.getStart().getInstanceId() != 0),
+          "A send with targetInstanceId, or with deliveryStamp but no instanceId, cannot start a run");
       checkStart(send.getStart());
     }
     if (send.getTargetInstanceId() != 0 && Mailbox.isChildOutcomeName(send.getName())) {
@@ -330,14 +332,18 @@ public final class CommandValidator {
 
   /** An unpaired surrogate is refused because two different strings would share one UTF-8 key. */
   private static void checkText(String field, String value, int maxBytes) {
-    long byteCount = 0;
-    for (int index = 0; index < value.length(); ) {
-      int codePoint = value.codePointAt(index);
-      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        throw createInvalid(field + " has an unpaired surrogate at index " + index);
+    long byteCount = value.length();
+    for (int index = 0; index < value.length(); index++) {
+      char character = value.charAt(index);
+      if (character >= 0x80) {
+        boolean isSurrogate = Character.isSurrogate(character);
+        if (isSurrogate
+            && Character.isBmpCodePoint(value.codePointAt(index))
+            && Character.isBmpCodePoint(value.codePointBefore(index + 1))) {
+          throw createInvalid(field + " has an unpaired surrogate at index " + index);
+        }
+        byteCount += character < 0x800 || isSurrogate ? 1 : 2;
       }
-      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
-      index += Character.charCount(codePoint);
     }
     if (byteCount > maxBytes) {
       throw createInvalid(

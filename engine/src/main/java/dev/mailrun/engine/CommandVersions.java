@@ -26,7 +26,10 @@ public final class CommandVersions {
   }
 
   private static int getRequiredVersion(SendEvent send) {
-    return send.hasTargetGeneration() || send.getStart().getInstanceId() != 0 ? 2 : 1;
+    boolean isStampedForward = send.getRemainingForwardCount() > 0 && send.getDeliveryStamp() != 0;
+    return isStampedForward || send.hasTargetGeneration() || send.getStart().getInstanceId() != 0
+        ? 2
+        : 1;
   }
 
   static boolean usesVersion2(CommitTask commit) {

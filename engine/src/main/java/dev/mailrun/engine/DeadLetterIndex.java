@@ -2,7 +2,6 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import java.nio.ByteBuffer;
@@ -22,10 +21,7 @@ public final class DeadLetterIndex {
       return ByteBuffer.wrap(value).getLong();
     }
     byte[] record = store.get(Table.RUNS, cursor.getKey());
-    return record == null
-        ? 0
-        : StoredMessages.parse(RunRecord.parser(), UnsafeByteOperations.unsafeWrap(record))
-            .getDeadLetterCount();
+    return record == null ? 0 : RecordCodec.decodeRecord(record).getDeadLetterCount();
   }
 
   /** Returns the value of the entry of {@code run}, or null if it has none. */

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 /**
  * The key format of TIMERS, RUNNABLE, PARKED, OUTBOX and RETENTION: slot, length-prefixed workflow,
  * due time, run ID. The workflow is empty except in RUNNABLE and PARKED. Values are empty, except
- * that a TIMERS entry of state machine version 2 has the hash of its workflow.
+ * that a TIMERS entry of state machine version 2 has its group.
  */
 public final class DueIndex {
   private static final int WORKFLOW_OFFSET = RunKeys.SLOT_BYTES + Short.BYTES;
@@ -27,14 +27,9 @@ public final class DueIndex {
     return allocateKey(slot, workflow, Long.BYTES).putLong(Math.max(dueTime, 0)).array();
   }
 
-  /** Returns the hash by which a leader shares its capacity among the timeouts of workflows. */
-  public static byte hashWorkflow(String workflow) {
-    return (byte) workflow.hashCode();
-  }
-
-  /** Returns the hash in the {@code value} of a TIMERS entry, or 0 if it has none. */
-  public static byte decodeWorkflowHash(byte[] value) {
-    return value.length == 0 ? 0 : value[0];
+  /** Returns the group in the {@code value} of a TIMERS entry, or 0 if it has none. */
+  public static int decodeTimerGroup(byte[] value) {
+    return value.length == 0 ? 0 : Byte.toUnsignedInt(value[0]);
   }
 
   public static Entry decodeKey(byte[] key) {

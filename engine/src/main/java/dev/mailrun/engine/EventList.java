@@ -1,13 +1,12 @@
 package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.format.EventPage;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.SealedStateOrBuilder;
 import dev.mailrun.engine.format.StoredEvent;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,23 +14,24 @@ import java.util.List;
  * they are in pages, inline in the record, and spilled to keys of their own.
  *
  * <p>Each reference ID is found in exactly one way: an inline event's by comparison, that of one of
- * the first paged events by its fingerprint in the record, and any other by its REFERENCE key. A
- * fingerprint only selects a page, in which the reference IDs are compared in full.
+ * the first paged events by its fingerprint, and any other by its REFERENCE key. A fingerprint only
+ * selects a page, in which the reference IDs are compared in full.
  */
 final class EventList {
-  private static final int FINGERPRINT_BYTES = Short.BYTES;
 
   private final RunRecord.Builder record;
   private final RunItems items;
   private final PayloadStore payloads;
   private final SealLimits limits;
   private final ItemList unpaged;
+  final ReferenceFingerprints fingerprints;
 
   EventList(RunRecord.Builder record, RunItems items, PayloadStore payloads, InlineLimits limits) {
     this.record = record;
     this.items = items;
     this.payloads = payloads;
     this.limits = limits.seal();
+    this.fingerprints = new ReferenceFingerprints(record, items, limits.seal());
     this.unpaged =
         new ItemList(record, record.getEventsBuilder(), items, RunItems.Kind.EVENT, limits);
   }
@@ -96,22 +96,17 @@ final class EventList {
     if (number != null) {
       return number.asReadOnlyByteBuffer().getLong();
     }
-    for (long match = findFingerprint(referenceId, 0); match != 0; ) {
-      long sequence = match - 1 - toPageIndex(match);
-      for (ByteString event : getPage(toPageNumber(match)).getEventsList()) {
-        sequence++;
-        if (hasPrefix(event, prefix)) {
-          return sequence;
-        }
+    for (int sequence : fingerprints.findSequences(referenceId)) {
+      if (hasPrefix(getPage(toPageNumber(sequence)).getEvents(toPageIndex(sequence)), prefix)) {
+        return sequence;
       }
-      match = findFingerprint(referenceId, sequence);
     }
     return 0;
   }
 
   /** Returns false if {@link #findSequence} answers from the record. */
   boolean mayReadToFind(String referenceId) {
-    return hasReferenceKeys() || findFingerprint(referenceId, 0) != 0;
+    return hasReferenceKeys() || fingerprints.mayMatch(referenceId);
   }
 
   /** Returns the last of the paged events from {@code sequence + 1} on, if none has a payload. */
@@ -137,13 +132,11 @@ final class EventList {
     long pagedCount = getPagedCount();
     List<ByteString> events = unpaged.removeFirst(state.getPageEventCount());
     boolean fingerprinted =
-        pagedCount == getFingerprintCount() && pagedCount < limits.fingerprintCount();
-    ByteBuffer fingerprints =
-        ByteBuffer.allocate((getFingerprintCount() + events.size()) * FINGERPRINT_BYTES);
-    record.getReferenceFingerprints().copyTo(fingerprints);
+        pagedCount == fingerprints.getCount() && pagedCount < limits.getMaxFingerprintCount();
+    List<String> referenceIds = new ArrayList<>(events.size());
     for (int index = 0; index < events.size(); index++) {
       StoredEvent event = parseEvent(events.get(index));
-      fingerprints.putShort(computeFingerprint(event.getReferenceId()));
+      referenceIds.add(event.getReferenceId());
       boolean hasReferenceKey = index >= inlineCount;
       if (fingerprinted && hasReferenceKey) {
         items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
@@ -153,7 +146,7 @@ final class EventList {
       recordPagedPayload(pagedCount + index + 1, event);
     }
     if (fingerprinted) {
-      record.setReferenceFingerprints(UnsafeByteOperations.unsafeWrap(fingerprints.array()));
+      fingerprints.addAll(referenceIds);
     }
     EventPage page = EventPage.newBuilder().addAllEvents(events).build();
     items.put(RunItems.Kind.EVENT_PAGE, toPageNumber(pagedCount + 1), page.toByteArray());
@@ -180,6 +173,7 @@ final class EventList {
       } else if (getPagedCount() > 0) {
         itemCount += deleteLastPage();
       } else {
+        fingerprints.deleteAll();
         return true;
       }
     }
@@ -190,7 +184,7 @@ final class EventList {
   private int deleteLastPage() {
     SealedState.Builder state = record.getSealedBuilder();
     long number = toPageNumber(getPagedCount());
-    boolean hasReferenceKeys = getPagedCount() > getFingerprintCount();
+    boolean hasReferenceKeys = getPagedCount() > fingerprints.getCount();
     state.setPagedEventCount(getPagedCount() - state.getPageEventCount());
     List<ByteString> events =
         hasReferenceKeys || state.getLastPayloadSequence() > getPagedCount()
@@ -214,7 +208,7 @@ final class EventList {
   }
 
   private boolean hasReferenceKeys() {
-    return unpaged.getSpilledCount() > 0 || getPagedCount() > getFingerprintCount();
+    return unpaged.getSpilledCount() > 0 || getPagedCount() > fingerprints.getCount();
   }
 
   private void recordPagedPayload(long sequence, StoredEvent event) {
@@ -222,36 +216,6 @@ final class EventList {
         && sequence > getState().getLastPayloadSequence()) {
       record.getSealedBuilder().setLastPayloadSequence(sequence);
     }
-  }
-
-  /** Returns the first sequence after {@code afterSequence} whose fingerprint matches, or 0. */
-  private long findFingerprint(String referenceId, long afterSequence) {
-    int fingerprintCount = getFingerprintCount();
-    if (afterSequence >= fingerprintCount) {
-      return 0;
-    }
-    short fingerprint = computeFingerprint(referenceId);
-    ByteBuffer fingerprints = record.getReferenceFingerprints().asReadOnlyByteBuffer().slice();
-    for (int index = (int) afterSequence; index < fingerprintCount; index++) {
-      if (fingerprints.getShort(index * FINGERPRINT_BYTES) == fingerprint) {
-        return index + 1L;
-      }
-    }
-    return 0;
-  }
-
-  /** The instance ID is the seed, so reference IDs that collide in one run do not in others. */
-  private short computeFingerprint(String referenceId) {
-    long hash = record.getInstanceId();
-    for (int index = 0; index < referenceId.length(); index++) {
-      hash = (hash ^ referenceId.charAt(index)) * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> Integer.SIZE;
-    }
-    return (short) (hash >>> (Long.SIZE - Short.SIZE));
-  }
-
-  private int getFingerprintCount() {
-    return record.getReferenceFingerprints().size() / FINGERPRINT_BYTES;
   }
 
   private EventPage getPage(long number) {

@@ -5,13 +5,12 @@ import dev.mailrun.engine.HistoryPageReader.Format;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEntry;
-import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.SkippedRanges;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a run's current generation. An outcome refers to its events by sequence, so their
@@ -51,6 +50,10 @@ final class History {
     return entries.getSpilledCount() > 0;
   }
 
+  long getSpilledCount() {
+    return entries.getSpilledCount();
+  }
+
   boolean hasOpenEntry() {
     return record.hasOpenWait() || record.hasOpenDelivery();
   }
@@ -69,8 +72,8 @@ final class History {
     record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
   }
 
-  void openDelivery(HistoryEntry entry, long committedAt) {
-    record.setOpenDelivery(toStoredEntry(entry)).setDeliveryCommittedAt(committedAt);
+  void openDelivery(HistoryEntry entry, long deliveryStamp) {
+    record.setOpenDelivery(toStoredEntry(entry)).setDeliveryStamp(deliveryStamp);
   }
 
   HistoryEntry getOpenDelivery() {
@@ -79,7 +82,7 @@ final class History {
 
   void resolveDelivery(HistoryEntry.Builder resolved, long now) {
     release(record.getOpenDelivery());
-    record.clearOpenDelivery().clearDeliveryCommittedAt();
+    record.clearOpenDelivery().clearDeliveryStamp();
     append(resolved, List.of(), now);
   }
 
@@ -116,28 +119,33 @@ final class History {
         .readPage(fromPosition, maxEntryCount, skipped);
   }
 
-  HistoryEntry resolveEntry(StoredEntry stored, boolean includePayloads) {
-    return addEvents(
-        filterPayloads(loadEntry(stored), includePayloads),
-        stored,
-        index -> mailbox.getEvent(stored.getEventSequences(index)),
-        includePayloads);
+  /** Returns null if the entry at {@code position} is open, or only in a group. */
+  @Nullable EncodedEntry findEncodedEntry(int position) {
+    int index = position - groups.getEntryCount();
+    if (index < 0 || index == entries.size()) {
+      ByteString copy = keptEntries.findEntry(position);
+      return copy == null ? null : new EncodedEntry(copy, List.of());
+    }
+    StoredEntry stored = getUnsealedEntry(index);
+    return new EncodedEntry(loadEntryBytes(stored), loadEvents(stored, true));
   }
 
-  /** Completes {@code entry} with the events of {@code stored}, which are given by index. */
-  HistoryEntry addEvents(
-      HistoryEntry entry,
-      StoredEntry stored,
-      IntFunction<StoredEvent> getEvent,
-      boolean includePayloads) {
-    if (stored.getEventSequencesCount() == 0) {
-      return entry;
-    }
+  private List<MailboxEvent> loadEvents(StoredEntry stored, boolean includePayloads) {
     List<MailboxEvent> events = new ArrayList<>(stored.getEventSequencesCount());
     for (int index = 0; index < stored.getEventSequencesCount(); index++) {
       long sequence = stored.getEventSequences(index);
-      events.add(mailbox.toMailboxEvent(sequence, getEvent.apply(index), includePayloads).build());
+      events.add(
+          mailbox.toMailboxEvent(sequence, mailbox.getEvent(sequence), includePayloads).build());
     }
+    return events;
+  }
+
+  HistoryEntry resolveEntry(StoredEntry stored, boolean includePayloads) {
+    HistoryEntry entry = filterPayloads(loadEntry(stored), includePayloads);
+    if (stored.getEventSequencesCount() == 0) {
+      return entry;
+    }
+    List<MailboxEvent> events = loadEvents(stored, includePayloads);
     HistoryEntry.Builder resolved = HistoryEntry.newBuilder().setRecordedAt(entry.getRecordedAt());
     return entry.hasWait()
         ? resolved.setWait(entry.getWait().toBuilder().addAllEvents(events)).build()
@@ -219,15 +227,16 @@ final class History {
 
   private StoredEntry.Builder toStoredEntry(HistoryEntry entry) {
     return payloads.fitsInList(entry.getSerializedSize())
-        ? StoredEntry.newBuilder().setEntry(entry)
+        ? StoredEntry.newBuilder().setEntry(entry.toByteString())
         : StoredEntry.newBuilder().setExternalId(payloads.storeExternal(entry.toByteArray()));
   }
 
-  HistoryEntry loadEntry(StoredEntry stored) {
-    return stored.hasEntry()
-        ? stored.getEntry()
-        : StoredMessages.parse(
-            HistoryEntry.parser(), payloads.loadExternal(stored.getExternalId()));
+  private HistoryEntry loadEntry(StoredEntry stored) {
+    return StoredMessages.parse(HistoryEntry.parser(), loadEntryBytes(stored));
+  }
+
+  ByteString loadEntryBytes(StoredEntry stored) {
+    return stored.hasEntry() ? stored.getEntry() : payloads.loadExternal(stored.getExternalId());
   }
 
   void release(StoredEntry stored) {

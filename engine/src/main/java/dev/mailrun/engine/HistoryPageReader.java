@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.protocol.HistoryBlock;
@@ -30,6 +31,12 @@ final class HistoryPageReader {
   private final RunItems items;
   private final Format format;
   private final List<HistoryEntry> page = new ArrayList<>();
+
+  /** The entries that follow {@link #page}, and become one uncompressed block. */
+  private final List<EncodedEntry> encodedEntries = new ArrayList<>();
+
+  private long pageBytes;
+  private int itemCount;
   private long maxLoadedBytes;
   private long groupNumber = -1;
   private BlockGroup group = BlockGroup.getDefaultInstance();
@@ -51,36 +58,67 @@ final class HistoryPageReader {
   List<HistoryEntry> readPage(int fromPosition, int maxEntryCount, SkippedRanges skipped) {
     int position = skipped.findKeptPosition(fromPosition);
     int remainingCount = maxEntryCount;
-    long pageBytes = 0;
-    int itemCount = 0;
     while (position < history.getLength()
         && remainingCount > 0
         && pageBytes < Limits.PAGE_BYTES
         && items.getLoadedBytes() < maxLoadedBytes
         && itemCount < MAX_PAGE_ITEMS) {
-      HistoryEntry element =
-          position < groups.getEntryCount()
-              ? readSealedElement(
-                  position, Math.min(remainingCount, skipped.findKeptEnd(position) - position))
-              : history.getEntry(position, includesPayloads());
-      int contentBytes = element.getBlock().getContentBytes();
-      if (!page.isEmpty() && pageBytes + contentBytes > Limits.PAGE_BYTES) {
+      int entryCount =
+          format == Format.WITH_BLOCKS && addEncodedEntry(position)
+              ? 1
+              : addElement(
+                  position, Math.min(remainingCount, skipped.findKeptEnd(position) - position));
+      if (entryCount == 0) {
         break;
       }
-      page.add(element);
-      pageBytes += Math.max(contentBytes, element.getSerializedSize());
-      itemCount += 1 + History.getEvents(element).size();
-      remainingCount -= HistoryBlocks.countPositions(element);
-      position = skipped.findKeptPosition(position + HistoryBlocks.countPositions(element));
+      remainingCount -= entryCount;
+      position = skipped.findKeptPosition(position + entryCount);
     }
+    flushEncodedEntries();
     return page;
+  }
+
+  private boolean addEncodedEntry(int position) {
+    EncodedEntry entry = history.findEncodedEntry(position);
+    if (entry != null) {
+      encodedEntries.add(entry);
+      pageBytes += entry.getSize();
+      itemCount += 1 + entry.getEventCount();
+    }
+    return entry != null;
+  }
+
+  private void flushEncodedEntries() {
+    if (!encodedEntries.isEmpty()) {
+      page.add(
+          HistoryEntry.newBuilder().setBlock(EncodedEntry.encodeBlock(encodedEntries)).build());
+      encodedEntries.clear();
+    }
+  }
+
+  /** Adds an entry or a block, and returns its number of entries, or 0 if it does not fit. */
+  private int addElement(int position, int maxEntryCount) {
+    HistoryEntry element =
+        position < groups.getEntryCount()
+            ? readSealedElement(position, maxEntryCount)
+            : history.getEntry(position, includesPayloads());
+    int contentBytes = element.getBlock().getContentBytes();
+    if (itemCount > 0 && pageBytes + contentBytes > Limits.PAGE_BYTES) {
+      return 0;
+    }
+    flushEncodedEntries();
+    page.add(element);
+    pageBytes += Math.max(contentBytes, element.getSerializedSize());
+    itemCount += 1 + History.getEvents(element).size();
+    return HistoryBlocks.countPositions(element);
   }
 
   /** Returns the entry at {@code position}, or a block of at most {@code maxEntryCount}. */
   private HistoryEntry readSealedElement(int position, int maxEntryCount) {
-    HistoryEntry copy = history.keptEntries.findEntry(position);
+    ByteString copy = history.keptEntries.findEntry(position);
     if (copy != null) {
-      return History.filterPayloads(copy, includesPayloads());
+      return History.filterPayloads(
+          StoredMessages.parse(HistoryEntry.parser(), copy), includesPayloads());
     }
     seekBlock(position);
     if (blockIndex == group.getBlocksCount()) {

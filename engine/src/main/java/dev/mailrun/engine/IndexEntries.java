@@ -23,7 +23,7 @@ record IndexEntries(
     long startedAt,
     long deadLetterCount,
     @Nullable ByteString deadLetterValue,
-    boolean timerHasWorkflowHash,
+    int timerGroup,
     long timerTime,
     long dispatchTime,
     long outboxTime,
@@ -34,8 +34,7 @@ record IndexEntries(
 
   /** The entries of a run that does not exist. */
   static final IndexEntries NONE =
-      new IndexEntries(
-          "", RUN_STATUS_UNSPECIFIED, 0, 0, null, false, ABSENT, ABSENT, ABSENT, ABSENT);
+      new IndexEntries("", RUN_STATUS_UNSPECIFIED, 0, 0, null, 0, ABSENT, ABSENT, ABSENT, ABSENT);
 
   private static final byte[] EMPTY_VALUE = {};
 
@@ -49,7 +48,7 @@ record IndexEntries(
         run.record.getStartedAt(),
         run.record.getDeadLetterCount(),
         DeadLetterIndex.encodeValue(run),
-        run.record.getTimerHasWorkflowHash(),
+        run.record.getTimerGroup(),
         Rewinds.toIndexTime(run, TimerEntry.getDueTime(run)),
         run.hasHandlerWork() ? Rewinds.toIndexTime(run, run.record.getDispatchAt()) : ABSENT,
         Outbox.hasMessage(run) ? Rewinds.toIndexTime(run, run.record.getOutboxSince()) : ABSENT,
@@ -81,11 +80,8 @@ record IndexEntries(
       boolean isTimer = index == Table.TIMERS;
       if (replaced
           || stored.getDueTime(index) != getDueTime(index)
-          || (isTimer && stored.timerHasWorkflowHash != timerHasWorkflowHash)) {
-        byte[] value =
-            isTimer && timerHasWorkflowHash
-                ? new byte[] {DueIndex.hashWorkflow(workflow)}
-                : EMPTY_VALUE;
+          || (isTimer && stored.timerGroup != timerGroup)) {
+        byte[] value = isTimer && timerGroup != 0 ? new byte[] {(byte) timerGroup} : EMPTY_VALUE;
         replaceKey(
             index, stored.encodeDueKey(index, runKey), encodeDueKey(index, runKey), value, batch);
       }

@@ -1,9 +1,8 @@
 package dev.mailrun.engine;
 
 /**
- * How much of a run lives in its record. Replicas patch each other's records, so the values are
- * part of the state machine version. See journal/run-record.md for the measurements behind the
- * defaults.
+ * How much of a run lives in its record. Replicas must store equal rows, so the values are part of
+ * the state machine version. See journal/run-record.md for the measurements behind the defaults.
  *
  * @param valueBytes the largest payload or history entry that is never stored in PAYLOADS
  * @param largePayloadBytes the total size of a run's larger payloads that are inline too. One
@@ -22,8 +21,12 @@ public record InlineLimits(
     return Math.max(valueBytes, largePayloadBytes / 2);
   }
 
-  /** Returns what replaces {@code listBytes} in record format 2, where all payloads count. */
-  int getSealedListBytes() {
-    return listBytes + 3 * seal.blockBytes() + getMaxInlineValueBytes();
+  /**
+   * Returns what replaces {@code listBytes} in record format 2, where all payloads count. Events
+   * get more, because rewriting a backlog of a few dozen costs less than their three keys each.
+   */
+  int getSealedListBytes(RunItems.Kind kind) {
+    int blockCount = kind == RunItems.Kind.EVENT ? 16 : 3;
+    return listBytes + blockCount * seal.blockBytes() + getMaxInlineValueBytes();
   }
 }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.SealedStateOrBuilder;
-import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.SkippedRanges;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,12 +24,10 @@ final class KeptEntries {
     this.maxBytes = 3 * limits.blockBytes();
   }
 
-  @Nullable HistoryEntry findEntry(int position) {
+  @Nullable ByteString findEntry(int position) {
     SealedStateOrBuilder state = record.getSealedOrBuilder();
     int index = Collections.binarySearch(state.getKeptPositionsList(), position);
-    return index < 0
-        ? null
-        : StoredMessages.parse(HistoryEntry.parser(), state.getKeptEntries(index));
+    return index < 0 ? null : state.getKeptEntries(index);
   }
 
   /** Returns whether every kept entry of a closed group, from {@code position} on, has a copy. */
@@ -43,15 +40,18 @@ final class KeptEntries {
   }
 
   /** Copies the kept {@code entries} of the next block, if all fit and the block has others. */
-  void copyFromBlock(List<HistoryEntry> entries, SkippedRanges skipped) {
+  void copyFromBlock(List<EncodedEntry> entries, SkippedRanges skipped) {
     SealedState.Builder state = record.getSealedBuilder();
     int firstPosition = state.getEntryCount();
     List<Integer> positions = new ArrayList<>();
-    long sizeBytes = state.getKeptEntriesList().stream().mapToLong(ByteString::size).sum();
+    long sizeBytes = 0;
+    for (int index = 0; index < state.getKeptEntriesCount(); index++) {
+      sizeBytes += state.getKeptEntries(index).size();
+    }
     for (int index = 0; index < entries.size(); index++) {
       if (!skipped.contains(firstPosition + index)) {
         positions.add(firstPosition + index);
-        sizeBytes += entries.get(index).getSerializedSize();
+        sizeBytes += entries.get(index).getSize();
       }
     }
     if (positions.size() < entries.size() && sizeBytes <= maxBytes) {

@@ -13,10 +13,7 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
-import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
@@ -24,8 +21,6 @@ import java.util.List;
 
 /** Starts, cancels and closes runs. */
 final class Lifecycle {
-  private static final long MAX_START_DELAY_MILLIS = 120_000;
-
   private Lifecycle() {}
 
   static void initializeRun(Run run, StartRun start, long instanceId, long now) {
@@ -49,26 +44,11 @@ final class Lifecycle {
   static CommandResult repeatStart(Run run, StartRun start, LogContext context) {
     boolean isRetry =
         start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
-    if (!isRetry && !start.getParentRunId().isEmpty() && isAboutToExpire(run, context)) {
-      return Results.create(
-          ResultCode.RESULT_CODE_UNAVAILABLE, "A run with this ID is about to expire");
-    }
     return isRetry
         ? createStarted(run, start)
         : RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
             .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start))
             .build();
-  }
-
-  /** A parent records a refusal, so a delayed attempt of that start must not find the ID free. */
-  private static boolean isAboutToExpire(Run run, LogContext context) {
-    long retentionMillis = context.policy().getRunRetentionMs();
-    long marginMillis = Math.min(MAX_START_DELAY_MILLIS, retentionMillis / 2);
-    return context.isVersionAtLeast(2)
-        && run.isClosed()
-        && run.record.getDeadLetterCount() == 0
-        && run.record.getOutboxSince() == 0
-        && context.now() - run.record.getClosedAt() >= retentionMillis - marginMillis;
   }
 
   /** Answers the start that created {@code run}. */
@@ -133,9 +113,7 @@ final class Lifecycle {
       return;
     }
     long now = context.now();
-    if (run.record.getKeyScheme() == KeyScheme.KEY_SCHEME_POSITION) {
-      run.record.setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
-    }
+    KeySchemes.recordContinueAsNew(run);
     if (context.isVersionAtLeast(2)) {
       LastReads.recordContinueAsNew(run);
       Children.recordContinueAsNew(run);

@@ -84,15 +84,19 @@ final class Outbox {
       Resends.completeResend(run, answer, context.now());
       return RunResults.OK;
     }
+    HistoryEntry entry =
+        record.hasOpenDelivery()
+            ? run.history.getOpenDelivery()
+            : HistoryEntry.getDefaultInstance();
     int completedCount = 1;
-    if (record.hasOpenDelivery()) {
-      HistoryEntry entry = run.history.getOpenDelivery();
-      if (entry.hasStartChild()) {
-        completedCount =
-            ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context.now());
-      } else {
-        resolveSend(run, entry.toBuilder(), answer, context.now());
-      }
+    if (entry.hasStartChild()) {
+      completedCount =
+          ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context.now());
+    } else if (DeliveryFence.isFenced(answer)) {
+      record.setDeliveryStamp(Math.max(record.getDeliveryStamp(), answer.getRenewedStamp()));
+      completedCount = 0;
+    } else if (record.hasOpenDelivery()) {
+      resolveSend(run, entry.toBuilder(), answer, context.now());
     } else if (record.getParentNotificationPending()) {
       record.clearParentNotificationPending();
     } else {
@@ -130,7 +134,7 @@ final class Outbox {
         .setRunId(entry.getRunId())
         .setSend(
             createSend(run, entry.getName(), entry.getPayload())
-                .setCommittedAt(run.record.getDeliveryCommittedAt()));
+                .setDeliveryStamp(run.record.getDeliveryStamp()));
   }
 
   private static Command.Builder buildParentNotification(Run run) {
@@ -166,10 +170,14 @@ final class Outbox {
             .setReferenceId(event.getReferenceId())
             .setPayload(run.payloads.load(event.getPayload()))
             .setRemainingForwardCount(forwarding.getRemainingCount());
+    if (context.isVersionAtLeast(2)) {
+      send.setDeliveryStamp(Math.max(run.record.getClosedAt(), run.record.getDeliveryStamp()));
+    }
     if (!forwarding.getFollowUpStarted()) {
       send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
       if (context.isVersionAtLeast(2)) {
         send.getStartBuilder()
+            .setOccurrenceKeysAllowed(KeySchemes.allowsOccurrence(run))
             .setInstanceId(
                 Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
       }

@@ -19,10 +19,11 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
-import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -54,13 +55,17 @@ public final class PartitionEngine {
   static final PartitionPolicy INITIAL_POLICY =
       DEFAULT_POLICY.toBuilder().setStateMachineVersion(1).build();
 
+  private static final Table[] DUE_INDEXES = IndexEntries.DUE_INDEXES.toArray(Table[]::new);
+
   private final SlotRange slots;
   private final RunCache cache;
   private final Restore restore;
   private final CatchUpCounter catchUp;
   private final BuildLedger builds;
+  private final DeliveryFence deliveryFence;
   private LogContext context;
   private long startedRunCount;
+  private int sweptEndSlot;
 
   /**
    * Opens a partition.
@@ -97,8 +102,10 @@ public final class PartitionEngine {
         new BuildLedger(
             stored.getBuildsList(),
             context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime,
-            stored.getUnknownBuildsUseOccurrenceKeys());
+            context.isVersionAtLeast(2) ? stored.getProtocol1ActiveAt() : logTime);
+    this.deliveryFence = new DeliveryFence(stored.getDeliveryFence());
     this.startedRunCount = stored.getStartedRunCount();
+    this.sweptEndSlot = stored.getSweptEndSlot();
   }
 
   /** Returns the handle of {@code runId} without I/O. The caller must unpin it. */
@@ -129,12 +136,22 @@ public final class PartitionEngine {
             : checkVersion(batch.getPolicy());
     long latest = Math.max(now, batch.getLatest());
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
-    catchUp.recordEntry(now - context.now(), latest + lagMillis - now, lagMillis);
+    catchUp.recordEntry(batch, now - context.now(), latest + lagMillis - now, lagMillis);
+    boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
     context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy);
     if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
       builds.markUnknownUntil(now + getTotalRewindMillis());
     }
     batch.getBuildsList().forEach(builds::update);
+    builds.recordActivity(now + getTotalRewindMillis(), followsVersion1);
+    if (context.isVersionAtLeast(2) && startedRunCount == 0 && !restore.hasBegun()) {
+      sweptEndSlot = Slots.COUNT;
+    }
+  }
+
+  /** Returns the number of last slots that may hold long runs in the format of version 1. */
+  public int countUnsweptSlots() {
+    return Math.clamp(slots.endSlot() - sweptEndSlot, 0, slots.size());
   }
 
   /** Returns the applied state, which only a batch may change. */
@@ -195,27 +212,29 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     CommandResult result;
     if (command.hasRestore()) {
-      result = applyRestoreStep(handle, command.getRestore());
+      result = restore.applyStep(handle, command.getRestore(), startedRunCount > 0, context);
     } else if (restore.isInProgress()) {
       result = Restore.IN_PROGRESS;
     } else if (run != null && command.hasPurge()) {
-      commitChange(handle, Retention.purgeRun(run, context) ? null : run);
+      purgeRun(handle, run);
       result = RunResults.OK;
     } else if (run == null || !run.isVisible()) {
       result = applyToAbsentRun(handle, command);
     } else {
       result = applyToRun(handle, run, command);
     }
+    // A backup of any version may precede the end of its cluster's sweep.
+    sweptEndSlot =
+        restore.isInProgress() ? 0 : Math.max(sweptEndSlot, command.getPurge().getSweptEndSlot());
     return deriveEffects(previous, handle.getIndexEntries(), command, result);
   }
 
-  private CommandResult applyRestoreStep(RunHandle handle, RestoreStep step) {
-    boolean wasInProgress = restore.isInProgress();
-    CommandResult result = restore.applyStep(handle, step, startedRunCount > 0, context);
-    if (!wasInProgress && restore.isInProgress()) {
-      builds.setBackupVersion(step.getStateMachineVersion());
+  private void purgeRun(RunHandle handle, Run run) {
+    boolean isDeleted = Retention.purgeRun(run, context);
+    if (isDeleted) {
+      deliveryFence.onRunDeleted(run);
     }
-    return result;
+    commitChange(handle, isDeleted ? null : run);
   }
 
   /** Answers a query of one run from applied state. An overdue wait still appears open. */
@@ -259,6 +278,11 @@ public final class PartitionEngine {
     return handle.createPrefetch(copy -> RunQueries.answerQuery(copy, query));
   }
 
+  /** Returns false if no command of {@code kind} needs {@link #createCommandPrefetch}. */
+  public boolean mayReadItems(RunHandle handle, Command.KindCase kind) {
+    return CommandItems.mayReadItems(handle, kind);
+  }
+
   /** Returns a prefetch for {@link #apply}, or null if the command needs no store read. */
   public @Nullable ItemPrefetch createCommandPrefetch(RunHandle handle, Command command) {
     return restore.isInProgress() ? null : CommandItems.createPrefetch(handle, command, context);
@@ -268,6 +292,11 @@ public final class PartitionEngine {
   public @Nullable ItemPrefetch createDeliveryPrefetch(RunHandle handle) {
     LogContext current = context;
     return handle.createPrefetch(copy -> Outbox.getNextDelivery(copy, current));
+  }
+
+  /** Returns about how many history entries a purge of the run reads in order to seal them. */
+  public int estimateSealingReadCount(RunHandle handle) {
+    return Sealer.estimateSpilledEntryCount(Objects.requireNonNull(handle.getRun()));
   }
 
   /** Returns the number of runs in memory that are in use or not yet stored. */
@@ -288,16 +317,21 @@ public final class PartitionEngine {
 
   /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
   public ByteString drainWrites(WriteBatch batch) {
-    cache.drainWrites(batch, context.now());
+    if (context.isVersionAtLeast(2)) {
+      batch.allowCompression();
+    }
+    cache.drainWrites(batch);
     PartitionMetadata.Builder metadata =
         PartitionMetadata.newBuilder()
             .setLogTime(context.now())
             .setPolicy(context.policy())
             .setStartedRunCount(startedRunCount)
+            .setSweptEndSlot(sweptEndSlot)
             .setRestore(restore.getProgress())
             .setCatchUp(catchUp.getState())
             .addAllBuilds(builds.listRecords())
-            .setUnknownBuildsUseOccurrenceKeys(builds.getUnknownBuildsUseOccurrenceKeys())
+            .setDeliveryFence(deliveryFence.getAbsentRunFence())
+            .setProtocol1ActiveAt(context.isVersionAtLeast(2) ? builds.getProtocol1ActiveAt() : 0)
             .setBuildsUnknownUntil(context.isVersionAtLeast(2) ? builds.getUnknownUntil() : 0);
     if (getTotalRewindMillis() > 0) {
       metadata.setRewinds(context.rewinds());
@@ -326,7 +360,7 @@ public final class PartitionEngine {
     if (!command.hasStart() && !send.hasStart()) {
       return command.hasCommit() || command.hasFailTask()
           ? Tasks.TASK_LOST
-          : Sends.refuseForAbsentRun(send, context.now());
+          : deliveryFence.refuseForAbsentRun(command, context);
     }
     if (handle.getRun() != null) {
       return Results.create(
@@ -334,21 +368,30 @@ public final class PartitionEngine {
     }
     CommandResult refusal = command.hasSend() ? Sends.checkQuota(0, send, context.policy()) : null;
     if (refusal != null) {
+      deliveryFence.onRefusalWithoutRun(command, context);
+      return refusal;
+    }
+    long fence = deliveryFence.getAbsentRunFence();
+    refusal = DeliveryFence.checkStamp(command, fence, context);
+    if (refusal != null) {
       return refusal;
     }
     Run run = cache.createRun(handle);
     run.record.setTotalRewindMs(getTotalRewindMillis());
     long instanceId =
         Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
-    Lifecycle.initializeRun(
-        run, command.hasStart() ? command.getStart() : send.getStart(), instanceId, context.now());
+    StartRun start = command.hasStart() ? command.getStart() : send.getStart();
+    Lifecycle.initializeRun(run, start, instanceId, context.now());
+    KeySchemes.initializeRun(run, start, builds, context);
+    deliveryFence.onRunStarted(run);
+    DeliveryFence.recordAnswer(run, command, context);
     if (send.getRemainingForwardCount() > 0) {
       run.record.setIsFollowUp(true).setAwaitingForwards(true);
     }
     CommandResult result =
         command.hasStart()
             ? Lifecycle.createStarted(run, command.getStart())
-            : Sends.applySend(run, send, context);
+            : Sends.applySend(run, command, fence, context);
     commitChange(handle, run);
     return result;
   }
@@ -362,7 +405,13 @@ public final class PartitionEngine {
       expireOpenWait(run);
     }
     boolean entryExpired = command.hasExpire() && TimerEntry.isEarly(run);
-    if (modifiesRun(command, result) || rewound || deadlineMoved || entryExpired || timedOut) {
+    boolean stampRecorded = DeliveryFence.recordAnswer(run, command, context);
+    if (modifiesRun(command, result)
+        || stampRecorded
+        || rewound
+        || deadlineMoved
+        || entryExpired
+        || timedOut) {
       commitChange(handle, run);
     }
     return result;
@@ -382,7 +431,7 @@ public final class PartitionEngine {
     long now = context.now();
     return switch (command.getKindCase()) {
       case START -> Lifecycle.repeatStart(run, command.getStart(), context);
-      case SEND -> Sends.applySend(run, command.getSend(), context);
+      case SEND -> Sends.applySend(run, command, DeliveryFence.getFence(run), context);
       case CANCEL -> Lifecycle.cancelRun(run, command.getCancel(), now);
       case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), now);
       case RESUME -> Parking.resumeRun(run, now);
@@ -423,7 +472,7 @@ public final class PartitionEngine {
   private static CommandEffects deriveEffects(
       IndexEntries previous, IndexEntries current, Command command, CommandResult result) {
     Set<Table> dueIndexes = EnumSet.noneOf(Table.class);
-    for (Table index : IndexEntries.DUE_INDEXES) {
+    for (Table index : DUE_INDEXES) {
       long dueTime = current.getDueTime(index);
       if (dueTime != IndexEntries.ABSENT
           && (dueTime != previous.getDueTime(index) || endsWorkOfIndex(index, command, result))) {

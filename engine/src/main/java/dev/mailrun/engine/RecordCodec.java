@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.store.RecordCompression;
 import java.io.IOException;
 
 /**
@@ -21,7 +22,8 @@ final class RecordCodec {
   static RunRecord.Builder decodeRecord(byte[] encoded) {
     RunRecord.Builder record = RunRecord.newBuilder();
     try {
-      record.mergeFrom(StoredMessages.openInput(UnsafeByteOperations.unsafeWrap(encoded)));
+      byte[] content = RecordCompression.decompressRecord(encoded);
+      record.mergeFrom(StoredMessages.openInput(UnsafeByteOperations.unsafeWrap(content)));
     } catch (IOException e) {
       throw new IllegalStateException("A run record of " + encoded.length + " bytes is corrupt", e);
     }

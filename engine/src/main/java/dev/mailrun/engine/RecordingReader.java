@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the values that an {@link ItemPrefetch} reads. A page needs consecutive events and history
  * entries, so after the first few it reads them in ranges, at a fraction of the cost of point
- * reads. Only the first {@link #POINT_READ_COUNT} items may be named instead of numbered.
+ * reads.
  */
 final class RecordingReader implements KeyValueReader {
-  static final int POINT_READ_COUNT = 8;
+  private static final int POINT_READ_COUNT = 8;
   private static final int RANGE_ITEM_COUNT = 128;
 
   /** Bounds the unused values that scattered reads can cause. */
@@ -52,6 +52,7 @@ final class RecordingReader implements KeyValueReader {
     var itemKey = new ItemKey(table, key);
     if (!values.containsKey(itemKey)) {
       if (table == Table.OVERFLOW
+          && RunItems.isNumbered(key)
           && values.size() >= POINT_READ_COUNT
           && rangeReadCount < MAX_RANGE_READ_COUNT) {
         readRange(table, key);

@@ -24,7 +24,7 @@ import dev.mailrun.protocol.SendEvent;
  * <p>A dead letter reaches at most one run. Its target is recorded before the first attempt leaves,
  * and no other target or acknowledgement is admitted until an answer is recorded. An acceptance is
  * final. A refusal frees the letter, which is safe because it holds for every attempt that may
- * still be in flight; see {@link Sends}.
+ * still be in flight; see {@link DeliveryFence}.
  *
  * <p>An open run can commit a message while a re-send is in flight, so re-sends have delivery IDs
  * of their own, the negative numbers.
@@ -92,10 +92,11 @@ final class Resends {
             .setReferenceId(
                 Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
             .setPayload(run.payloads.load(letter.getPayload()))
-            .setCommittedAt(pending.getCommittedAt());
+            .setDeliveryStamp(pending.getDeliveryStamp());
     if (!request.getStartWorkflow().isEmpty()) {
       send.getStartBuilder()
           .setWorkflow(request.getStartWorkflow())
+          .setOccurrenceKeysAllowed(KeySchemes.allowsOccurrence(run))
           .setInstanceId(
               Identifiers.deriveInstanceId(
                   instanceId, request.getTargetRunId(), -request.getSequence()));
@@ -106,7 +107,13 @@ final class Resends {
   /** Records the target's {@code answer} to the first pending re-send. */
   static void completeResend(Run run, CommandResult answer, long now) {
     RunRecord.Builder record = run.record;
-    long sequence = record.getPendingResends(0).getRequest().getSequence();
+    PendingResend pending = record.getPendingResends(0);
+    if (DeliveryFence.isFenced(answer)) {
+      long stamp = Math.max(pending.getDeliveryStamp(), answer.getRenewedStamp());
+      record.setPendingResends(0, pending.toBuilder().setDeliveryStamp(stamp));
+      return;
+    }
+    long sequence = pending.getRequest().getSequence();
     record.removePendingResends(0).setCompletedResendCount(record.getCompletedResendCount() + 1);
     StoredEvent.Builder letter = run.mailbox.getEvent(sequence).toBuilder();
     CommandResult.Builder recorded = letter.getResendBuilder().setAnswer(answer).getAnswerBuilder();
@@ -145,7 +152,7 @@ final class Resends {
     run.record.addPendingResends(
         PendingResend.newBuilder()
             .setRequest(request)
-            .setCommittedAt(context.latest() + context.possibleLagMillis()));
+            .setDeliveryStamp(DeliveryFence.createStamp(context)));
     return PENDING;
   }
 }

@@ -61,6 +61,10 @@ final class Restore {
     };
   }
 
+  boolean hasBegun() {
+    return phase != RESTORE_PHASE_NONE;
+  }
+
   boolean isInProgress() {
     return phase == RESTORE_PHASE_BEGUN || phase == RESTORE_PHASE_LOADING;
   }

@@ -36,6 +36,9 @@ final class Retention {
   /** Does the work that is due, and returns whether only the record remains to be deleted. */
   static boolean purgeRun(Run run, LogContext context) {
     RunRecord.Builder record = run.record;
+    if (run.hasOnlyRecordKey() && context.now() >= computeExpiryTime(run, true, context)) {
+      return true;
+    }
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
     if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context)) {
@@ -70,13 +73,17 @@ final class Retention {
 
   /** Returns when the history expires or, if it is already purged, when the run does. */
   private static long computeExpiryTime(Run run, LogContext context) {
+    return computeExpiryTime(run, run.record.getHistoryPurged(), context);
+  }
+
+  private static long computeExpiryTime(Run run, boolean ofWholeRun, LogContext context) {
     PartitionPolicy policy = context.policy();
     long closedAt = Math.max(run.record.getClosedAt(), context.rewinds().getHighestLogTime());
     RunRecord.Builder record = run.record;
     if (!run.isClosed() || Outbox.hasMessage(run) || UnreadEvents.isSearchingForForward(run)) {
       return Long.MAX_VALUE;
     }
-    if (!record.getHistoryPurged()) {
+    if (!ofWholeRun) {
       return LogContext.addSaturated(
           closedAt, Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
     }

@@ -54,11 +54,9 @@ final class Rewinds {
     long rewoundAt = context.rewinds().getRewoundAt();
     record
         .setTotalRewindMs(context.rewinds().getTotalMs())
-        .setPrecedesRewind(true)
         .clearEarlyTimerAt()
         .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
-        .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis))
-        .setQuotaRefusedUntil(Math.min(record.getQuotaRefusedUntil(), rewoundAt));
+        .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis));
     WaitEntry wait = record.getOpenWait();
     // The wait opened before the rewind, but log time does not tell how long before.
     long deadline = LogContext.addSaturated(rewoundAt, wait.getTimeoutMs());

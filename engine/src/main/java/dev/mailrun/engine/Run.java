@@ -49,7 +49,7 @@ final class Run {
     return !record.getDeleting();
   }
 
-  /** Returns whether an event, history entry or payload may be outside the record. */
+  /** Returns whether an event, name queue, history entry or payload may be outside the record. */
   boolean hasExternalItems() {
     return hasSealedItems() || hasUnsealedItems();
   }
@@ -59,6 +59,7 @@ final class Run {
    */
   boolean hasUnsealedItems() {
     return record.getLastExternalId() > record.getSealedOrBuilder().getDeletedExternalCount()
+        || record.getSpilledNameCount() > 0
         || mailbox.hasSpilled()
         || history.hasSpilled();
   }
@@ -68,6 +69,11 @@ final class Run {
     return (record.hasSealed() && hasExternalItems())
         || record.getEventsOrBuilder().getSpilledEnd() > 0
         || record.getHistoryOrBuilder().getSpilledEnd() > 0;
+  }
+
+  /** Returns true only if the store has no item of this run. */
+  boolean hasOnlyRecordKey() {
+    return !hasExternalItems() && !hasSpilledItems();
   }
 
   private boolean hasSealedItems() {

@@ -15,18 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The write-behind cache of a partition. A dirty run holds a pin until the store shows its record.
- * Unpinned entries are kept in encoded form and evicted in LRU order above the capacity.
+ * Unpinned entries are evicted in LRU order above the capacity.
+ *
+ * <p>Only the run that was used last is decoded. Objects that wait for the next command leave the
+ * processor's cache, and decoding one array is faster than reading them back. See
+ * journal/event-loop-cpu.md.
  */
 final class RunCache {
   /** The heap of an idle entry besides its record and its two copies of the run ID. */
   private static final int IDLE_OVERHEAD_BYTES = 180;
 
-  /** The heap of a decoded run besides the contents of its record. */
-  private static final int DECODED_OVERHEAD_BYTES = 1024;
+  /** The heap of a dirty entry besides its stored record: its index entries and its growth. */
+  private static final int DIRTY_OVERHEAD_BYTES = 1024;
 
   private final KeyValueReader store;
   private final WriteBuffer writeBuffer;
   private final InlineLimits limits;
+  private final MemoryPrefetcher prefetcher = new MemoryPrefetcher();
   private long capacityBytes;
   private final Map<String, RunHandle> handles = new HashMap<>();
   private List<RunHandle> dirtyHandles = new ArrayList<>();
@@ -36,6 +41,8 @@ final class RunCache {
   private int idleCount;
   private @Nullable RunHandle oldestIdle;
   private @Nullable RunHandle newestIdle;
+  private @Nullable RunHandle decodedHandle;
+  private String lastWorkflow = "";
 
   RunCache(KeyValueReader store, long capacityBytes, InlineLimits limits) {
     this.store = store;
@@ -45,7 +52,12 @@ final class RunCache {
   }
 
   RunHandle pin(String runId) {
-    RunHandle handle = handles.get(runId);
+    // A task pins the run of the last command, whose entry in the map is not in the processor's
+    // cache.
+    RunHandle handle = decodedHandle;
+    if (handle == null || handle.pinCount == 0 || !handle.getRunId().equals(runId)) {
+      handle = handles.get(runId);
+    }
     if (handle == null) {
       handle = new RunHandle(this, runId);
       handles.put(runId, handle);
@@ -59,16 +71,14 @@ final class RunCache {
   void unpin(RunHandle handle) {
     checkPinned(handle);
     if (--handle.pinCount > 0) {
-      if (handle.pinCount == 1) {
-        handle.encodeIfSuspended();
-      }
+
       return;
     }
     if (!handle.isLoaded()) {
       handles.remove(handle.getRunId());
       return;
     }
-    handle.dropDecodedState();
+    handle.onIdle();
     linkIdle(handle);
     evictExcess();
   }
@@ -89,10 +99,6 @@ final class RunCache {
     return store.get(Table.RUNS, runKey);
   }
 
-  boolean prefersPatches() {
-    return store.prefersPatches();
-  }
-
   InlineLimits getInlineLimits() {
     return limits;
   }
@@ -102,11 +108,27 @@ final class RunCache {
   }
 
   Run decodeRun(RunHandle handle, byte[] encoded) {
-    return Run.decode(handle.getRunId(), encoded, openItems(handle), limits);
+    prefetcher.prefetchBytes(encoded);
+    replaceDecodedHandle(handle);
+    Run run = Run.decode(handle.getRunId(), encoded, openItems(handle), limits);
+    // Runs that share the string compare and hash it without reading it.
+    if (!run.record.getWorkflow().equals(lastWorkflow)) {
+      lastWorkflow = run.record.getWorkflow();
+    }
+    run.record.setWorkflow(lastWorkflow);
+    return run;
   }
 
   Run createRun(RunHandle handle) {
+    replaceDecodedHandle(handle);
     return Run.createEmpty(handle.getRunId(), openItems(handle), limits);
+  }
+
+  private void replaceDecodedHandle(RunHandle handle) {
+    if (decodedHandle != null) {
+      decodedHandle.encodeRun();
+    }
+    decodedHandle = handle;
   }
 
   void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {
@@ -117,7 +139,7 @@ final class RunCache {
     checkPinned(handle);
     handle.pinCount++;
     dirtyHandles.add(handle);
-    dirtyBytes += DECODED_OVERHEAD_BYTES + handle.getEncodedSize();
+    dirtyBytes += DIRTY_OVERHEAD_BYTES + handle.getEncodedSize();
   }
 
   int getPinnedCount() {
@@ -128,12 +150,13 @@ final class RunCache {
     return dirtyBytes + writeBuffer.getDirtyBytes();
   }
 
-  void drainWrites(WriteBatch batch, long logTime) {
+  void drainWrites(WriteBatch batch) {
     if (inFlightHandles != null) {
       throw new IllegalStateException("drainWrites was called again before onWritesStored");
     }
-    for (RunHandle handle : dirtyHandles) {
-      handle.drainWrites(batch, logTime);
+    for (int index = 0; index < dirtyHandles.size(); index++) {
+      prefetcher.prefetchHandles(dirtyHandles, index);
+      dirtyHandles.get(index).drainWrites(batch);
     }
     writeBuffer.drainWrites(batch);
     inFlightHandles = dirtyHandles;
@@ -142,8 +165,12 @@ final class RunCache {
   }
 
   void onWritesStored() {
-    requireNonNull(inFlightHandles, "onWritesStored was called without drainWrites")
-        .forEach(RunHandle::onWritesStored);
+    List<RunHandle> stored =
+        requireNonNull(inFlightHandles, "onWritesStored was called without drainWrites");
+    for (int index = 0; index < stored.size(); index++) {
+      prefetcher.prefetchHandles(stored, index);
+      stored.get(index).onWritesStored();
+    }
     inFlightHandles = null;
     writeBuffer.onWritesStored();
   }

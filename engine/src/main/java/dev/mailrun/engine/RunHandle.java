@@ -3,6 +3,7 @@ package dev.mailrun.engine;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.FailTask;
@@ -21,6 +22,7 @@ public final class RunHandle {
   private final RunCache cache;
   private final String runId;
   private final byte[] key;
+  private final int slot;
   private boolean loadBegun;
   private boolean loaded;
 
@@ -30,19 +32,19 @@ public final class RunHandle {
   /** {@link Run#hasExternalItems} of {@link #encoded}; valid once it has been decoded. */
   private boolean encodedHasExternalItems;
 
+  /** {@link Run#hasUnsealedItems} at the last {@link #encodeRun}; true before the first. */
+  private boolean mayHaveUnsealedItems = true;
+
   /** Whether {@link #run} has changes that {@link #encoded} lacks. */
   private boolean encodingStale;
 
-  /** Present only while the handle is in use, so that an idle entry is a few flat objects. */
+  /** Present only until the cache decodes another run. */
   private @Nullable Run run;
 
   private @Nullable IndexEntries indexEntries;
 
   /** The index entries of the last checkpoint; present exactly while the handle is dirty. */
   private @Nullable IndexEntries storedIndexEntries;
-
-  /** While the handle is dirty: the record of the last checkpoint, or null if there was none. */
-  private byte @Nullable [] storedRecord;
 
   private int storedCheckpointCount;
   private boolean hasDeletedRun;
@@ -55,6 +57,7 @@ public final class RunHandle {
     this.cache = cache;
     this.runId = runId;
     this.key = RunKeys.encodeRunKey(runId);
+    this.slot = RunKeys.decodeSlot(key);
   }
 
   public String getRunId() {
@@ -62,7 +65,7 @@ public final class RunHandle {
   }
 
   public int getSlot() {
-    return RunKeys.decodeSlot(key);
+    return slot;
   }
 
   /** Returns the key in {@link Table#RUNS}, which the caller must not modify. */
@@ -85,7 +88,7 @@ public final class RunHandle {
   public void completeLoad(byte @Nullable [] value) {
     if (!loaded) {
       loaded = true;
-      encoded = value;
+      encoded = value == null ? null : RecordCompression.decompressRecord(value);
     }
   }
 
@@ -116,6 +119,10 @@ public final class RunHandle {
     return getIndexEntries().getDueTime(index);
   }
 
+  public int getTimerGroup() {
+    return getIndexEntries().timerGroup();
+  }
+
   /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. TIMERS may be due sooner. */
   public long getDeadline() {
     Run decoded = getRun();
@@ -137,14 +144,22 @@ public final class RunHandle {
         + decoded.record.getResult().getSize();
   }
 
-  /** Returns the size of {@code maxEventCount} unread events of average size, or of all. */
+  /**
+   * Returns the size of {@code maxEventCount} unread events of average size, or of all. It may
+   * return 0 if the record holds them.
+   */
   public long estimateUnreadBytes(int maxEventCount) {
-    Run decoded = getRun();
+    Run decoded = mayHaveUnsealedItems() ? getRun() : null;
     if (decoded == null || decoded.record.getUnreadCount() == 0) {
       return 0;
     }
     long unreadCount = decoded.record.getUnreadCount();
     return decoded.record.getUnreadBytes() / unreadCount * Math.min(unreadCount, maxEventCount);
+  }
+
+  /** Returns false if {@link Run#hasUnsealedItems} is known to be false without decoding. */
+  boolean mayHaveUnsealedItems() {
+    return run != null || mayHaveUnsealedItems;
   }
 
   InlineLimits getInlineLimits() {
@@ -161,6 +176,12 @@ public final class RunHandle {
   public int getMinWorkerProtocolVersion() {
     Run decoded = getRun();
     return decoded == null ? 0 : decoded.record.getMinWorkerProtocolVersion();
+  }
+
+  /** Returns whether a worker of protocol version 1 would give the run other idempotency keys. */
+  public boolean expectsOccurrenceKeys() {
+    Run decoded = getRun();
+    return decoded != null && KeySchemes.allowsOccurrence(decoded);
   }
 
   /** Returns whether the run has handler work, and the history that {@code task} describes. */
@@ -203,7 +224,7 @@ public final class RunHandle {
   void update(@Nullable Run updatedRun) {
     if (storedIndexEntries == null) {
       storedIndexEntries = requireNonNull(indexEntries);
-      storedRecord = encoded;
+
       cache.addDirty(this);
     }
     run = updatedRun;
@@ -215,48 +236,31 @@ public final class RunHandle {
     indexEntries = IndexEntries.derive(updatedRun);
   }
 
-  /**
-   * Encodes a dirty run that no task is about to use. Its objects are then still in the processor's
-   * cache, and are garbage before a collection has to copy them.
-   */
-  void encodeIfSuspended() {
-    if (storedIndexEntries != null && getIndexEntries().dispatchTime() == IndexEntries.ABSENT) {
-      encodeRun();
-    }
-  }
-
   /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
-  void drainWrites(WriteBatch batch, long logTime) {
+  void drainWrites(WriteBatch batch) {
     getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
     encodeRun();
-    writeRecord(batch, logTime);
-    storedRecord = null;
+    if (encoded == null) {
+      batch.delete(Table.RUNS, key);
+    } else {
+      batch.put(Table.RUNS, key, encoded);
+    }
     storedIndexEntries = null;
     indexEntries = null;
   }
 
-  private void writeRecord(WriteBatch batch, long logTime) {
-    if (encoded == null) {
-      batch.delete(Table.RUNS, key);
+  /** Replaces the decoded run by its record. */
+  void encodeRun() {
+    if (run == null) {
       return;
     }
-    byte[] patch =
-        storedRecord == null || !cache.prefersPatches()
-            ? null
-            : RecordPatches.createPatch(key, storedRecord, encoded, logTime);
-    if (patch == null) {
-      batch.put(Table.RUNS, key, encoded);
-    } else {
-      batch.patch(key, patch);
-    }
-  }
-
-  private void encodeRun() {
     if (encodingStale) {
-      encoded = requireNonNull(run).encode();
+      encoded = run.encode();
       encodedHasExternalItems = run.hasExternalItems();
       encodingStale = false;
     }
+    mayHaveUnsealedItems = run.hasUnsealedItems();
+
     run = null;
   }
 
@@ -281,8 +285,8 @@ public final class RunHandle {
     cache.setPrefetchedItems(values);
   }
 
-  void dropDecodedState() {
-    run = null;
+  void onIdle() {
+    encodeRun();
     indexEntries = null;
   }
 
@@ -293,6 +297,15 @@ public final class RunHandle {
   /** Returns whether the store may hold items of a deleted run with this ID. */
   boolean hasDeletedRun() {
     return hasDeletedRun;
+  }
+
+  /** Reads one value of each object that the handle refers to, and returns their sum. */
+  long touchObjects() {
+    return (long) getEncodedSize()
+        + key.length
+        + runId.length()
+        + (indexEntries == null ? 0 : indexEntries.timerTime())
+        + (storedIndexEntries == null ? 0 : storedIndexEntries.timerTime());
   }
 
   int getEncodedSize() {

@@ -24,7 +24,8 @@ final class RunItems {
     NAME(5, Table.OVERFLOW),
     EXTERNAL_VALUE(6, Table.PAYLOADS),
     BLOCK_GROUP(7, Table.PAYLOADS),
-    EVENT_PAGE(8, Table.OVERFLOW);
+    EVENT_PAGE(8, Table.OVERFLOW),
+    FINGERPRINT_BUCKET(9, Table.PAYLOADS);
 
     private final byte formatId;
     private final Table table;
@@ -34,6 +35,8 @@ final class RunItems {
       this.table = table;
     }
   }
+
+  private static final int RUN_ID_OFFSET = RunKeys.SLOT_BYTES + Short.BYTES;
 
   private final byte[] runKey;
   private final WriteBuffer buffer;
@@ -105,13 +108,21 @@ final class RunItems {
 
   /** Returns the backup row of an item key, without its value. */
   static RunRow.Builder decodeKey(byte[] key) {
-    int runIdOffset = RunKeys.SLOT_BYTES + Short.BYTES;
-    int runIdLength = ByteBuffer.wrap(key).getShort(RunKeys.SLOT_BYTES);
-    int kindOffset = runIdOffset + runIdLength;
+    int kindOffset = getKindOffset(key);
     return RunRow.newBuilder()
-        .setRunId(new String(key, runIdOffset, runIdLength, UTF_8))
+        .setRunId(new String(key, RUN_ID_OFFSET, kindOffset - RUN_ID_OFFSET, UTF_8))
         .setItemKind(key[kindOffset])
         .setItemKey(ByteString.copyFrom(key, kindOffset + 1, key.length - kindOffset - 1));
+  }
+
+  /** Returns whether {@code key} ends with a number, and not with a name or a reference ID. */
+  static boolean isNumbered(byte[] key) {
+    byte formatId = key[getKindOffset(key)];
+    return formatId != Kind.REFERENCE.formatId && formatId != Kind.NAME_QUEUE.formatId;
+  }
+
+  private static int getKindOffset(byte[] key) {
+    return RUN_ID_OFFSET + ByteBuffer.wrap(key).getShort(RunKeys.SLOT_BYTES);
   }
 
   /** Returns the key of the item {@code count} numbers after the numbered item {@code key}. */

@@ -1,13 +1,17 @@
 package dev.mailrun.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.RecordCompression;
+import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -20,51 +24,40 @@ public final class RunRowReader {
 
   private static final List<Table> TABLES = List.of(Table.RUNS, Table.OVERFLOW, Table.PAYLOADS);
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record KeyRange(Table table, byte[] firstKey, byte[] endKey) {}
-
-  private final KeyValueReader snapshot;
-  private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
+  private final ArrayDeque<RowScan> scans = new ArrayDeque<>();
 
   public RunRowReader(KeyValueReader snapshot, List<SlotRange> slotRanges) {
-    this.snapshot = snapshot;
-    for (SlotRange slots : slotRanges) {
-      for (Table table : TABLES) {
-        unreadRanges.add(
-            new KeyRange(
-                table,
-                Slots.encodeKeyPrefix(slots.firstSlot()),
-                Slots.encodeKeyPrefix(slots.endSlot())));
-      }
-    }
+    slotRanges.forEach(slots -> scans.add(snapshot.scanRows(TABLES, slots)));
   }
 
   /** Returns the next rows. The chunk is empty once all rows have been read. */
   public BackupChunk readChunk() {
     BackupChunk.Builder chunk = BackupChunk.newBuilder();
     int sizeBytes = 0;
-    while (!unreadRanges.isEmpty()) {
-      KeyRange range = unreadRanges.removeFirst();
-      try (KeyValueReader.Cursor cursor = snapshot.openCursor(range.table(), range.endKey())) {
-        for (boolean found = cursor.seek(range.firstKey()); found; found = cursor.next()) {
-          if (chunk.getRowsCount() == MAX_CHUNK_ROWS || sizeBytes >= Limits.PAGE_BYTES) {
-            unreadRanges.addFirst(new KeyRange(range.table(), cursor.getKey(), range.endKey()));
-            return chunk.build();
-          }
-          RunRow row = createRow(range.table(), cursor);
-          chunk.addRows(row);
-          sizeBytes += row.getSerializedSize();
-        }
+    while (!scans.isEmpty()
+        && chunk.getRowsCount() < MAX_CHUNK_ROWS
+        && sizeBytes < Limits.PAGE_BYTES) {
+      Mutation stored = scans.getFirst().readRow();
+      if (stored == null) {
+        scans.removeFirst();
+      } else {
+        RunRow row = createRow(stored);
+        chunk.addRows(row);
+        sizeBytes += row.getSerializedSize();
       }
     }
     return chunk.build();
   }
 
-  private static RunRow createRow(Table table, KeyValueReader.Cursor cursor) {
-    RunRow.Builder row =
-        table == Table.RUNS
-            ? RunRow.newBuilder().setRunId(RunKeys.decodeRunId(cursor.getKey()))
-            : RunItems.decodeKey(cursor.getKey());
-    return row.setValue(UnsafeByteOperations.unsafeWrap(cursor.getValue())).build();
+  private static RunRow createRow(Mutation stored) {
+    byte[] value = requireNonNull(stored.value());
+    RunRow.Builder row;
+    if (stored.table() == Table.RUNS) {
+      row = RunRow.newBuilder().setRunId(RunKeys.decodeRunId(stored.key()));
+      value = RecordCompression.decompressRecord(value);
+    } else {
+      row = RunItems.decodeKey(stored.key());
+    }
+    return row.setValue(UnsafeByteOperations.unsafeWrap(value)).build();
   }
 }

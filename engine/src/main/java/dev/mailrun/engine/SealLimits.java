@@ -6,17 +6,22 @@ package dev.mailrun.engine;
  *
  * @param blockBytes the size of the unsealed history, with its events, at which a block is due
  * @param minEntryCount the fewest entries for which a block is due
- * @param groupBytes the compressed size at which a group of blocks leaves the record
+ * @param groupBytes the uncompressed size at which a group of blocks leaves the record
  * @param pageEventCount the number of events in a page
  * @param fingerprintCount the number of paged events whose reference IDs the record can rule out
  */
 public record SealLimits(
     int blockBytes, int minEntryCount, int groupBytes, int pageEventCount, int fingerprintCount) {
-  public static final SealLimits DEFAULT = new SealLimits(2048, 4, 8192, 16, 1024);
+  public static final SealLimits DEFAULT = new SealLimits(2048, 4, 18 << 10, 16, 1024);
 
   /** Returns the number of entries for which a block is due at any size. */
   int getDueEntryCount() {
     return 8 * minEntryCount;
+  }
+
+  /** Returns the number of paged events without a REFERENCE key. It must fit 16 bits. */
+  int getMaxFingerprintCount() {
+    return 32 * fingerprintCount;
   }
 
   /** Returns the number of entries that ends a block. */

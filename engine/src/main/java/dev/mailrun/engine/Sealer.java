@@ -1,12 +1,12 @@
 package dev.mailrun.engine;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.protocol.HistoryBlocks;
-import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,24 +17,34 @@ import java.util.List;
  * <p>A command moves what the record alone holds, so it never waits for a read. Anything else, such
  * as a backlog of events or a history from format 1, is left to the paced purges.
  *
- * <p>The record holds compressed bytes, so the output of the compressor is part of the state
- * machine version.
+ * <p>Replicas may have different compressors, so every decision goes by uncompressed sizes.
  */
 final class Sealer {
   private static final int MAX_PAGES_PER_COMMAND = 16;
   private static final int MIN_BACKLOG_EVENTS = 4;
 
-  private record LoadedEntry(StoredEntry stored, HistoryEntry entry, List<StoredEvent> events) {
+  private record LoadedEntry(StoredEntry stored, ByteString entry, List<StoredEvent> events) {
     long computeQuotaBytes() {
-      long quotaBytes = entry.getSerializedSize();
+      long quotaBytes = entry.size();
       for (StoredEvent event : events) {
         quotaBytes += Mailbox.computeQuotaBytes(event);
       }
       return quotaBytes;
     }
 
+    EncodedEntry encode(Mailbox mailbox) {
+      List<MailboxEvent> outcome = new ArrayList<>(events.size());
+      for (int index = 0; index < events.size(); index++) {
+        outcome.add(
+            mailbox
+                .toMailboxEvent(stored.getEventSequences(index), events.get(index), true)
+                .build());
+      }
+      return new EncodedEntry(entry, outcome);
+    }
+
     int computeMaxPayloadSize() {
-      int maxSize = entry.getSerializedSize();
+      int maxSize = entry.size();
       for (StoredEvent event : events) {
         maxSize = Math.max(maxSize, PayloadStore.getSize(event.getPayload()));
       }
@@ -46,32 +56,69 @@ final class Sealer {
 
   /** Converts a run that has become long, and moves what needs no read. */
   static void sealAfterChange(Run run, LogContext context) {
-    RunRecord.Builder record = run.record;
-    long unsealedBytes = record.getHistoryBytes() + record.getReadBytes();
-    if (!record.hasSealed()
-        && context.isVersionAtLeast(2)
-        && !run.isClosed()
-        && unsealedBytes > run.limits.listBytes() / 2) {
-      record
-          .setFormatVersion(RecordCodec.SEALED_FORMAT)
-          .getSealedBuilder()
-          .setPageEventCount(run.limits.seal().pageEventCount())
-          .setUnsealedBytes(unsealedBytes);
-      record.getEventsBuilder().clearInlineBytes();
-      record.getHistoryBuilder().clearInlineBytes();
+    if (context.isVersionAtLeast(2) && isConversionDue(run.record, run.limits)) {
+      convertRun(run);
     }
     moveDueItems(run, false);
   }
 
+  /**
+   * Converts a short run before it gets a history entry of {@code sizeBytes} that format 1 would
+   * store outside the record, from where each task would have to read it.
+   */
+  static void convertForEntry(Run run, int sizeBytes, LogContext context) {
+    if (context.isVersionAtLeast(2)
+        && !run.record.hasSealed()
+        && !run.payloads.fitsInList(sizeBytes)) {
+      convertRun(run);
+    }
+  }
+
+  private static void convertRun(Run run) {
+    RunRecord.Builder record = run.record;
+    record
+        .setFormatVersion(RecordCodec.SEALED_FORMAT)
+        .getSealedBuilder()
+        .setPageEventCount(run.limits.seal().pageEventCount())
+        .setUnsealedBytes(record.getHistoryBytes() + record.getReadBytes());
+    record.getEventsBuilder().clearInlineBytes();
+    record.getHistoryBuilder().clearInlineBytes();
+  }
+
+  static boolean isConversionDue(RunRecord.Builder record, InlineLimits limits) {
+    return !record.hasSealed()
+        && record.getFinalStatusValue() == 0
+        && record.getHistoryBytes() + record.getReadBytes() > limits.listBytes() / 2;
+  }
+
   /** Returns whether {@link #sealStoredItems} has work. */
   static boolean hasDueItems(Run run) {
-    return isSealable(run) && (isBlockDue(run, true) || run.events.isPageDue());
+    return isSealable(run)
+        && (isBlockDue(run, true) || run.events.isPageDue() || run.events.fingerprints.isMoveDue());
+  }
+
+  /** Returns about how many spilled history entries the next {@link #sealStoredItems} moves. */
+  static int estimateSpilledEntryCount(Run run) {
+    if (!isSealable(run) || !run.history.hasSpilled()) {
+      return 0;
+    }
+    SealLimits limits = run.limits.seal();
+    long entryBytes =
+        1
+            + run.record.getSealedOrBuilder().getUnsealedBytes()
+                / Math.max(run.history.countSealableEntries(), 1);
+    long blockEntryCount =
+        Math.min(1 + limits.getMaxBlockBytes() / entryBytes, limits.getMaxEntryCount());
+    return (int) Math.min(run.history.getSpilledCount(), blockEntryCount);
   }
 
   /** Moves a bounded amount of what is due, and reads the store for that. */
   static void sealStoredItems(Run run) {
     if (hasDueItems(run)) {
       moveDueItems(run, true);
+      if (run.events.fingerprints.isMoveDue()) {
+        run.events.fingerprints.moveToBuckets();
+      }
       if (!hasDueItems(run)) {
         run.history.inlineSpilledEntries();
         run.events.inlineSpilledEvents();
@@ -112,6 +159,7 @@ final class Sealer {
     SealLimits limits = run.limits.seal();
     int entryCount = run.history.countSealableEntries();
     int factor = getBlockSizeFactor(run.record, needsPurge);
+
     return entryCount >= limits.getDueEntryCount()
         || (entryCount >= factor * limits.minEntryCount()
             && run.record.getSealedOrBuilder().getUnsealedBytes()
@@ -150,7 +198,7 @@ final class Sealer {
         }
         events.add(event);
       }
-      entries.add(new LoadedEntry(stored, run.history.loadEntry(stored), events));
+      entries.add(new LoadedEntry(stored, run.history.loadEntryBytes(stored), events));
       sizeBytes += entries.getLast().computeQuotaBytes();
     }
     return entries;
@@ -162,13 +210,13 @@ final class Sealer {
     }
     SealedState.Builder state = run.record.getSealedBuilder();
     BlockGroup.Builder sealed = BlockGroup.newBuilder();
-    List<HistoryEntry> content = new ArrayList<>(entries.size());
+    List<EncodedEntry> content = new ArrayList<>(entries.size());
     for (LoadedEntry loaded : entries) {
       StoredEntry stored = loaded.stored();
       // Only the last entry can be too large, because that size ends the block.
       boolean copied = loaded.computeMaxPayloadSize() <= run.limits.seal().getMaxBlockBytes();
       if (copied) {
-        content.add(run.history.addEvents(loaded.entry(), stored, loaded.events()::get, true));
+        content.add(loaded.encode(run.mailbox));
         run.history.release(stored);
       } else {
         sealed.setLastEntry(stored.toByteString());
@@ -184,7 +232,7 @@ final class Sealer {
     }
     if (!content.isEmpty()) {
       run.history.keptEntries.copyFromBlock(content, Scopes.getSkippedRanges(run));
-      sealed.addBlocks(HistoryBlocks.encodeBlock(content));
+      sealed.addBlocks(EncodedEntry.encodeBlock(content));
     }
     run.history.replaceFirstUnsealed(entries.size(), sealed.build());
   }

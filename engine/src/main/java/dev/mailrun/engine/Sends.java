@@ -5,11 +5,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Results;
@@ -17,28 +17,12 @@ import dev.mailrun.protocol.SendEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Accepts, deduplicates or refuses an event.
- *
- * <p>An outbox records the answer to one attempt while an earlier attempt may still be in flight,
- * so a refusal of a run-to-run send must also hold for every other attempt. Closing is permanent
- * anyway; {@link SendEvent#getCommittedAt} makes "not found" and "quota exceeded" permanent too.
- */
+/** Accepts, deduplicates or refuses an event. */
 final class Sends {
-  private static final CommandResult ABSENCE_NOT_FINAL =
-      Results.create(
-          RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");
-
   private Sends() {}
 
-  static CommandResult refuseForAbsentRun(SendEvent send, long now) {
-    return now > send.getCommittedAt() || !isRunToRun(send)
-        ? RunResults.RUN_NOT_FOUND
-        : ABSENCE_NOT_FINAL;
-  }
-
   static boolean isRunToRun(SendEvent send) {
-    return send.getCommittedAt() != 0;
+    return send.getDeliveryStamp() != 0;
   }
 
   /** Returns whether {@code send} makes a follow-up run runnable even if it is not accepted. */
@@ -46,25 +30,36 @@ final class Sends {
     return send.getRemainingForwardCount() == 1 && context.isVersionAtLeast(2);
   }
 
-  static CommandResult applySend(Run run, SendEvent send, LogContext context) {
+  /** Applies the send of {@code command}, which a {@link DeliveryFence} at {@code fence} guards. */
+  static CommandResult applySend(Run run, Command command, long fence, LogContext context) {
+    SendEvent send = command.getSend();
     long targetInstanceId = send.getTargetInstanceId();
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
       return RunResults.RUN_NOT_FOUND;
     }
     if (isRunToRun(send)
-        && !send.hasStart()
-        && !run.record.getPrecedesRewind()
-        && run.record.getStartedAt() > send.getCommittedAt()) {
+        && !context.isVersionAtLeast(2)
+        && run.record.getStartedAt() > send.getDeliveryStamp()) {
       return RunResults.RUN_NOT_FOUND;
     }
-    if (endsForwarding(send, context)) {
+    CommandResult result = storeEvent(run, command, fence, context);
+    if (endsForwarding(send, context) && !DeliveryFence.isFenced(result)) {
       run.record.clearAwaitingForwards();
     }
+    return result;
+  }
+
+  private static CommandResult storeEvent(
+      Run run, Command command, long fence, LogContext context) {
+    SendEvent send = command.getSend();
     long originalSequence = run.mailbox.findSequence(send.getReferenceId());
     if (originalSequence != 0) {
       return describeDuplicate(run, send, originalSequence);
     }
-    CommandResult refusal = checkAdmission(run, send, context.policy());
+    CommandResult refusal = checkAdmission(run, send, context);
+    if (refusal == null) {
+      refusal = DeliveryFence.checkStamp(command, fence, context);
+    }
     if (refusal != null) {
       return refusal;
     }
@@ -104,7 +99,7 @@ final class Sends {
   }
 
   private static @Nullable CommandResult checkAdmission(
-      Run run, SendEvent send, PartitionPolicy policy) {
+      Run run, SendEvent send, LogContext context) {
     RunRecord.Builder record = run.record;
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
@@ -116,7 +111,9 @@ final class Sends {
           : RunResults.createRefusal(
               RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
     }
-    if (isRunToRun(send) && send.getCommittedAt() <= record.getQuotaRefusedUntil()) {
+    if (isRunToRun(send)
+        && !context.isVersionAtLeast(2)
+        && send.getDeliveryStamp() <= record.getDeliveryFence()) {
       return Results.create(
           RESULT_CODE_QUOTA_EXCEEDED, "The run was at its quota when the event was sent");
     }
@@ -124,9 +121,9 @@ final class Sends {
         checkQuota(
             record.getUnreadBytes() + record.getReadBytes() + record.getHistoryBytes(),
             send,
-            policy);
+            context.policy());
     if (refusal != null && isRunToRun(send)) {
-      record.setQuotaRefusedUntil(send.getCommittedAt());
+      record.setDeliveryFence(Math.max(record.getDeliveryFence(), send.getDeliveryStamp()));
     }
     return refusal;
   }

@@ -11,7 +11,6 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
@@ -57,6 +56,9 @@ final class Tasks {
             .addAllHistory(
                 run.history.readTaskPage(
                     firstPosition, MAX_TASK_ENTRIES, Scopes.getSkippedRanges(run)));
+    if (run.history.getLength() == 0 && !KeySchemes.allowsOccurrence(run)) {
+      task.setInheritsPositionKeys(true);
+    }
     if (record.getSkippedBoundsCount() > 0) {
       task.addAllSkippedBounds(record.getSkippedBoundsList());
     }
@@ -151,9 +153,7 @@ final class Tasks {
 
   private static void updateAttributes(Run run, CommitTask commit) {
     RunRecord.Builder record = run.record;
-    if (record.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED) {
-      record.setKeySchemeValue(commit.getKeySchemeValue());
-    }
+    KeySchemes.recordCommit(run, commit);
     if (record.getMinWorkerProtocolVersion() < 2 && CommandVersions.usesVersion2(commit)) {
       record.setMinWorkerProtocolVersion(2);
     }
@@ -170,6 +170,7 @@ final class Tasks {
 
   /** Returns whether the state machine gave the entry an outcome. */
   private static boolean appendEntry(Run run, HistoryEntry entry, LogContext context) {
+    Sealer.convertForEntry(run, entry.getSerializedSize(), context);
     switch (entry.getKindCase()) {
       case WAIT -> {
         return Waits.openWait(run, entry.getWait(), context);
@@ -179,7 +180,7 @@ final class Tasks {
         return true;
       }
       case START_CHILD, SEND_EVENT ->
-          run.history.openDelivery(entry, context.latest() + context.possibleLagMillis());
+          run.history.openDelivery(entry, DeliveryFence.createStamp(context));
       default -> {
         run.history.append(entry.toBuilder(), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());

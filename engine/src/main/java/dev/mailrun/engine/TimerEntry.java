@@ -40,8 +40,21 @@ final class TimerEntry {
     if (isEarly(run) && !isWorthKeeping(run, run.record.getEarlyTimerAt() - now, now)) {
       run.record.clearEarlyTimerAt();
     }
-    run.record.setTimerHasWorkflowHash(
-        context.isVersionAtLeast(2) && getDueTime(run) != Long.MAX_VALUE);
+    if (!context.isVersionAtLeast(2) || getDueTime(run) == Long.MAX_VALUE) {
+      run.record.clearTimerGroup();
+    } else if (!isEarly(run)) {
+      run.record.setTimerGroup(computeGroup(run));
+    }
+  }
+
+  /**
+   * A leader serves the timeouts of all groups in turn. So a storm delays neither other workflows,
+   * nor the much shorter or longer waits of its own.
+   */
+  private static int computeGroup(Run run) {
+    long durationMillis = Waits.getDeadline(run) - run.record.getOpenWait().getOpenedAt();
+    int magnitude = Long.numberOfLeadingZeros(Math.max(durationMillis, 0));
+    return 1 + Math.floorMod(run.record.getWorkflow().hashCode() + 37 * magnitude, 255);
   }
 
   private static boolean isWorthKeeping(Run run, long remainingMillis, long now) {

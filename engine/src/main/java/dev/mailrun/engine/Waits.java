@@ -127,7 +127,10 @@ final class Waits {
       NameQueue queue = queuesByHead.pollFirstEntry().getValue();
       sequences.add(queue.getHeadSequence());
       outcomeBytes += run.mailbox.readHead(queue);
-      addIfNotEmpty(queuesByHead, run.mailbox.getQueue(queue.getName()));
+      // An emptied inline queue is removed, so looking it up again could read the store.
+      if (queue.getUnreadCount() > 1) {
+        addIfNotEmpty(queuesByHead, run.mailbox.getQueue(queue.getName()));
+      }
     }
     return sequences;
   }

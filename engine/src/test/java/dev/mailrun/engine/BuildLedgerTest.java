@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BuildLedgerTest {
-  private final BuildLedger ledger = new BuildLedger(List.of(), 0, false);
+  private final BuildLedger ledger = new BuildLedger(List.of(), 0, 0);
   private final BuildRecord current = createBuild("current", 500).build();
 
   @Test

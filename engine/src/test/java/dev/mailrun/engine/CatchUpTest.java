@@ -6,7 +6,9 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.format.CatchUpState;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.CommandBatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,22 @@ class CatchUpTest extends EngineTestBase {
 
     assertThat(measureTimeout(() -> catchUp(stepMillis)))
         .isBetween(TIMEOUT_MILLIS, TIMEOUT_MILLIS + 2 * TOLERANCE_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 49, 51, 7_000})
+  void elapsedTimeIsNotCountedAsCatchUp(long stepMillis) {
+    var batch = CommandBatch.newBuilder().setElapsedMs(ENTRY_INTERVAL_MILLIS).build();
+    CatchUpState state = CatchUpState.newBuilder().setGapMs(LAG_MILLIS).build();
+
+    for (int count = 1; count <= 100; count++) {
+      var counter = new CatchUpCounter(state);
+      long lagMillis = count == 100 ? 0 : LAG_MILLIS - count * stepMillis;
+      counter.recordEntry(batch, ENTRY_INTERVAL_MILLIS + stepMillis, lagMillis, lagMillis);
+      state = counter.getState();
+    }
+
+    assertThat(state.getTotalMs()).isEqualTo(100 * stepMillis);
   }
 
   @Test

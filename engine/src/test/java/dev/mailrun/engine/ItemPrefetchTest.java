@@ -13,6 +13,7 @@ import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
@@ -93,7 +94,7 @@ class ItemPrefetchTest {
     Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 300).build());
 
     assertThat(task).isEqualTo(expected);
-    assertThat(task.getHistoryCount()).isEqualTo(700);
+    assertThat(HistoryBlocks.expand(task.getHistoryList())).hasSize(700);
     assertThat(partition.store.readCount).isLessThan(10);
   }
 
@@ -138,6 +139,24 @@ class ItemPrefetchTest {
   }
 
   @Test
+  void laterRunWithTheSameIdDoesNotGetAPrefetchedPayload() {
+    run.commit(createCommit(createStep("step", "x".repeat(100_000))));
+    RunHandle handle = evictAndPin();
+    ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 0);
+    prefetch.readItems(partition.store, sizeBytes -> true);
+    run.complete();
+    partition.now += PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+    partition.runBackgroundWork();
+    partition.startRun(run.runId()).commit(createCommit(createStep("later", "y".repeat(100_000))));
+    partition.writeCheckpoint();
+
+    Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 0).build());
+
+    assertThat(HistoryBlocks.expand(task.getHistoryList()).getFirst().getStep().getName())
+        .isEqualTo("later");
+  }
+
+  @Test
   void prefetchToleratesItemsThatAreNotStoredYet() {
     sendLargeEvents();
     partition.beginCheckpoint();
@@ -175,6 +194,24 @@ class ItemPrefetchTest {
 
     assertThat(result.getResolvedEntry().getWait().getEventsList()).hasSize(EVENT_COUNT);
     assertThat(partition.store.readCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 256})
+  void prefetchedCommandsOfARunWithManyNamesNeedNoStoreRead(int nameCount) {
+    var wait = createWait("last").setMaxEvents(nameCount);
+    for (int index = 1; index < nameCount; index++) {
+      run.send("child-" + (nameCount - index), "r" + index);
+      wait.addNames("child-" + index);
+    }
+
+    applyWithPrefetch(Command.newBuilder().setSend(createSend("last", "r0")));
+    assertThat(partition.store.readCount).as("reads of the send").isZero();
+    var commit = run.addFence(createCommit(Commands.createEntry(wait)));
+    CommandResult result = applyWithPrefetch(Command.newBuilder().setCommit(commit));
+
+    assertThat(result.getResolvedEntry().getWait().getEventsList()).hasSize(nameCount);
+    assertThat(partition.store.readCount).as("reads of the wait").isZero();
   }
 
   @ParameterizedTest

@@ -25,9 +25,12 @@ import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OutboxTest extends EngineTestBase {
   private static final String OUTCOME_NAME = Limits.CHILD_EVENT_PREFIX + "child";
@@ -113,7 +116,8 @@ class OutboxTest extends EngineTestBase {
   }
 
   @Test
-  void sendRefusedAsNotFoundIsNeverAcceptedByALaterRun() {
+  void sendRefusedAsNotFoundIsNeverAcceptedByALaterRunInVersion1() {
+    useVersion(1);
     partition.uncertaintyMillis = 5;
     run.sendToRun("receiver", "a");
     Command attempt = run.getNextDelivery().command();
@@ -127,17 +131,19 @@ class OutboxTest extends EngineTestBase {
     assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
   }
 
-  @Test
-  void sendRefusedForTheQuotaIsNeverAcceptedLater() {
+  @ParameterizedTest
+  @CsvSource({"1, RESULT_CODE_QUOTA_EXCEEDED", "2, RESULT_CODE_TASK_LOST"})
+  void sendRefusedForTheQuotaIsNeverAcceptedLater(int version, ResultCode expectedCode) {
+    useVersion(version);
     TestRun receiver = partition.startRun("receiver");
     run.sendToRun("receiver", "a");
     Command attempt = run.getNextDelivery().command();
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1));
-    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setRunQuotaBytes(1));
     assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
     run.deliverNext();
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setRunQuotaBytes(1 << 20));
+
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(expectedCode);
     run.sendToRun("receiver", "b");
     run.deliverNext();
     assertThat(receiver.listEvents()).extracting(MailboxEvent::getName).containsExactly("b");
@@ -223,5 +229,10 @@ class OutboxTest extends EngineTestBase {
     followUp.complete();
 
     assertThat(followUp.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
+  }
+
+  private void useVersion(int stateMachineVersion) {
+    partition = mode.createPartition(stateMachineVersion);
+    run = partition.startRun(run.runId());
   }
 }

@@ -12,25 +12,30 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealingTest {
   private static final InlineLimits NEVER_SEALED =
@@ -104,7 +109,7 @@ class SealingTest {
 
     Task task = run.buildTask(0, 0).build();
 
-    assertThat(partition.store.readCount).isLessThan(4);
+    assertThat(partition.store.readCount).as("the record and five groups").isEqualTo(6);
     assertThat(task.getSerializedSize()).isLessThan(30_000);
     assertThat(HistoryBlocks.computeExpandedSize(task)).isGreaterThan(100_000);
     assertThat(HistoryBlocks.expand(task.getHistoryList()))
@@ -125,7 +130,7 @@ class SealingTest {
                   partition.callPinned(
                       "run", handle -> partition.engine.createTaskPrefetch(handle, 0, 0)))
           .isNull();
-      List<HistoryEntry> entries = run.buildTask(0, 0).getHistoryList();
+      List<HistoryEntry> entries = HistoryBlocks.expand(run.buildTask(0, 0).getHistoryList());
       run.commit(createCommit(createLoopRecord(1), createEntry(createWait("scan"))));
 
       assertThat(entries).hasSize(index == 0 ? 2 : 3);
@@ -134,19 +139,37 @@ class SealingTest {
     assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isGreaterThan(2);
   }
 
-  /** If a new version of the compressor changes the checksum, it needs a state machine version. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void largeFirstStepResultStaysInTheRecordFromVersion2(int version, int expectedKeyCount) {
+    partition = new TestPartition(InlineLimits.DEFAULT, version);
+    TestRun run = partition.startRun("run");
+
+    run.commit(createCommit(createStep("label", "1".repeat(1_500))));
+    evictAll();
+
+    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isEqualTo(expectedKeyCount);
+  }
+
+  /** Replicas may have different compressors, and must still write the same keys. */
   @Test
-  void blocksHaveTheBytesOfTheirStateMachineVersion() {
+  void groupBoundariesDoNotDependOnTheCompressionRatio() {
     var random = new Random(1);
-    List<HistoryEntry> entries =
-        Stream.generate(() -> createStep("log", "weight=" + random.nextInt(5_000)))
-            .limit(300)
-            .toList();
-    var checksum = new CRC32C();
+    TestRun compressible = partition.startRun("run");
+    TestRun incompressible = new TestPartition(InlineLimits.DEFAULT).startRun("run");
+    for (int index = 0; index < 200; index++) {
+      byte[] data = new byte[750];
+      random.nextBytes(data);
+      compressible.commit(createCommit(createStep("log", "x".repeat(1_000))));
+      incompressible.commit(
+          createCommit(createStep("log", Base64.getEncoder().encodeToString(data))));
+      partition.runBackgroundWork();
+      incompressible.partition().runBackgroundWork();
+    }
 
-    checksum.update(HistoryBlocks.encodeBlock(entries).toByteArray());
-
-    assertThat(checksum.getValue()).isEqualTo(1_180_498_848L);
+    assertThat(partition.store.getKeyCount(Table.PAYLOADS))
+        .isGreaterThan(5)
+        .isEqualTo(incompressible.partition().store.getKeyCount(Table.PAYLOADS));
   }
 
   @Test
@@ -164,10 +187,15 @@ class SealingTest {
         .isBetween(900_000, Limits.PAGE_BYTES + 2_000);
   }
 
-  @Test
-  void duplicatesAreFoundWithAndBeyondTheFingerprints() {
-    int eventCount = SealLimits.DEFAULT.fingerprintCount() + 100;
-    TestRun run = startLoop(eventCount);
+  @ParameterizedTest
+  @ValueSource(ints = {32, 512, 1024})
+  void duplicatesAreFoundWithAndBeyondTheFingerprints(int fingerprintCount) {
+    partition =
+        new TestPartition(
+            new InlineLimits(
+                512, 8192, 3072, 8, new SealLimits(2048, 4, 8192, 16, fingerprintCount)));
+    int eventCount = 1_124;
+    TestRun run = startLoopWithPurges(eventCount);
     evictAll();
 
     for (int index = 0; index < eventCount; index++) {
@@ -183,9 +211,21 @@ class SealingTest {
   }
 
   @Test
-  void purgeReadsNoBlockAndNoPage() {
-    TestRun run = startLoop(200);
-    run.send(createScan(200));
+  void sendAfterThousandsOfEventsReadsOneBucketAndWritesNoKeyOfItsOwn() {
+    TestRun run = startLoopWithPurges(3_000);
+    evictAll();
+
+    handleScan(run, 3_000);
+
+    assertThat(partition.store.readCount).isEqualTo(2);
+    assertThat(partition.store.getKeyCount(Table.OVERFLOW)).isEqualTo(3_000 / 16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 1_500})
+  void purgeReadsNoBlockAndNoPage(int eventCount) {
+    TestRun run = startLoopWithPurges(eventCount);
+    run.send(createScan(eventCount));
     run.complete();
     evictAll();
 
@@ -212,6 +252,35 @@ class SealingTest {
     assertThat(partition.store.getKeyCount(Table.OVERFLOW)).isEqualTo(300 / 16);
     assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isLessThan(15);
     assertThat(run.send(createScan(150)).getSequence()).isEqualTo(151);
+  }
+
+  @Test
+  void sweepFindsIdleLongRunsAndBothHalvesOfASplitKeepItsProgress() {
+    assertThat(partition.engine.countUnsweptSlots()).isZero();
+    partition = new TestPartition(InlineLimits.DEFAULT, 1);
+    startLoop(20);
+    partition.startRun("short");
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+    assertThat(partition.engine.countUnsweptSlots()).isEqualTo(Slots.COUNT);
+    assertThat(findUnconvertedRunIds()).containsExactly("run");
+
+    partition.apply(
+        Command.newBuilder()
+            .setRunId("run")
+            .setPurge(PurgeRun.newBuilder().setSweptEndSlot(150))
+            .build());
+
+    assertThat(findUnconvertedRunIds()).isEmpty();
+    partition.restart(new SlotRange(0, 100));
+    assertThat(partition.engine.countUnsweptSlots()).isZero();
+    partition.restart(new SlotRange(100, 200));
+    assertThat(partition.engine.countUnsweptSlots()).isEqualTo(50);
+  }
+
+  private List<String> findUnconvertedRunIds() {
+    partition.writeCheckpoint();
+    return SweepPage.readPage(partition.store, new byte[0], Slots.COUNT, InlineLimits.DEFAULT)
+        .runIds();
   }
 
   private static CommandResult applyRandomCommand(TestRun run, long seed) {
@@ -284,6 +353,15 @@ class SealingTest {
     run.openWait(createWait("scan"));
     for (int index = 0; index < eventCount; index++) {
       handleScan(run, index);
+    }
+    return run;
+  }
+
+  private TestRun startLoopWithPurges(int eventCount) {
+    TestRun run = startLoop(0);
+    for (int index = 0; index < eventCount; index++) {
+      handleScan(run, index);
+      run.purge();
     }
     return run;
   }

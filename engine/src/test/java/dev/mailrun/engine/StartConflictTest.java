@@ -5,7 +5,6 @@ import static dev.mailrun.engine.Commands.createSend;
 import static dev.mailrun.engine.Commands.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.StartRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,18 +20,6 @@ class StartConflictTest extends EngineTestBase {
     assertThat(order.start(createStart("shipment")).getConflict()).isTrue();
     assertThat(order.start(start).getConflict()).isFalse();
     assertThat(order.start(start.setInput(createPayload("null"))).getConflict()).isFalse();
-  }
-
-  @Test
-  void childStartGetsNoFinalRefusalFromARunThatIsAboutToExpire() {
-    StartRun.Builder start =
-        createStart("shipment").setParentRunId("parent").setParentInstanceId(1);
-    run.complete();
-    assertThat(run.start(start).getCode()).isEqualTo(ResultCode.RESULT_CODE_ALREADY_EXISTS);
-
-    partition.now += PartitionEngine.DEFAULT_POLICY.getRunRetentionMs() - 1_000;
-
-    assertThat(run.start(start).getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
   }
 
   @ParameterizedTest

@@ -6,8 +6,14 @@ enum StorageMode {
   SPILLED_AND_RESTARTED;
 
   TestPartition createPartition() {
+    return createPartition(PartitionEngine.STATE_MACHINE_VERSION);
+  }
+
+  TestPartition createPartition(int stateMachineVersion) {
     boolean spilled = this == SPILLED_AND_RESTARTED;
-    var partition = new TestPartition(spilled ? TestPartition.TINY_LIMITS : InlineLimits.DEFAULT);
+    var partition =
+        new TestPartition(
+            spilled ? TestPartition.TINY_LIMITS : InlineLimits.DEFAULT, stateMachineVersion);
     partition.restartsBeforeCommands = spilled;
     return partition;
   }

@@ -29,8 +29,8 @@ import org.junit.jupiter.api.Test;
 class StoreCostTest {
   private static final int LONG_RUN_LENGTH = 100_000;
 
-  private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
-  private final TestRun run = partition.startRun("shipment-12345678");
+  private TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
+  private TestRun run = partition.startRun("shipment-12345678");
 
   @Test
   void sendAndCommitCostOneReadAndOneWrite() {
@@ -51,34 +51,6 @@ class StoreCostTest {
   }
 
   @Test
-  void sendDoesNotWriteEarlierEventsAndStepsAgain() {
-    run.openWait(createWait("scan"));
-    for (int index = 0; index < 8; index++) {
-      evictAll();
-      run.send(createSend("scan", "r" + index).setPayload(createPayload("x".repeat(256))));
-      run.commit(createCommit(createStep("log", "y".repeat(100)), createEntry(createWait("scan"))));
-
-      assertThat(partition.writeCheckpoint().getSizeBytes()).isBetween(356L, 560L);
-    }
-  }
-
-  @Test
-  void recordOfALongRunIsWrittenWholeAboutEveryEighthTime() {
-    int wholeCount = 0;
-    for (int index = -100; index < 800; index++) {
-      partition.now += 400;
-      run.send("scan", "r" + index);
-      run.commit(createCommit(createStep("log", "y".repeat(100))));
-      boolean patched =
-          partition.writeCheckpoint().getMutations().stream()
-              .anyMatch(WriteBatch.Mutation::isPatch);
-      wholeCount += index >= 0 && !patched ? 1 : 0;
-    }
-
-    assertThat(wholeCount).isBetween(70, 130);
-  }
-
-  @Test
   void onlyTheFirstPayloadsOfSomeKilobytesAreInline() {
     List<Integer> externalCounts = new ArrayList<>();
     for (int sizeBytes : List.of(4097, 4096, 2000, 2097, 2096, 513, 512)) {
@@ -92,15 +64,15 @@ class StoreCostTest {
   }
 
   @Test
-  void changeThatBarelyGrowsTheRecordReplacesItsPatches() {
-    run.commit(createCommit().setStatusValue(createPayload("a".repeat(300))));
-    evictAll();
+  void onlyVersion2CompressesRecords() {
+    assertThat(measureSendOfRepeatedBytes()).isLessThan(600);
+    startRunOfVersion1();
+    assertThat(measureSendOfRepeatedBytes()).isGreaterThan(2000);
+  }
 
-    run.commit(createCommit().setStatusValue(createPayload("b".repeat(310))));
-
-    assertThat(partition.writeCheckpoint().getMutations())
-        .extracting(WriteBatch.Mutation::isPatch)
-        .containsExactly(false);
+  private long measureSendOfRepeatedBytes() {
+    run.send(createSend("a", "r").setPayload(createPayload("x".repeat(2000))));
+    return partition.writeCheckpoint().getSizeBytes();
   }
 
   @Test
@@ -237,6 +209,11 @@ class StoreCostTest {
     assertThat(partition.writeCheckpoint().getMutations().size())
         .as("writes")
         .isLessThanOrEqualTo(maxOperationCount);
+  }
+
+  private void startRunOfVersion1() {
+    partition = new TestPartition(InlineLimits.DEFAULT, 1);
+    run = partition.startRun("shipment-12345678");
   }
 
   private void evictAll() {

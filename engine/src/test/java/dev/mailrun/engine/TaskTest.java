@@ -21,6 +21,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Task;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,7 +88,8 @@ class TaskTest extends EngineTestBase {
     Task.Builder task = run.buildTask(cachedGeneration, cachedPosition);
 
     assertThat(task.getFirstPosition()).isEqualTo(firstPosition);
-    assertThat(task.getHistoryList()).isEqualTo(run.readHistory().subList(firstPosition, 2));
+    assertThat(HistoryBlocks.expand(task.getHistoryList()))
+        .isEqualTo(run.readHistory().subList(firstPosition, 2));
     assertThat(task.getInput()).isEqualTo(createPayload("input"));
   }
 

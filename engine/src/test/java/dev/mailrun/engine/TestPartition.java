@@ -125,6 +125,7 @@ final class TestPartition {
     finishCheckpoint();
     inFlightBatch = new WriteBatch();
     metadata = engine.drainWrites(inFlightBatch);
+    inFlightBatch.compressRecords();
     return inFlightBatch;
   }
 

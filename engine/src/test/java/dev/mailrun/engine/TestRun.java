@@ -29,7 +29,6 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResendDeadLetter;
-import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SendEvent;
@@ -190,11 +189,10 @@ record TestRun(TestPartition partition, String runId) {
     partition.apply(delivery.command());
     partition.now++;
     CommandResult answer = partition.apply(delivery.command());
-    if (delivery.command().hasStart() && Results.isRetryable(answer)) {
-      // As on a node, the start stays in the outbox until the run with its ID has expired.
-      return;
-    }
     assertThat(completeDelivery(delivery, answer).getCode()).isEqualTo(RESULT_CODE_OK);
+    if (DeliveryFence.isFenced(answer)) {
+      deliverNext();
+    }
   }
 
   Task.Builder buildTask(int cachedGeneration, int cachedPosition) {

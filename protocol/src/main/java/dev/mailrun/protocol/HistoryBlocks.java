@@ -3,28 +3,35 @@ package dev.mailrun.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
 
 /** Encodes and decodes {@link HistoryBlock}s, and measures the pages that contain them. */
 public final class HistoryBlocks {
-  /** The other instances need a native library or {@code sun.misc.Unsafe} in every worker. */
-  private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
-
   private HistoryBlocks() {}
 
-  public static HistoryBlock encodeBlock(List<HistoryEntry> entries) {
-    byte[] content = HistoryBlockContent.newBuilder().addAllEntries(entries).build().toByteArray();
-    LZ4Compressor compressor = LZ4.fastCompressor();
-    byte[] compressed = new byte[compressor.maxCompressedLength(content.length)];
-    int compressedBytes = compressor.compress(content, compressed);
+  /** Returns one compressed block with the entries of all {@code blocks}. */
+  public static HistoryBlock compressBlocks(List<HistoryBlock> blocks) {
+    int entryCount = 0;
+    int contentBytes = 0;
+    for (HistoryBlock block : blocks) {
+      entryCount += block.getEntryCount();
+      contentBytes += block.getContentBytes();
+    }
+    byte[] content = new byte[contentBytes];
+    int offset = 0;
+    for (HistoryBlock block : blocks) {
+      if (block.hasPlainContent()) {
+        block.getPlainContent().copyTo(content, offset);
+      } else {
+        Lz4.getFastest()
+            .decompress(block.getLz4Content(), content, offset, block.getContentBytes());
+      }
+      offset += block.getContentBytes();
+    }
     return HistoryBlock.newBuilder()
-        .setEntryCount(entries.size())
-        .setContentBytes(content.length)
-        .setLz4Content(ByteString.copyFrom(compressed, 0, compressedBytes))
+        .setEntryCount(entryCount)
+        .setContentBytes(contentBytes)
+        .setLz4Content(Lz4.getFastest().compress(content))
         .build();
   }
 
@@ -34,16 +41,20 @@ public final class HistoryBlocks {
    * @throws IllegalStateException if the block is corrupt, or has an unknown encoding
    */
   public static List<HistoryEntry> decodeBlock(HistoryBlock block) {
-    if (!block.hasLz4Content()) {
-      throw new IllegalStateException("A history block has an encoding that this release lacks");
-    }
-    byte[] content = new byte[block.getContentBytes()];
+    ByteString content =
+        switch (block.getEncodingCase()) {
+          case PLAIN_CONTENT -> block.getPlainContent();
+          case LZ4_CONTENT ->
+              Lz4.PURE_JAVA.decompress(block.getLz4Content(), block.getContentBytes());
+          case ENCODING_NOT_SET ->
+              throw new IllegalStateException(
+                  "A history block has an encoding that this release lacks");
+        };
     try {
-      LZ4.safeDecompressor().decompress(block.getLz4Content().toByteArray(), content);
-      CodedInputStream input = UnsafeByteOperations.unsafeWrap(content).newCodedInput();
+      CodedInputStream input = content.newCodedInput();
       input.enableAliasing(true);
       return HistoryBlockContent.parser().parseFrom(input).getEntriesList();
-    } catch (InvalidProtocolBufferException | LZ4Exception e) {
+    } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(
           "A history block of " + block.getEntryCount() + " entries is corrupt", e);
     }
@@ -73,7 +84,9 @@ public final class HistoryBlocks {
     int sizeBytes = task.getSerializedSize();
     for (int index = 0; index < task.getHistoryCount(); index++) {
       HistoryBlock block = task.getHistory(index).getBlock();
-      sizeBytes += Math.max(block.getContentBytes() - block.getLz4Content().size(), 0);
+      if (block.hasLz4Content()) {
+        sizeBytes += Math.max(block.getContentBytes() - block.getLz4Content().size(), 0);
+      }
     }
     return sizeBytes;
   }

@@ -33,7 +33,7 @@ public final class Limits {
   public static final int WORKER_PROTOCOL_VERSION = 2;
 
   /** The most sends that one request carries after its first. */
-  public static final int MAX_FOLLOWING_SENDS = 255;
+  public static final int MAX_FOLLOWING_SENDS = 767;
 
   private Limits() {}
 }

@@ -2,6 +2,7 @@ package dev.mailrun.raft;
 
 import dev.mailrun.raft.Message.VoteReply;
 import dev.mailrun.raft.Message.VoteRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ final class Elector {
   private boolean refusedOutdatedCandidate;
 
   private int leaderId;
+
+  /** The candidate that has this replica's vote, until the election ends or times out. */
+  private int supportedCandidateId;
+
   private int distrustedLeaderId;
   private int elapsedTicks;
   private int timeoutTicks;
@@ -34,6 +39,10 @@ final class Elector {
 
   int getLeaderId() {
     return leaderId;
+  }
+
+  int getExpectedLeaderId() {
+    return leaderId != 0 ? leaderId : supportedCandidateId;
   }
 
   Role getRole() {
@@ -52,6 +61,10 @@ final class Elector {
       preVotes = null;
       votes = null;
     }
+  }
+
+  void postponeCampaign(int tickCount) {
+    timeoutTicks += tickCount;
   }
 
   void setDistrustedLeaderId(int nodeId) {
@@ -83,6 +96,7 @@ final class Elector {
   }
 
   private void restartTimer() {
+    supportedCandidateId = 0;
     RaftSettings settings = state.settings;
     elapsedTicks = 0;
     timeoutTicks =
@@ -100,17 +114,17 @@ final class Elector {
     }
   }
 
-  /** The remaining voters campaign one tick apart, in the order of their IDs. */
-  void onLeaderDisconnected() {
-    long rank =
-        state.getMembership().voters().stream()
-            .filter(id -> id != leaderId && id < state.nodeId)
-            .count();
+  void onLeaderDisconnected(int rotation) {
+    List<Integer> remainingIds =
+        state.getMembership().voters().stream().filter(id -> id != leaderId).toList();
+    long lowerIdCount = remainingIds.stream().filter(id -> id < state.nodeId).count();
+    int rank = Math.floorMod(lowerIdCount + rotation, Math.max(1, remainingIds.size()));
+    supportedCandidateId = 0;
     leaderId = 0;
     if (rank == 0) {
       startPreVote();
     } else {
-      elapsedTicks = Math.max(elapsedTicks, timeoutTicks - 1 - (int) rank);
+      elapsedTicks = Math.max(elapsedTicks, timeoutTicks - 1 - rank);
     }
   }
 
@@ -160,6 +174,7 @@ final class Elector {
     }
     follow(0);
     state.saveVote(state.getTerm() + 1, state.nodeId);
+    supportedCandidateId = state.nodeId;
     votes = new Ballot();
     votes.addGrant(state.nodeId, state.isSuspect());
     state.sendAfterSync(state.getMembership().voters(), createRequest(state.getTerm(), false));
@@ -199,6 +214,7 @@ final class Elector {
     if (comparison >= 0 && (votedFor == candidateId || (votedFor == 0 && leaderId == 0))) {
       state.saveVote(state.getTerm(), candidateId);
       follow(leaderId);
+      supportedCandidateId = candidateId;
       state.sendAfterSync(
           candidateId, new VoteReply(state.getTerm(), false, true, state.isSuspect()));
     } else if (votes != null

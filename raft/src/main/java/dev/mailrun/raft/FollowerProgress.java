@@ -157,8 +157,8 @@ final class FollowerProgress {
   }
 
   private void sendEntries() {
-    while (nextIndex <= state.log.getLastIndex()
-        && inflightBytes < state.settings.maxInflightBytes()) {
+    long maxIndex = Math.min(state.log.getLastIndex(), state.host.getMaxSendIndex(nodeId));
+    while (nextIndex <= maxIndex && inflightBytes < state.settings.maxInflightBytes()) {
       List<Entry> entries = state.log.getEntries(nextIndex, state.settings.maxAppendBytes());
       if (entries.isEmpty()) {
         return;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * candidate that still holds a vote which the follower has forgotten.
  */
 final class Leader {
+  /** A transfer waits this long for the results of the last proposals, which it leaves in doubt. */
+  private static final int ANSWER_TIMEOUT_TICKS = 2;
+
   private final ReplicaState state;
   private final long firstIndex;
   private final List<FollowerProgress> followers = new ArrayList<>();
@@ -33,6 +36,7 @@ final class Leader {
   private boolean heartbeatDue = true;
   private int transferTargetId;
   private int transferTicks;
+  private boolean awaitingAnswers;
 
   Leader(ReplicaState state) {
     this.state = state;
@@ -123,7 +127,10 @@ final class Leader {
   private void continueTransfer(FollowerProgress follower) {
     if (follower.nodeId == transferTargetId
         && follower.getMatchIndex() == state.log.getLastIndex()) {
-      state.host.send(follower.nodeId, new TimeoutNow(state.getTerm()));
+      awaitingAnswers = transferTicks < ANSWER_TIMEOUT_TICKS && state.host.hasUnansweredProposals();
+      if (!awaitingAnswers) {
+        state.host.send(follower.nodeId, new TimeoutNow(state.getTerm()));
+      }
     }
   }
 
@@ -169,6 +176,9 @@ final class Leader {
     }
     for (FollowerProgress follower : followers) {
       follower.flush();
+      if (awaitingAnswers) {
+        continueTransfer(follower);
+      }
       if (heartbeatDue) {
         state.host.send(
             follower.nodeId,

@@ -13,4 +13,10 @@ public interface RaftHost {
    * again in this term before {@link RaftNode#onSnapshotTransferEnded}.
    */
   void requestSnapshot(int nodeId);
+
+  /** Returns the last index at which an append to a follower may now start. */
+  long getMaxSendIndex(int nodeId);
+
+  /** Returns whether callers wait for the results of entries that this leader has proposed. */
+  boolean hasUnansweredProposals();
 }

@@ -67,6 +67,11 @@ public final class RaftNode {
     return elector.getLeaderId();
   }
 
+  /** Returns the leader, or during an election the candidate that this replica voted for, or 0. */
+  public int getExpectedLeaderId() {
+    return elector.getExpectedLeaderId();
+  }
+
   public boolean isSuspect() {
     return state.isSuspect();
   }
@@ -192,6 +197,13 @@ public final class RaftNode {
     return leader != null && leader.startTransfer(nodeId);
   }
 
+  /** Lengthens the running election timeout by its minimum, unless a leader is known. */
+  public void postponeCampaign() {
+    if (getLeaderId() == 0) {
+      elector.postponeCampaign(state.settings.minElectionTicks());
+    }
+  }
+
   /** Starts a pre-vote without waiting for the election timeout, for example in a new group. */
   public void campaign() {
     if (leader == null) {
@@ -199,10 +211,15 @@ public final class RaftNode {
     }
   }
 
-  /** Campaigns early if the connection to the leader closed. A healthy leader keeps its term. */
-  public void onPeerDisconnected(int nodeId) {
+  /**
+   * Campaigns early if the connection to the leader closed. A healthy leader keeps its term. The
+   * remaining voters campaign one tick apart, in the order of their IDs.
+   *
+   * @param rotation shifts that order, so that the groups of one leader get different successors
+   */
+  public void onPeerDisconnected(int nodeId, int rotation) {
     if (leader == null && nodeId == elector.getLeaderId()) {
-      elector.onLeaderDisconnected();
+      elector.onLeaderDisconnected(rotation);
     }
   }
 

@@ -43,8 +43,8 @@ class ElectionTest {
     group.get(1).propose("only on 1 and 3");
     group.runUntilIdle();
     group.isolate(1);
-    group.getNode(2).onPeerDisconnected(1);
-    group.getNode(3).onPeerDisconnected(1);
+    group.getNode(2).onPeerDisconnected(1, 0);
+    group.getNode(3).onPeerDisconnected(1, 0);
     group.runUntilIdle();
 
     assertThat(group.getNode(3).isLeader()).isTrue();

@@ -113,7 +113,7 @@ class RandomizedSafetyTest {
         case 1 -> isolatedId = random.nextBoolean() ? replica.id : 0;
         case 2 -> replica.compact();
         case 3 -> replica.node.transferLeadership(otherId);
-        case 4 -> group.replicas.forEach(r -> r.node.onPeerDisconnected(otherId));
+        case 4 -> group.replicas.forEach(r -> r.node.onPeerDisconnected(otherId, 0));
         case 5 -> backups.put(replica.id, replica.disk);
         case 6 -> loseData(replica);
         default -> changeMembership(otherId);

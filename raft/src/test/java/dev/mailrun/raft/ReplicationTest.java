@@ -128,8 +128,8 @@ class ReplicationTest {
   @Test
   void deposedLeaderConfirmsNoRead() {
     group.isolate(1);
-    group.getNode(2).onPeerDisconnected(1);
-    group.getNode(3).onPeerDisconnected(1);
+    group.getNode(2).onPeerDisconnected(1, 0);
+    group.getNode(3).onPeerDisconnected(1, 0);
     group.runUntilIdle();
     assertThat(group.getLeaderIds()).containsExactly(1, 2);
     long readId = leader.node.requestRead();

@@ -121,6 +121,16 @@ final class TestReplica implements RaftHost {
   }
 
   @Override
+  public long getMaxSendIndex(int nodeId) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean hasUnansweredProposals() {
+    return false;
+  }
+
+  @Override
   public void saveHardState(HardState state) {
     hardState = state;
   }

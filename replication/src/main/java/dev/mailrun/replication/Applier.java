@@ -9,6 +9,7 @@ import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.GroupOutline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one instance of a group's state machine: announcements, application and checkpoints. */
@@ -23,7 +24,9 @@ final class Applier implements Replica {
 
   private final HostContext context;
   private final ReplicationSettings.Apply settings;
-  private final Group group;
+  private final RaftMember group;
+  private final DurableGroupState durable;
+  private final GroupLog log;
   private final SlotRange slots;
   private final ReadQueue reads = new ReadQueue();
   private final CheckpointInbox inbox;
@@ -37,6 +40,7 @@ final class Applier implements Replica {
   /** The first split in the log, or {@link Long#MAX_VALUE}. This instance ends there. */
   private long splitIndex = Long.MAX_VALUE;
 
+  private long executeUntilNanos;
   private long leadingTerm;
   private boolean waitingForData;
   private boolean proposalRefused;
@@ -45,10 +49,18 @@ final class Applier implements Replica {
   /** The checkpoint in flight is the leader's, so the state machine is out of date. */
   private boolean reloadPending;
 
-  Applier(HostContext context, Group group, AppliedState state) {
+  Applier(
+      HostContext context,
+      RaftMember group,
+      CheckpointSender sender,
+      CheckpointInbox inbox,
+      AppliedState state) {
     this.context = context;
     this.settings = context.settings.apply();
     this.group = group;
+    durable = group.getDurableState();
+    log = durable.log;
+    executeUntilNanos = context.getNanoTime();
     slots = Records.decodeSlots(state.getSlots());
     membership = Membership.decode(state.getMembership());
     outline =
@@ -58,10 +70,10 @@ final class Applier implements Replica {
             .build();
     appliedIndex = state.getIndex();
     announcedIndex = appliedIndex;
-    checkpoints = new CheckpointWriter(context, group, appliedIndex);
-    inbox = new CheckpointInbox(settings, context.getNanoTime());
-    for (long index = appliedIndex + 1; index <= group.getLastIndex(); index++) {
-      onAppended(group.log.cache.getEntry(index));
+    checkpoints = new CheckpointWriter(context, durable.groupId, sender, appliedIndex);
+    this.inbox = inbox;
+    for (long index = appliedIndex + 1; index <= log.getLastIndex(); index++) {
+      trackEntry(log.cache.getEntry(index));
     }
     machine = context.factory.create(this, state.getMetadata());
   }
@@ -106,11 +118,18 @@ final class Applier implements Replica {
 
   /** Returns the size of the entries that are committed and not applied. */
   private long getBacklogBytes() {
-    EntryCache cache = group.log.cache;
-    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(group.durable.getCommitIndex());
+    EntryCache cache = log.cache;
+    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(durable.getCommitIndex());
   }
 
   void onAppended(Entry entry) {
+    trackEntry(entry);
+    if (entry.type() == Entry.Type.COMMAND) {
+      machine.onCommandLogged();
+    }
+  }
+
+  private void trackEntry(Entry entry) {
     if (entry.type() == Entry.Type.HOST || entry.type() == Entry.Type.MEMBERSHIP) {
       inbox.requireExecution(entry.index());
     }
@@ -120,6 +139,7 @@ final class Applier implements Replica {
   }
 
   void onTruncated(long fromIndex) {
+    machine.onTruncate(fromIndex);
     announcedIndex = Math.min(announcedIndex, fromIndex - 1);
     if (splitIndex >= fromIndex) {
       splitIndex = Long.MAX_VALUE;
@@ -158,6 +178,10 @@ final class Applier implements Replica {
     return leader != null && leader.getTerm() == leadingTerm ? leader : null;
   }
 
+  boolean hasUnansweredProposals() {
+    return leadingTerm != 0 && appliedIndex < log.getLastIndex();
+  }
+
   /** Returns whether a read was confirmed without a message, as in a group of one voter. */
   boolean hasConfirmedRead() {
     RaftNode leader = getCurrentLeader();
@@ -165,7 +189,7 @@ final class Applier implements Replica {
   }
 
   void announceEntries() {
-    EntryCache cache = group.log.cache;
+    EntryCache cache = log.cache;
     long lastIndex = Math.min(getExecutionLimit(), Math.min(cache.getLastIndex(), splitIndex - 1));
     long windowBytes = getAnnounceWindowBytes();
     while (announcedIndex < lastIndex
@@ -203,19 +227,29 @@ final class Applier implements Replica {
   }
 
   private boolean followsCheckpoints() {
-    int leaderId = getLeaderNodeId();
+    int leaderId = group.getLeaderId();
     return machine instanceof StateMachine.Reloadable
         && leaderId != 0
         && leaderId != context.nodeId;
   }
 
   void onCheckpoint(Checkpoint checkpoint) {
-    if (followsCheckpoints() && RowCodec.isIntact(checkpoint.getRows())) {
+    if (followsCheckpoints()) {
       inbox.add(checkpoint);
     }
   }
 
-  /** Stores the leader's next checkpoint if it fits, or else chooses entries to execute. */
+  /** Returns the next checkpoint of the leader, if the store holds exactly its predecessors. */
+  @Nullable Checkpoint findStorableCheckpoint() {
+    return followsCheckpoints()
+            && !closed
+            && !checkpoints.isWriting()
+            && checkpoints.getIndex() == appliedIndex
+        ? inbox.findNext(appliedIndex)
+        : null;
+  }
+
+  /** Stores the leader's next checkpoints if they fit, or else chooses entries to execute. */
   void followCheckpoints() {
     long applicableIndex = getApplicableIndex();
     if (!followsCheckpoints() || reloadPending || applicableIndex < appliedIndex) {
@@ -223,32 +257,39 @@ final class Applier implements Replica {
     }
     Checkpoint next = inbox.findNext(appliedIndex);
     // A follower that is catching up stores its queued checkpoints first.
-    if (next == null && context.getNanoTime() - group.executeUntilNanos < 0) {
-      inbox.requireExecution(group.getLastIndex());
+    if (next == null && context.getNanoTime() - executeUntilNanos < 0) {
+      inbox.requireExecution(log.getLastIndex());
     }
     if (next != null && checkpoints.getIndex() < appliedIndex) {
       checkpoints.requestCheckpoint();
     } else if (next == null || next.getIndex() > applicableIndex) {
-      EntryCache cache = group.log.cache;
+      EntryCache cache = log.cache;
       long backlogBytes = cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(applicableIndex);
       inbox.limitBacklog(appliedIndex, applicableIndex, backlogBytes, context.getNanoTime());
     } else if (!checkpoints.isWriting()) {
-      inbox.removeNext(context.getNanoTime());
-      if (group.getTerm(next.getIndex()) == next.getTerm()) {
-        adoptCheckpoint(next);
-      }
+      adoptCheckpoints(
+          inbox.takeConsecutive(
+              later -> later.getIndex() <= applicableIndex, context.getNanoTime()));
     }
   }
 
-  void expectCatchUp() {
-    inbox.expectCatchUp(context.getNanoTime());
+  /** Makes a follower execute the entries up to {@code index}, instead of awaiting checkpoints. */
+  void requireExecution(long index) {
+    inbox.requireExecution(index);
   }
 
-  private void adoptCheckpoint(Checkpoint checkpoint) {
-    reloadPending = true;
-    group.checkpointHistory.add(checkpoint);
-    AppliedState state = describeState(checkpoint.getIndex(), checkpoint.getMetadata());
-    checkpoints.writeReceived(checkpoint.getRows(), state, () -> reloadMachine(state));
+  /** Makes a follower execute every entry that arrives before {@code endNanos}. */
+  void executeUntil(long endNanos) {
+    executeUntilNanos = endNanos;
+  }
+
+  private void adoptCheckpoints(List<Checkpoint> consecutive) {
+    Checkpoint last = consecutive.getLast();
+    if (log.getTerm(last.getIndex()) == last.getTerm()) {
+      reloadPending = true;
+      AppliedState state = describeState(last.getIndex(), last.getMetadata());
+      checkpoints.writeReceived(consecutive, state, () -> reloadMachine(state));
+    }
   }
 
   private void reloadMachine(AppliedState state) {
@@ -271,7 +312,7 @@ final class Applier implements Replica {
       return 0;
     }
     announceEntries();
-    Entry entry = group.log.cache.getEntry(appliedIndex + 1);
+    Entry entry = log.cache.getEntry(appliedIndex + 1);
     if (entry.type() == Entry.Type.COMMAND) {
       // Set first, because the state machine may call resumeApply before it returns.
       waitingForData = true;
@@ -294,7 +335,7 @@ final class Applier implements Replica {
   /** Returns the split that is next to be applied, if {@link #drainState} may be called. */
   @Nullable Entry getReadySplit() {
     return appliedIndex + 1 == splitIndex && isNextEntryReady() && !checkpoints.isWriting()
-        ? group.log.cache.getEntry(splitIndex)
+        ? log.cache.getEntry(splitIndex)
         : null;
   }
 
@@ -330,7 +371,7 @@ final class Applier implements Replica {
     return AppliedState.newBuilder()
         .setMetadata(metadata)
         .setIndex(index)
-        .setTerm(group.getTerm(index))
+        .setTerm(log.getTerm(index))
         .setSlots(outline.getSlots())
         .setMembership(membership.encode())
         .setConfigurationVersion(outline.getConfigurationVersion())
@@ -357,7 +398,7 @@ final class Applier implements Replica {
 
   @Override
   public int getGroupId() {
-    return group.id;
+    return durable.groupId;
   }
 
   @Override
@@ -367,13 +408,13 @@ final class Applier implements Replica {
 
   @Override
   public long getTerm() {
-    return group.durable.getHardState().term();
+    return durable.getHardState().term();
   }
 
   @Override
   public int getLeaderNodeId() {
     RaftNode raft = group.getRaft();
-    return raft == null ? 0 : raft.getLeaderId();
+    return raft == null ? 0 : raft.getExpectedLeaderId();
   }
 
   @Override
@@ -394,7 +435,7 @@ final class Applier implements Replica {
   private boolean acceptsProposal(RaftNode leader) {
     return leader.canPropose()
         && splitIndex == Long.MAX_VALUE
-        && group.log.cache.getBytesAfter(appliedIndex) < settings.maxBacklogBytes();
+        && log.cache.getBytesAfter(appliedIndex) < settings.maxBacklogBytes();
   }
 
   @Override

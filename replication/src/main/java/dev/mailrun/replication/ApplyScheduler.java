@@ -13,26 +13,28 @@ final class ApplyScheduler {
   private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final HostContext context;
+  private final GroupTable groups;
   private final GroupLifecycle lifecycle;
-  private final List<Group> groups = new ArrayList<>();
+  private final List<Group> statefulGroups = new ArrayList<>();
   private final ArrayDeque<Applier> runnable = new ArrayDeque<>();
   private int turnCount;
 
-  ApplyScheduler(HostContext context, GroupLifecycle lifecycle) {
+  ApplyScheduler(HostContext context, GroupTable groups, GroupLifecycle lifecycle) {
     this.context = context;
+    this.groups = groups;
     this.lifecycle = lifecycle;
   }
 
   void runTurn() {
-    groups.clear();
-    for (Group group : context.groups.values()) {
+    statefulGroups.clear();
+    for (Group group : groups.values()) {
       if (group.getApplier() != null) {
-        groups.add(group);
+        statefulGroups.add(group);
       }
     }
     // The groups take turns at being first, for when the budget ends within one round.
-    Collections.rotate(groups, turnCount++);
-    for (Group group : groups) {
+    Collections.rotate(statefulGroups, turnCount++);
+    for (Group group : statefulGroups) {
       Applier applier = group.getApplier();
       if (applier != null) {
         group.observeRaft();
@@ -57,7 +59,7 @@ final class ApplyScheduler {
         if (appliedBytes >= MAX_TURN_BYTES
             || context.getNanoTime() - startNanos >= MAX_TURN_NANOS) {
           runnable.clear();
-          context.requestTurn();
+          context.requestPartialTurn();
         }
       }
     }
@@ -67,7 +69,7 @@ final class ApplyScheduler {
   private void finishTurn() {
     long nowNanos = context.getNanoTime();
     boolean checkpointStarted = false;
-    for (Group group : groups) {
+    for (Group group : statefulGroups) {
       Applier applier = group.getApplier();
       if (applier == null) {
         continue;

@@ -2,6 +2,9 @@ package dev.mailrun.replication;
 
 import dev.mailrun.replication.proto.Checkpoint;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,16 +14,14 @@ import org.jspecify.annotations.Nullable;
  * a follower executes it when one is lost, when they stop, and when it may have to lead.
  */
 final class CheckpointInbox {
-  private static final int MAX_CHECKPOINTS = 64;
+  /** With a report in each tick, it limits catch-up to 32 times the rate of the traffic. */
+  private static final int MAX_CHECKPOINTS = 8;
 
   /**
    * A follower waits for a checkpoint for this many checkpoint intervals. A saturated leader's are
    * late by seconds, and execution would then saturate its followers too.
    */
   private static final int TIMEOUT_INTERVALS = 8;
-
-  /** Storing a leader's whole history takes a restarted follower less than this many intervals. */
-  private static final int CATCH_UP_INTERVALS = 150;
 
   private final ReplicationSettings.Apply settings;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
@@ -31,19 +32,10 @@ final class CheckpointInbox {
   private long fallbackLimit;
 
   private long lastProgressNanos;
-  private long lastCheckpointNanos;
-  private long catchUpEndNanos;
 
   CheckpointInbox(ReplicationSettings.Apply settings, long nowNanos) {
     this.settings = settings;
     this.lastProgressNanos = nowNanos;
-    this.lastCheckpointNanos = nowNanos;
-    this.catchUpEndNanos = nowNanos;
-  }
-
-  /** Notes that the node has restarted, so that the leader will send from its history. */
-  void expectCatchUp(long nowNanos) {
-    catchUpEndNanos = nowNanos + CATCH_UP_INTERVALS * settings.checkpointInterval().toNanos();
   }
 
   /** Returns the last index that must be executed, because no checkpoint may stand for it. */
@@ -72,6 +64,10 @@ final class CheckpointInbox {
     return count < MAX_CHECKPOINTS && sizeBytes < settings.maxBacklogBytes();
   }
 
+  boolean isEmpty() {
+    return checkpoints.isEmpty();
+  }
+
   private void removeFirst() {
     sizeBytes -= checkpoints.removeFirst().getSerializedSize();
   }
@@ -96,11 +92,17 @@ final class CheckpointInbox {
     return null;
   }
 
-  /** Removes the result of {@link #findNext}. */
-  void removeNext(long nowNanos) {
-    removeFirst();
+  /** Removes the result of {@link #findNext}, and its successors while they pass {@code filter}. */
+  List<Checkpoint> takeConsecutive(Predicate<Checkpoint> filter, long nowNanos) {
+    List<Checkpoint> consecutive = new ArrayList<>();
+    do {
+      consecutive.add(checkpoints.getFirst());
+      removeFirst();
+    } while (!checkpoints.isEmpty()
+        && checkpoints.getFirst().getPreviousIndex() == consecutive.getLast().getIndex()
+        && filter.test(checkpoints.getFirst()));
     lastProgressNanos = nowNanos;
-    lastCheckpointNanos = nowNanos;
+    return consecutive;
   }
 
   /**
@@ -116,15 +118,10 @@ final class CheckpointInbox {
     }
   }
 
-  /**
-   * A full backlog is expected while checkpoints arrive from the leader's history. At other times
-   * it must not last, because the follower takes no entries, and the leader may need it to commit.
-   */
+  /** A follower with a full backlog takes no entries, and the leader may need it to commit. */
   private boolean isOverdue(long backlogBytes, long nowNanos) {
-    long intervalNanos = settings.checkpointInterval().toNanos();
-    boolean isCatchingUp =
-        nowNanos - catchUpEndNanos < 0 && nowNanos - lastCheckpointNanos <= 2 * intervalNanos;
-    return nowNanos - lastProgressNanos > TIMEOUT_INTERVALS * intervalNanos
-        || (backlogBytes > settings.maxBacklogBytes() && !isCatchingUp);
+    return nowNanos - lastProgressNanos
+            > TIMEOUT_INTERVALS * settings.checkpointInterval().toNanos()
+        || backlogBytes > settings.maxBacklogBytes();
   }
 }

@@ -3,20 +3,19 @@ package dev.mailrun.replication;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.Checkpoint;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Sends a leader's checkpoints to each follower in order, from the index that the follower reports
- * and no further ahead than its {@link CheckpointInbox} holds. One that is behind gets them from
- * the {@link CheckpointHistory}. Nothing is retransmitted: a follower executes what it misses.
+ * and no further ahead than its {@link CheckpointInbox} holds. One that is behind gets the {@link
+ * RetainedCheckpoints}, so its store paces the transfer. Nothing is retransmitted: a follower
+ * executes what it misses.
  */
 final class CheckpointSender {
   /** A follower that is silent for this long may be restarting, and thus fall back. */
   private static final int SILENCE_TIMEOUT_TICKS = 5;
-
-  /** A tick sends a follower this fraction of the largest checkpoint from the history. */
-  private static final int TICK_BYTES_DIVISOR = 8;
 
   private record Inflight(long index, long sizeBytes) {}
 
@@ -27,6 +26,7 @@ final class CheckpointSender {
     long inflightBytes;
     long appliedIndex;
     int silentTicks;
+    boolean reading;
 
     Follower(int nodeId) {
       this.nodeId = nodeId;
@@ -39,15 +39,27 @@ final class CheckpointSender {
 
   private final HostContext context;
   private final ReplicationSettings.Apply settings;
-  private final Group group;
-  private final CheckpointHistory history;
+  private final RaftMember group;
+  private final RetainedCheckpoints retained;
   private final Map<Integer, Follower> followers = new TreeMap<>();
+  private long minAppliedIndex;
 
-  CheckpointSender(HostContext context, Group group, CheckpointHistory history) {
+  CheckpointSender(HostContext context, RaftMember group, RetainedCheckpoints retained) {
     this.context = context;
     this.settings = context.settings.apply();
     this.group = group;
-    this.history = history;
+    this.retained = retained;
+  }
+
+  /** Returns the index that all followers have applied, or 0 if one is silent or has no state. */
+  long getMinAppliedIndex() {
+    return minAppliedIndex;
+  }
+
+  /** Keeps the entries for a follower, which it holds in memory, in step with its checkpoints. */
+  long getMaxEntryIndex(int nodeId) {
+    Follower follower = followers.get(nodeId);
+    return follower != null && isBehind(follower) ? follower.getSentIndex() : Long.MAX_VALUE;
   }
 
   /** An {@code appliedIndex} of 0 means that the follower has no state. */
@@ -63,29 +75,42 @@ final class CheckpointSender {
       while (!follower.inflight.isEmpty() && follower.inflight.getFirst().index() <= appliedIndex) {
         follower.inflightBytes -= follower.inflight.removeFirst().sizeBytes();
       }
+      sendRetained(follower);
     }
   }
 
-  /** Sends a new checkpoint to the followers that need no earlier one, and retains it. */
-  void publish(Checkpoint checkpoint) {
-    for (Follower follower : followers.values()) {
-      if (history.findNext(follower.getSentIndex()) == null && canSend(follower, checkpoint)) {
-        send(follower, checkpoint);
-      }
+  /** The checkpoints in flight to {@code nodeId} may be lost, and later ones would be. */
+  void onDisconnect(int nodeId) {
+    followers.remove(nodeId);
+  }
+
+  /** Sends a new checkpoint to the followers that can take it, and retains it for the others. */
+  void publish(Checkpoint.Builder builder) {
+    RaftNode leader = group.getLeader();
+    if (leader != null) {
+      List<Follower> receivers =
+          followers.values().stream()
+              .filter(follower -> !isBehind(follower) && hasRoom(follower))
+              .toList();
+      Checkpoint checkpoint =
+          builder
+              .setMissed(receivers.size() < leader.getMembership().getMembers().size() - 1)
+              .build();
+      receivers.forEach(follower -> send(follower, checkpoint));
+      retained.addIfMissed(checkpoint);
     }
-    history.add(checkpoint);
   }
 
   void tick() {
     RaftNode leader = group.getLeader();
     if (leader == null) {
       followers.clear();
-      history.tick(Long.MAX_VALUE);
+      minAppliedIndex = 0;
       return;
     }
     followers.values().removeIf(follower -> ++follower.silentTicks > SILENCE_TIMEOUT_TICKS);
-    followers.values().forEach(this::sendFromHistory);
-    history.tick(findMinAppliedIndex(leader));
+    minAppliedIndex = findMinAppliedIndex(leader);
+    retained.onAppliedByAll(minAppliedIndex);
   }
 
   private long findMinAppliedIndex(RaftNode leader) {
@@ -99,23 +124,31 @@ final class CheckpointSender {
     return minIndex;
   }
 
-  private void sendFromHistory(Follower follower) {
-    long endBytes = follower.inflightBytes + settings.checkpointBytes() / TICK_BYTES_DIVISOR;
-    while (follower.inflightBytes < endBytes) {
-      CheckpointHistory.Retained next = history.findNext(follower.getSentIndex());
-      if (next == null || !canSend(follower, next.header())) {
-        return;
-      }
-      send(follower, next.load());
+  private void sendRetained(Follower follower) {
+    if (!follower.reading && isBehind(follower) && hasRoom(follower)) {
+      follower.reading = true;
+      retained.readCheckpointAfter(
+          follower.getSentIndex(),
+          checkpoint -> {
+            follower.reading = false;
+            if (follower.equals(followers.get(follower.nodeId))
+                && checkpoint.getIndex() > follower.getSentIndex()) {
+              send(follower, checkpoint);
+              sendRetained(follower);
+            }
+          });
     }
   }
 
-  private boolean canSend(Follower follower, Checkpoint checkpoint) {
-    RaftNode leader = group.getLeader();
-    return leader != null
-        && leader.getMatchIndex(follower.nodeId) >= checkpoint.getPreviousIndex()
-        && CheckpointInbox.hasRoom(settings, follower.inflight.size(), follower.inflightBytes)
-        && context.environment.messenger().isWritable(follower.nodeId);
+  private boolean isBehind(Follower follower) {
+    return retained.hasCheckpointAfter(follower.getSentIndex());
+  }
+
+  /** Another group's checkpoint fills the connection briefly, which is no reason to miss one. */
+  private boolean hasRoom(Follower follower) {
+    return CheckpointInbox.hasRoom(settings, follower.inflight.size(), follower.inflightBytes)
+        && (follower.inflight.size() <= 1
+            || context.environment.messenger().isWritable(follower.nodeId));
   }
 
   private void send(Follower follower, Checkpoint checkpoint) {

@@ -5,6 +5,7 @@ import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.EncodedRows;
 import dev.mailrun.replication.proto.ReplicaRecord;
+import java.util.List;
 
 /**
  * Schedules and stores the checkpoints of one {@link Applier}, at most one at a time. A checkpoint
@@ -15,16 +16,18 @@ final class CheckpointWriter {
 
   private final HostContext context;
   private final ReplicationSettings.Apply settings;
-  private final Group group;
+  private final int groupId;
+  private final CheckpointSender sender;
   private long index;
   private long dueNanos;
   private boolean requested;
   private boolean writing;
 
-  CheckpointWriter(HostContext context, Group group, long storedIndex) {
+  CheckpointWriter(HostContext context, int groupId, CheckpointSender sender, long storedIndex) {
     this.context = context;
     this.settings = context.settings.apply();
-    this.group = group;
+    this.groupId = groupId;
+    this.sender = sender;
     this.index = storedIndex;
     this.dueNanos = context.getNanoTime();
   }
@@ -64,6 +67,7 @@ final class CheckpointWriter {
     context.tasks.call(
         context.environment.executors().storeWriter(),
         () -> {
+          batch.compressRecords();
           context.environment.store().write(addState(batch, state));
           return shared ? RowCodec.encode(batch) : EncodedRows.getDefaultInstance();
         },
@@ -71,35 +75,43 @@ final class CheckpointWriter {
           writing = false;
           onStored.run();
           if (shared) {
-            group.checkpointSender.publish(createCheckpoint(previousIndex, state, rows));
+            sender.publish(createCheckpoint(previousIndex, state, rows));
           }
         });
   }
 
-  /** Stores the rows of the leader's checkpoint, which must start at {@link #getIndex}. */
-  void writeReceived(EncodedRows rows, AppliedState state, Runnable onStored) {
+  /** Stores consecutive checkpoints of the leader as one, from {@link #getIndex} on. */
+  void writeReceived(List<Checkpoint> checkpoints, AppliedState state, Runnable onStored) {
     index = state.getIndex();
     writing = true;
     context.writeStore(
-        store -> store.write(addState(RowCodec.decode(rows), state)),
+        store -> store.write(addState(decodeRows(checkpoints), state)),
         () -> {
           writing = false;
           onStored.run();
         });
   }
 
-  private static Checkpoint createCheckpoint(
+  static WriteBatch decodeRows(List<Checkpoint> checkpoints) {
+    WriteBatch batch = RowCodec.decode(checkpoints.getFirst().getRows());
+    for (Checkpoint later : checkpoints.subList(1, checkpoints.size())) {
+      RowCodec.decode(later.getRows()).getMutations().forEach(batch::add);
+    }
+    return batch;
+  }
+
+  private static Checkpoint.Builder createCheckpoint(
       long previousIndex, AppliedState state, EncodedRows rows) {
     return Checkpoint.newBuilder()
         .setPreviousIndex(previousIndex)
         .setIndex(state.getIndex())
         .setTerm(state.getTerm())
         .setMetadata(state.getMetadata())
-        .setRows(rows)
-        .build();
+        .setConfigurationVersion(state.getConfigurationVersion())
+        .setRows(rows);
   }
 
   private WriteBatch addState(WriteBatch batch, AppliedState state) {
-    return Records.putReplica(batch, group.id, ReplicaRecord.newBuilder().setState(state).build());
+    return Records.putReplica(batch, groupId, ReplicaRecord.newBuilder().setState(state).build());
   }
 }

@@ -9,6 +9,11 @@ public interface FitnessInputs {
     return 0;
   }
 
+  /** Returns the recent use of the loop's core or of all the node's cores, whichever is higher. */
+  default int pollCpuLoadPercent() {
+    return 0;
+  }
+
   /** Returns whether the JVM is still compiling a leader's code, which counts as catching up. */
   default boolean isWarmingUp() {
     return false;

@@ -12,10 +12,10 @@ import org.slf4j.LoggerFactory;
  * Decides whether this node is fit to lead, and transfers its leaderships while it is not. It needs
  * no controller, and affects only who leads, never safety. See journal/fitness.md.
  *
- * <p>A node's latency is that of a command: a round trip, a log sync and a store read, or the time
- * that committed entries wait if that is longer. A follower measures the first three too, so a node
- * need not lead to learn that it is still slow. Only a comparison with the median peer makes a node
- * slow, so load on all nodes moves nothing.
+ * <p>A node's latency is that of a command: a round trip with its {@linkplain LossEstimator
+ * losses}, a log sync and a store read, or the time that committed entries wait if that is longer.
+ * A follower measures the first three too, so a node need not lead to learn that it is still slow.
+ * Only a comparison with the median peer makes a node slow, so load on all nodes moves nothing.
  */
 final class FitnessMonitor {
   private static final int SLOW_RATIO = 2;
@@ -24,11 +24,17 @@ final class FitnessMonitor {
   /** A latency from here on counts at once, and ends all of a slow node's leaderships together. */
   private static final long STALL_MICROS = 1_000_000;
 
+  /** A second of backlog is no stall while all nodes are busy, as after a power loss. */
+  private static final long BUSY_APPLY_STALL_MICROS = 3_000_000;
+
   /** An overloaded node may need to lose only one group, so transfers are this far apart. */
   private static final int TRANSFER_INTERVAL_TICKS = 4;
 
   /** Lets peers report an impairment that all nodes share before any of them acts on it. */
   private static final int CONFIRMATION_TICKS = 3;
+
+  /** Peers that are younger than this lead no better than a node that is still warming up. */
+  private static final int COLD_TICKS = 150;
 
   private static final int MIN_RECOVERY_TICKS = 50;
   private static final int MAX_RECOVERY_TICKS = 3_200;
@@ -39,6 +45,7 @@ final class FitnessMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(FitnessMonitor.class);
 
   private final HostContext context;
+  private final GroupTable groups;
   private final LogWriter writer;
   private final PeerFitness peers;
   private final long tickMicros;
@@ -59,8 +66,9 @@ final class FitnessMonitor {
   private long recoveryEndTick;
   private int recoveryTicks = MIN_RECOVERY_TICKS;
 
-  FitnessMonitor(HostContext context, LogWriter writer) {
+  FitnessMonitor(HostContext context, GroupTable groups, LogWriter writer) {
     this.context = context;
+    this.groups = groups;
     this.writer = writer;
     this.peers = context.peers.fitness;
     this.tickMicros = context.settings.tickInterval().toNanos() / 1_000;
@@ -79,7 +87,7 @@ final class FitnessMonitor {
     peers.tick();
     peerLatencyMicros = peers.computeMedianLatencyMicros();
     List<Group> ledGroups =
-        context.groups.values().stream().filter(group -> group.getLeader() != null).toList();
+        groups.values().stream().filter(group -> group.getLeader() != null).toList();
     Fitness impairment = findImpairment(ledGroups);
     impairedTicks = impairment == Fitness.FITNESS_FIT ? 0 : impairedTicks + 1;
     if (impairment != Fitness.FITNESS_FIT) {
@@ -88,7 +96,7 @@ final class FitnessMonitor {
       if (impairedTicks >= CONFIRMATION_TICKS) {
         transferLeaderships(ledGroups);
       }
-    } else if (catchingUp || inputs.isWarmingUp()) {
+    } else if (catchingUp || (!peers.areMostPeersCold() && inputs.isWarmingUp())) {
       setFitness(Fitness.FITNESS_CATCHING_UP);
     } else {
       setFitness(tickCount < recoveryEndTick ? Fitness.FITNESS_RECOVERING : Fitness.FITNESS_FIT);
@@ -98,12 +106,15 @@ final class FitnessMonitor {
             .setFitness(fitness.getNumber())
             .setLatencyMicros(reportedLatencyMicros)
             .setLeaderCount(ledGroups.size())
+            .setCold(tickCount < COLD_TICKS)
+            .setCpuLoadPercent(inputs.pollCpuLoadPercent())
             .build());
-    context.groups.values().forEach(group -> group.distrustLeaderIf(this::isCongested));
+    groups.values().forEach(group -> group.distrustLeaderIf(this::isCongested));
   }
 
   private Fitness findImpairment(List<Group> ledGroups) {
-    if (measureSlowness(ledGroups)) {
+    // A node that has just started fills its cores on purpose.
+    if (!(inputs.isWarmingUp() && ledGroups.isEmpty()) && measureSlowness(ledGroups)) {
       return Fitness.FITNESS_SLOW;
     }
     return context.peers.diskNearlyFull ? Fitness.FITNESS_DISK_FULL : inputs.getReachability();
@@ -112,7 +123,7 @@ final class FitnessMonitor {
   /** Updates {@link #latencyMicros}, and returns whether the node is slow. */
   private boolean measureSlowness(List<Group> ledGroups) {
     long pathSampleMicros =
-        peers.computeMedianRoundTripMicros()
+        peers.computeMedianLinkLatencyMicros()
             + (writer.getSyncLatencyNanos() + inputs.pollReadLatencyNanos()) / 1_000;
     long pathMicros = smoothLatency(pathLatencies, pathSampleMicros);
     int applyTicks =
@@ -124,10 +135,13 @@ final class FitnessMonitor {
     if (!exceedsPeers(pathMicros, applyMicros)) {
       return false;
     }
+    long maxApplyMicros = peers.haveSpareCpu() ? STALL_MICROS : BUSY_APPLY_STALL_MICROS;
     // A median outlasts a slowdown of all nodes, and does not end on all of them at once.
     return fitness == Fitness.FITNESS_SLOW
         || (exceedsPeers(pathSampleMicros, applyTicks * tickMicros)
-            && (isStalled() || peers.canTakeLoad()));
+            && (pathMicros >= STALL_MICROS
+                || applyMicros >= maxApplyMicros
+                || peers.canTakeLoad()));
   }
 
   private boolean exceedsPeers(long pathMicros, long applyMicros) {
@@ -172,7 +186,7 @@ final class FitnessMonitor {
     boolean urgent =
         fitness != Fitness.FITNESS_SLOW
             || isStalled()
-            || peers.computeMedianRoundTripMicros() > computeLimitMicros(peerLatencyMicros);
+            || peers.computeMedianLinkLatencyMicros() > computeLimitMicros(peerLatencyMicros);
     for (Group group : ledGroups) {
       RaftNode leader = Objects.requireNonNull(group.getLeader());
       // Followers lag while they wait for the checkpoints of a stalled leader.

@@ -17,6 +17,7 @@ final class GracefulShutdown {
   }
 
   private final HostContext context;
+  private final GroupTable groups;
   private final LogTruncator truncator;
   private final Runnable onStopped;
   private final long handOverDeadlineNanos;
@@ -24,8 +25,10 @@ final class GracefulShutdown {
   private Stage stage = Stage.HANDING_OVER;
   private boolean flushed;
 
-  GracefulShutdown(HostContext context, LogTruncator truncator, Runnable onStopped) {
+  GracefulShutdown(
+      HostContext context, GroupTable groups, LogTruncator truncator, Runnable onStopped) {
     this.context = context;
+    this.groups = groups;
     this.truncator = truncator;
     this.onStopped = onStopped;
     this.handOverDeadlineNanos =
@@ -54,15 +57,12 @@ final class GracefulShutdown {
   }
 
   private List<Applier> listAppliers() {
-    return context.groups.values().stream()
-        .map(Group::getApplier)
-        .filter(Objects::nonNull)
-        .toList();
+    return groups.values().stream().map(Group::getApplier).filter(Objects::nonNull).toList();
   }
 
   /** Returns whether no leadership remains that another voter could take. */
   private boolean handOverLeaderships() {
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       RaftNode raft = group.getRaft();
       if (raft == null) {
         continue;
@@ -82,7 +82,7 @@ final class GracefulShutdown {
         }
       }
     }
-    context.peers.flush();
+    context.peers.flush(/* awaited= */ false);
     return awaitedGroupIds.isEmpty();
   }
 }

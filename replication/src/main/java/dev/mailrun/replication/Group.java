@@ -13,6 +13,7 @@ import dev.mailrun.raft.RaftNode;
 import dev.mailrun.raft.RestoredState;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -20,20 +21,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The local member of one Raft group: it connects the Raft core to the log and to the peers.
  *
- * <p>A member has state, and then an {@link Applier}, or it is stateless: new, destroyed, or
- * waiting for a snapshot. A stateless member remembers where its log ended and votes accordingly,
- * but takes no entries and never leads. The core is rebuilt whenever state comes or goes, once the
- * log has synced the change; until then the member ignores messages.
+ * <p>A member has state, and then an {@link Applier}, or it is stateless: new, destroyed, waiting
+ * for a snapshot, or in a fast-forward. A stateless member remembers where its log ended and votes
+ * accordingly, but takes no entries and never leads. The core is rebuilt whenever state comes or
+ * goes, once the log has synced the change; until then the member ignores messages.
  */
-final class Group implements RaftHost, RaftLog {
+final class Group implements RaftHost, RaftLog, RaftMember {
   final int id;
   final DurableGroupState durable;
   final GroupLog log;
   final EntryLoader loader;
-  final CheckpointHistory checkpointHistory;
+  final RetainedCheckpoints retainedCheckpoints;
   final CheckpointSender checkpointSender;
+  final CheckpointInbox inbox;
   final BacklogHandover handover = new BacklogHandover();
   final ApplyDelay applyDelay = new ApplyDelay();
+
+  /** The followers for which the core has asked for a snapshot in this turn. */
+  final List<Integer> requestedSnapshotIds = new ArrayList<>();
 
   /** The slots in which the member has keys, possibly those of a partial snapshot. */
   @Nullable SlotRange slots;
@@ -49,16 +54,18 @@ final class Group implements RaftHost, RaftLog {
 
   long sizeBytes;
 
-  /** Until this time the member executes every entry, also as a follower. */
-  long executeUntilNanos;
+  /** The index that a stateless member has reached in a fast-forward, or 0. */
+  long fastForwardIndex;
 
   private final HostContext context;
   private @Nullable RaftNode raft;
   private @Nullable Applier applier;
   private @Nullable Runnable onRaftStarted;
   private boolean restartPending;
+  private boolean electable;
   private int reportedLeaderId;
   private int lastKnownLeaderId;
+  private long leaderCommitIndex;
 
   /** The last index that the store covers, and the last one that it covers durably. */
   private long storedIndex;
@@ -72,24 +79,39 @@ final class Group implements RaftHost, RaftLog {
     this.durable = durable;
     this.log = durable.log;
     this.loader = new EntryLoader(context, log);
-    this.checkpointHistory = new CheckpointHistory(context.checkpointPages);
-    this.checkpointSender = new CheckpointSender(context, this, checkpointHistory);
+    this.retainedCheckpoints = new RetainedCheckpoints(context.checkpointFiles);
+    this.inbox = new CheckpointInbox(context.settings.apply(), context.getNanoTime());
+    this.checkpointSender = new CheckpointSender(context, this, retainedCheckpoints);
     this.storedIndex = log.getBaseIndex();
     this.flushedIndex = storedIndex;
-    this.executeUntilNanos = context.getNanoTime();
   }
 
-  @Nullable RaftNode getRaft() {
+  @Override
+  public DurableGroupState getDurableState() {
+    return durable;
+  }
+
+  @Override
+  public @Nullable RaftNode getRaft() {
     return raft;
-  }
-
-  /** Returns the core if this member leads. */
-  @Nullable RaftNode getLeader() {
-    return raft != null && raft.isLeader() ? raft : null;
   }
 
   @Nullable Applier getApplier() {
     return applier;
+  }
+
+  /** The core's own commit index ends with the local log. */
+  void setLeaderCommitIndex(long index) {
+    leaderCommitIndex = index;
+  }
+
+  /** Returns whether the member lacks committed entries, or has many of them left to apply. */
+  boolean isLagging() {
+    return applier == null ? fastForwardIndex != 0 : applier.isLagging() || lacksCommittedEntries();
+  }
+
+  boolean lacksCommittedEntries() {
+    return getLeader() == null && leaderCommitIndex > getLastIndex();
   }
 
   /** Returns the number of forced recoveries that the member has seen. */
@@ -115,7 +137,7 @@ final class Group implements RaftHost, RaftLog {
   void replaceApplier(AppliedState state) {
     slots = Records.decodeSlots(state.getSlots());
     busy = false;
-    applier = new Applier(context, this, state);
+    applier = new Applier(context, this, checkpointSender, inbox, state);
     context.markStatusChanged();
   }
 
@@ -125,7 +147,7 @@ final class Group implements RaftHost, RaftLog {
       applier.close();
       durable.onStateDiscarded(applier.getSlots(), applier.getAppliedIndex());
       applier = null;
-      checkpointHistory.clear();
+      retainedCheckpoints.releaseUpTo(Long.MAX_VALUE);
       restartRaft();
       context.markStatusChanged();
     }
@@ -155,6 +177,7 @@ final class Group implements RaftHost, RaftLog {
 
   private void startRaft() {
     restartPending = false;
+    electable = false;
     raft =
         new RaftNode(
             context.nodeId,
@@ -171,6 +194,14 @@ final class Group implements RaftHost, RaftLog {
     }
   }
 
+  /** Leaves the last leader, which may have restarted too, time to finish its own replay. */
+  void onReplayEnd() {
+    updateElectability();
+    if (raft != null) {
+      raft.postponeCampaign();
+    }
+  }
+
   /**
    * Lets the core campaign if the member can serve. The last leader does not wait for its election
    * timeout, so a cluster that restarts as a whole gets its balanced leaders back.
@@ -179,8 +210,12 @@ final class Group implements RaftHost, RaftLog {
     if (raft == null) {
       return;
     }
-    raft.setElectable(isElectable());
-    if (isElectable()
+    boolean wasElectable = electable;
+    electable = isElectable();
+    raft.setElectable(electable);
+    // Repeated campaigns would keep two candidates in step, and split every vote.
+    if (electable
+        && !wasElectable
         && raft.getLeaderId() == 0
         && (durable.getHardState().votedFor() == context.nodeId
             || raft.getMembership().voters().equals(List.of(context.nodeId)))) {
@@ -189,7 +224,10 @@ final class Group implements RaftHost, RaftLog {
   }
 
   private boolean isElectable() {
-    return applier != null && !context.shuttingDown && !context.replaying;
+    return applier != null
+        && !context.shuttingDown
+        && !context.replaying
+        && (!durable.isSuspect() || context.isSuspectCandidate.test(id));
   }
 
   private RestoredState createRestoredState() {
@@ -245,6 +283,8 @@ final class Group implements RaftHost, RaftLog {
 
   void tick() {
     loader.tick();
+    retainedCheckpoints.releaseUpTo(
+        context.checkpointFiles.isDiskSpaceLow() ? Long.MAX_VALUE : log.getBaseIndex());
     checkpointSender.tick();
     if (raft != null) {
       raft.tick();
@@ -275,8 +315,8 @@ final class Group implements RaftHost, RaftLog {
             .isEmpty();
   }
 
-  /** Notes that the store no longer needs the entries up to {@code index}, once it is flushed. */
-  void onStored(long index) {
+  @Override
+  public void onStored(long index) {
     storedIndex = index;
   }
 
@@ -313,20 +353,19 @@ final class Group implements RaftHost, RaftLog {
     log.cache.evict(unneededIndex, 0);
   }
 
-  GroupMessage.Builder createMessage() {
-    return GroupMessage.newBuilder().setGroupId(id).setTerm(durable.getHardState().term());
-  }
-
   @Override
   public void send(int nodeId, Message message) {
     GroupMessage.Builder wire = MessageCodec.encode(id, message);
     RaftNode leader = getLeader();
     wire.setToLearner(leader != null && leader.getMembership().learners().contains(nodeId));
+    if (wire.hasHeartbeat()) {
+      wire.getHeartbeatBuilder().setMinAppliedIndex(checkpointSender.getMinAppliedIndex());
+    }
     if (wire.hasHeartbeat() || wire.hasVoteRequest()) {
       wire.setOutline(requireNonNull(applier).getOutline());
-    } else if (wire.hasHeartbeatReply() && applier != null) {
+    } else if (wire.hasHeartbeatReply()) {
       wire.getHeartbeatReplyBuilder()
-          .setAppliedIndex(applier.getAppliedIndex())
+          .setAppliedIndex(applier == null ? fastForwardIndex : applier.getAppliedIndex())
           .setUnelectable(!isElectable());
     }
     context.peers.send(nodeId, wire.build());
@@ -339,7 +378,20 @@ final class Group implements RaftHost, RaftLog {
 
   @Override
   public void requestSnapshot(int nodeId) {
-    context.requestedSnapshots.add(new SnapshotSender.Target(this, nodeId));
+    requestedSnapshotIds.add(nodeId);
+  }
+
+  /** A follower that is served from memory is never held back, since commits may wait for it. */
+  @Override
+  public long getMaxSendIndex(int nodeId) {
+    return requireNonNull(raft).getMatchIndex(nodeId) + 1 < log.cache.getFirstIndex()
+        ? checkpointSender.getMaxEntryIndex(nodeId)
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean hasUnansweredProposals() {
+    return applier != null && applier.hasUnansweredProposals();
   }
 
   @Override

@@ -24,19 +24,19 @@ import org.slf4j.LoggerFactory;
 final class GroupLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLifecycle.class);
 
-  /** The index, term and configuration version of a new group's state. */
-  static final long INITIAL_VERSION = 1;
-
   /** A recreated group starts at an index that the lost one cannot have reached. */
   private static final int RECOVERY_INDEX_BITS = 32;
 
   private final HostContext context;
+  private final GroupTable groups;
   private final LogTruncator truncator;
   private final IntConsumer onGroupStarted;
 
   /** {@code onGroupStarted} receives the ID of a new group that has begun to handle messages. */
-  GroupLifecycle(HostContext context, LogTruncator truncator, IntConsumer onGroupStarted) {
+  GroupLifecycle(
+      HostContext context, GroupTable groups, LogTruncator truncator, IntConsumer onGroupStarted) {
     this.context = context;
+    this.groups = groups;
     this.truncator = truncator;
     this.onGroupStarted = onGroupStarted;
   }
@@ -62,7 +62,7 @@ final class GroupLifecycle {
   /** Adds a member for a group that a peer says this node belongs to. */
   void addStatelessGroup(int groupId, SlotRange slots) {
     boolean neverHosted =
-        context.groups.values().stream().anyMatch(group -> group.durable.provesNeverHosted(slots));
+        groups.values().stream().anyMatch(group -> group.durable.provesNeverHosted(slots));
     Group group = addGroup(new DurableGroupState(groupId, !neverHosted));
     group.setOnRaftStarted(() -> onGroupStarted.accept(groupId));
     group.restartRaft();
@@ -70,20 +70,20 @@ final class GroupLifecycle {
 
   private Group addGroup(DurableGroupState durable) {
     Group group = new Group(context, durable);
-    context.groups.put(group.id, group);
+    groups.add(group);
     return group;
   }
 
   /** Creates a group whose log supersedes every log of a lower {@code recoveryEpoch}. */
   void bootstrap(
       int groupId, SlotRange slots, List<Integer> voters, ByteString metadata, int recoveryEpoch) {
-    Group existing = context.groups.get(groupId);
+    Group existing = groups.get(groupId);
     boolean used =
         existing != null
             && (existing.busy
                 || existing.getApplier() != null
                 || (existing.getLastIndex() > 0 && existing.getRecoveryEpoch() >= recoveryEpoch));
-    if (used || context.isOccupied(slots, groupId)) {
+    if (used || groups.isOccupied(slots, groupId)) {
       return;
     }
     boolean suspect = !context.peers.ledger.trustBootstrap();
@@ -97,8 +97,8 @@ final class GroupLifecycle {
     }
     var start =
         new Entry(
-            ((long) recoveryEpoch << RECOVERY_INDEX_BITS) + INITIAL_VERSION,
-            ((long) recoveryEpoch << RaftNode.FORCED_TERM_BITS) + INITIAL_VERSION,
+            ((long) recoveryEpoch << RECOVERY_INDEX_BITS) + Records.INITIAL_VERSION,
+            ((long) recoveryEpoch << RaftNode.FORCED_TERM_BITS) + Records.INITIAL_VERSION,
             Entry.Type.MEMBERSHIP,
             Membership.ofVoters(voters).encode());
     AppliedState state =
@@ -127,7 +127,7 @@ final class GroupLifecycle {
                 }));
   }
 
-  private ReplicaRecord createStartRecord(Group group, AppliedState state) {
+  ReplicaRecord createStartRecord(Group group, AppliedState state) {
     return ReplicaRecord.newBuilder()
         .setState(state)
         .setStartsLog(true)
@@ -174,7 +174,10 @@ final class GroupLifecycle {
     Records.putReplica(batch, parent.id, ReplicaRecord.newBuilder().setState(lower).build());
     Records.putReplica(batch, child.id, createStartRecord(child, upper));
     context.writeStore(
-        store -> store.write(batch),
+        store -> {
+          batch.compressRecords();
+          store.write(batch);
+        },
         () -> {
           LOG.info("Split group {} from {} at slot {}", child.id, parent.id, split.getSplitSlot());
           parent.onStored(entry.index());
@@ -185,7 +188,7 @@ final class GroupLifecycle {
   }
 
   private Group prepareChild(Group parent, int childId, long splitIndex) {
-    Group child = context.groups.get(childId);
+    Group child = groups.get(childId);
     if (child == null) {
       child = addGroup(new DurableGroupState(childId, parent.durable.mayHaveLostChild(splitIndex)));
     } else if (child.slots != null) {
@@ -217,14 +220,14 @@ final class GroupLifecycle {
   }
 
   /**
-   * Makes a suspect learner start again from a snapshot. It had no vote in the leader's election,
-   * so a copy that is newer than the voters' may hold committed entries that the leader lacks.
+   * Makes a suspect member start again from a snapshot. A copy that cannot win the election may
+   * hold committed entries that the leader lacks.
    */
-  void resetLearner(Group group) {
+  void resetMember(Group group) {
     if (group.busy || group.hasCommittedSplit()) {
       return;
     }
-    LOG.info("Discarding the suspect learner state of group {}", group.id);
+    LOG.info("Discarding the suspect state of group {}", group.id);
     group.removedVersion = 0;
     Runnable onFlushed =
         () -> {

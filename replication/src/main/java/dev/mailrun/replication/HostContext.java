@@ -1,13 +1,9 @@
 package dev.mailrun.replication;
 
-import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.WriteAheadLog;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** The services that all parts of a {@link ReplicaHost} share. Confined to the loop. */
 final class HostContext {
@@ -18,19 +14,16 @@ final class HostContext {
   final WriteAheadLog wal;
   final BlockingTasks tasks;
   final PeerLinks peers;
-  final PagePool checkpointPages;
-
-  /** Every group that this node has a record of, including destroyed ones. */
-  final NavigableMap<Integer, Group> groups = new TreeMap<>();
-
-  /** The snapshots that leaders have asked for since the last turn. */
-  final List<SnapshotSender.Target> requestedSnapshots = new ArrayList<>();
+  final CheckpointFiles checkpointFiles;
 
   /** Whether the change listeners must run in the next turn. */
   boolean statusChanged;
 
   /** Whether the {@link StartupReplay} is in progress. */
   boolean replaying;
+
+  /** Whether the suspect member of a group ID may campaign. */
+  IntPredicate isSuspectCandidate = _ -> true;
 
   /** Whether the host starts no new work. */
   boolean shuttingDown;
@@ -52,8 +45,10 @@ final class HostContext {
     this.tasks = new BlockingTasks(environment);
     this.peers =
         new PeerLinks(
-            environment.messenger(), recovered.ledger(), new PeerFitness(environment.loop()));
-    this.checkpointPages = new PagePool(settings.apply().historyBytes());
+            environment.messenger(),
+            recovered.ledger(),
+            new PeerFitness(environment.loop(), environment.messenger()));
+    this.checkpointFiles = new CheckpointFiles(environment, settings.log(), tasks);
   }
 
   long getNanoTime() {
@@ -77,12 +72,5 @@ final class HostContext {
   void writeStore(Consumer<StateStore> write, Runnable onVisible) {
     tasks.run(
         environment.executors().storeWriter(), () -> write.accept(environment.store()), onVisible);
-  }
-
-  /** Returns whether a group other than {@code groupId} has keys in {@code slots}. */
-  boolean isOccupied(SlotRange slots, int groupId) {
-    return groups.values().stream()
-        .anyMatch(
-            group -> group.id != groupId && group.slots != null && group.slots.overlaps(slots));
   }
 }

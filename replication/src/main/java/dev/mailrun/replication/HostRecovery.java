@@ -201,7 +201,7 @@ final class HostRecovery {
     if (lastIndex > record.getDiscardedIndex()) {
       String finding = "the store lacks the state of group " + group.groupId;
       boolean hasPeers = nodeRecord == null || nodeRecord.getPeersCount() > 0;
-      if (!hasPeers && !group.isSuspect() && lastIndex > GroupLifecycle.INITIAL_VERSION) {
+      if (!hasPeers && !group.isSuspect() && lastIndex > Records.INITIAL_VERSION) {
         throw new IllegalStateException(finding + ", and the node has no peers; restore a backup");
       }
       findings.add(finding);

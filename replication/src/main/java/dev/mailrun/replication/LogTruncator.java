@@ -13,13 +13,18 @@ import java.util.concurrent.TimeUnit;
  * cause flushes and compactions, so it then flushes periodically and has the store free its space.
  */
 final class LogTruncator {
-  private static final long FLUSH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long RECLAMATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A cold JVM executes the log little faster than the traffic wrote it. */
+  private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long MIN_PERIODIC_FLUSH_BYTES = 512 << 10;
 
   /** Low disk space divides the retained bytes by this. */
   private static final int LOW_SPACE_DIVISOR = 8;
 
   private final HostContext context;
+  private final GroupTable groups;
   private final ReplicationSettings.Log settings;
   private final LogWriter writer;
   private final List<Runnable> waiters = new ArrayList<>();
@@ -28,8 +33,9 @@ final class LogTruncator {
   private long flushNanos;
   private long flushCount;
 
-  LogTruncator(HostContext context, LogWriter writer) {
+  LogTruncator(HostContext context, GroupTable groups, LogWriter writer) {
     this.context = context;
+    this.groups = groups;
     this.settings = context.settings.log();
     this.writer = writer;
     this.flushPosition = context.wal.getStartPosition();
@@ -58,7 +64,7 @@ final class LogTruncator {
     flushPosition = endPosition;
     flushNanos = context.getNanoTime();
     List<Runnable> completions = new ArrayList<>();
-    context.groups.values().forEach(group -> completions.add(group.beginFlush()));
+    groups.values().forEach(group -> completions.add(group.beginFlush()));
     completions.addAll(waiters);
     waiters.clear();
     boolean reclaimsSpace = context.peers.diskNearlyFull;
@@ -67,7 +73,7 @@ final class LogTruncator {
         () -> {
           context.environment.store().flush();
           if (reclaimsSpace) {
-            context.environment.store().reclaimSpace(this::getFreeBytes);
+            context.environment.store().reclaimSpace();
           }
         },
         () -> {
@@ -82,7 +88,7 @@ final class LogTruncator {
   private boolean isReplayTooLong(long unflushedBytes) {
     return unflushedBytes >= settings.flushIntervalBytes()
         || (unflushedBytes >= MIN_PERIODIC_FLUSH_BYTES
-            && context.getNanoTime() - flushNanos >= FLUSH_PERIOD_NANOS);
+            && context.getNanoTime() - flushNanos >= MAX_REPLAY_NANOS);
   }
 
   /** An idle node also releases what it kept for a follower that has caught up since. */
@@ -93,7 +99,7 @@ final class LogTruncator {
     return (context.peers.diskNearlyFull
             || isLogLong
             || context.environment.store().canFlushFreeSpace())
-        && context.getNanoTime() - flushNanos >= FLUSH_PERIOD_NANOS;
+        && context.getNanoTime() - flushNanos >= RECLAMATION_PERIOD_NANOS;
   }
 
   private long getFreeBytes() {
@@ -106,12 +112,13 @@ final class LogTruncator {
     // With the default settings, the log shrinks well before the node refuses anything.
     boolean isSpaceLow =
         freeBytes < settings.spareDiskBytes() * 3 / 4 || context.peers.diskNearlyFull;
+    context.checkpointFiles.setUsableDiskBytes(hasSpareSpace ? freeBytes : 0);
     if (isSpaceLow) {
       writer.trimSpareSegments();
     }
     long endPosition = context.wal.getEndPosition();
     long position = endPosition - settings.retainedBytes() / (isSpaceLow ? LOW_SPACE_DIVISOR : 1);
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       position = Math.min(position, getRequiredPosition(group, endPosition));
       if (hasSpareSpace) {
         position = Math.min(position, getSlowestVoterPosition(group, endPosition));
@@ -120,7 +127,7 @@ final class LogTruncator {
     if (position - context.wal.getStartPosition() < settings.files().segmentBytes()) {
       return;
     }
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       long flushedIndex = group.getFlushedIndex();
       if (group.log.getPosition(flushedIndex + 1) < position) {
         group.log.markUnwritten(flushedIndex + 1);
@@ -143,7 +150,8 @@ final class LogTruncator {
   /**
    * Returns the position from which the slowest voter continues, even if it is down, since entries
    * are far cheaper than a snapshot. One that never answered this leader is probably its
-   * predecessor, whose log may end a little before this term.
+   * predecessor, whose log may end a little before this term, or has missed checkpoints since an
+   * earlier term.
    */
   private long getSlowestVoterPosition(Group group, long endPosition) {
     RaftNode leader = group.getLeader();
@@ -154,7 +162,11 @@ final class LogTruncator {
     for (int voterId : leader.getMembership().voters()) {
       if (voterId != context.nodeId) {
         long matchIndex = leader.getMatchIndex(voterId);
-        long nextIndex = matchIndex > 0 ? matchIndex + 1 : leader.getLeaderFirstIndex();
+        long nextIndex =
+            matchIndex > 0
+                ? matchIndex + 1
+                : Math.min(
+                    leader.getLeaderFirstIndex(), group.retainedCheckpoints.getFirstMissedIndex());
         position = Math.min(position, getRetainablePosition(group.log, nextIndex, endPosition));
       }
     }

@@ -9,14 +9,16 @@ import java.util.List;
  */
 final class LogWriter {
   private final HostContext context;
+  private final GroupTable groups;
   private final OperationTimer syncTimer;
   private final List<Runnable> afterNextBatch = new ArrayList<>();
   private long endPosition;
 
   private long syncCount;
 
-  LogWriter(HostContext context) {
+  LogWriter(HostContext context, GroupTable groups) {
     this.context = context;
+    this.groups = groups;
     this.syncTimer = new OperationTimer(context.environment.loop());
     this.endPosition = context.wal.getEndPosition();
   }
@@ -31,7 +33,7 @@ final class LogWriter {
 
   /** Rewrites the state of the node and of every group, and then releases older records. */
   void releaseBelow(long position) {
-    context.groups.values().forEach(group -> group.durable.markDirty());
+    groups.values().forEach(group -> group.durable.markDirty());
     context.peers.ledger.markDirty();
     afterNextBatch.add(() -> runOnWriter(() -> context.wal.releaseBelow(position), () -> {}));
   }
@@ -70,7 +72,7 @@ final class LogWriter {
   }
 
   private void addGroupRecords(RecordBatch batch, List<Runnable> completions) {
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       if (group.durable.isDirty()) {
         completions.add(group.writeTo(batch));
       }

@@ -8,11 +8,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Message;
 import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.replication.proto.SnapshotRequest;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
   private record DeferredRequest(int senderId, GroupMessage message) {}
 
   private final HostContext context;
+  private final GroupTable groups;
   private final GroupLifecycle lifecycle;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
@@ -32,12 +35,17 @@ final class MessageRouter implements PeerMessenger.Receiver {
   /** By group: a vote request of this tick that overtook the split which creates the member. */
   private final Map<Integer, DeferredRequest> deferredRequests = new HashMap<>();
 
+  /** By group: an empty append that follows the last one that a backlogged member dropped. */
+  private final Map<Integer, DeferredRequest> deferredProbes = new HashMap<>();
+
   MessageRouter(
       HostContext context,
+      GroupTable groups,
       GroupLifecycle lifecycle,
       SnapshotSender snapshotSender,
       SnapshotReceiver snapshotReceiver) {
     this.context = context;
+    this.groups = groups;
     this.lifecycle = lifecycle;
     this.snapshotSender = snapshotSender;
     this.snapshotReceiver = snapshotReceiver;
@@ -56,16 +64,21 @@ final class MessageRouter implements PeerMessenger.Receiver {
         route(nodeId, message);
       }
     }
+    if (batch.getAwaited()) {
+      context.environment.turns().recordAwaitedTurn();
+    }
     context.requestPartialTurn();
   }
 
   @Override
   public void onDisconnect(int nodeId) {
+    deferredProbes.values().removeIf(probe -> probe.senderId() == nodeId);
 
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       RaftNode raft = group.getRaft();
       if (raft != null) {
-        raft.onPeerDisconnected(nodeId);
+        raft.onPeerDisconnected(nodeId, group.id - 1);
+        group.checkpointSender.onDisconnect(nodeId);
       }
     }
     context.requestTurn();
@@ -78,6 +91,17 @@ final class MessageRouter implements PeerMessenger.Receiver {
     }
   }
 
+  /** Makes the members that have room again reject their probes, so their leaders retransmit. */
+  void routeDeferredProbes() {
+    for (DeferredRequest probe : List.copyOf(deferredProbes.values())) {
+      Group group = requireNonNull(groups.get(probe.message().getGroupId()));
+      if (group.getApplier() == null || !group.getApplier().isLagging()) {
+        deferredProbes.remove(group.id);
+        route(probe.senderId(), probe.message());
+      }
+    }
+  }
+
   void tick() {
     deferredRequests.clear();
   }
@@ -86,30 +110,58 @@ final class MessageRouter implements PeerMessenger.Receiver {
     context.peers.holdUntilSynced();
     if (context.peers.ledger.recordLoss(lostGeneration)) {
       LOG.warn("Node {} lost data that node {} knows it had synced", context.nodeId, witnessId);
-      context.groups.values().forEach(Group::markSuspect);
+      groups.values().forEach(Group::markSuspect);
     }
   }
 
   private void route(int senderId, GroupMessage message) {
-    Group group = context.groups.get(message.getGroupId());
+    Group group = groups.get(message.getGroupId());
     if (message.hasSnapshotChunk()) {
       snapshotReceiver.onChunk(senderId, message);
     } else if (message.hasSnapshotReply()) {
       snapshotSender.onReply(message.getSnapshotReply());
+    } else if (group != null && message.hasCheckpoint()) {
+      routeCheckpoint(group, message.getCheckpoint());
     } else if (group == null || group.getRaft() == null) {
       routeToAbsentMember(senderId, message, group == null);
     } else if (requiresReset(group, message)) {
-      lifecycle.resetLearner(group);
+      lifecycle.resetMember(group);
     } else if (message.hasSnapshotRequest()) {
       snapshotSender.start(new SnapshotSender.Target(group, senderId));
     } else if (group.getApplier() == null) {
       routeToStatelessMember(group, senderId, message);
-    } else if (message.hasCheckpoint()) {
-      group.getApplier().onCheckpoint(message.getCheckpoint());
+
     } else if (!message.hasAppend()) {
       deliver(group, senderId, message);
-    } else if (!group.getApplier().isBacklogged()) {
+    } else if (group.getApplier().isBacklogged()) {
+      deferredProbes.put(group.id, new DeferredRequest(senderId, createProbeAfter(message)));
+    } else {
+      deferredProbes.remove(group.id);
       deliver(group, senderId, group.getApplier().isLagging() ? copyMessage(message) : message);
+    }
+  }
+
+  private static GroupMessage createProbeAfter(GroupMessage message) {
+    GroupMessage.Append.Builder append = message.getAppend().toBuilder();
+    if (append.getEntriesCount() > 0) {
+      append
+          .setPreviousIndex(append.getPreviousIndex() + append.getEntriesCount())
+          .setPreviousTerm(append.getEntriesList().getLast().getTerm());
+    }
+    return message.toBuilder().setAppend(append.clearEntries()).build();
+  }
+
+  private void routeCheckpoint(Group group, Checkpoint checkpoint) {
+    if (!RowCodec.isIntact(checkpoint.getRows())) {
+      return;
+    }
+    if (group.getApplier() != null) {
+      group.getApplier().onCheckpoint(checkpoint);
+      if (context.checkpointFiles.hasSpaceForFollowers()) {
+        group.retainedCheckpoints.addIfMissed(checkpoint);
+      }
+    } else if (group.fastForwardIndex != 0) {
+      group.inbox.add(checkpoint);
     }
   }
 
@@ -131,7 +183,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
   private void routeToAbsentMember(int senderId, GroupMessage message, boolean unknown) {
     if (unknown && message.hasOutline() && !context.shuttingDown) {
       SlotRange slots = Records.decodeSlots(message.getOutline().getSlots());
-      if (!context.isOccupied(slots, message.getGroupId())) {
+      if (!groups.isOccupied(slots, message.getGroupId())) {
         lifecycle.addStatelessGroup(message.getGroupId(), slots);
       }
     }
@@ -144,7 +196,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
     boolean predatesRemoval =
         message.hasOutline()
             && message.getOutline().getConfigurationVersion() <= group.removedVersion;
-    if (message.hasAppend() || message.hasCheckpoint() || predatesRemoval) {
+    if (message.hasAppend() || predatesRemoval) {
       return;
     }
     deliver(group, senderId, message);
@@ -161,6 +213,11 @@ final class MessageRouter implements PeerMessenger.Receiver {
       group.handover.onHeartbeatReply(
           senderId, reply.getUnelectable() ? 0 : reply.getAppliedIndex());
       group.checkpointSender.onHeartbeatReply(senderId, reply.getAppliedIndex());
+    } else if (wire.hasHeartbeat()) {
+      group.setLeaderCommitIndex(wire.getHeartbeat().getCommitIndex());
+      group.retainedCheckpoints.onAppliedByAll(wire.getHeartbeat().getMinAppliedIndex());
+    } else if (wire.hasAppend()) {
+      group.setLeaderCommitIndex(wire.getAppend().getCommitIndex());
     }
     Message message = MessageCodec.decode(wire);
     if (message != null) {

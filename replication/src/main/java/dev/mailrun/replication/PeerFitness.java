@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import dev.mailrun.protocol.Fitness;
 import dev.mailrun.replication.proto.FitnessReport;
 import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -22,7 +23,11 @@ final class PeerFitness {
 
   private static final long CONGESTED_ROUND_TRIP_MICROS = 500_000;
 
+  /** Two followers inherit a node's groups, which raises the load of each by up to a half. */
+  private static final int MAX_SUCCESSOR_LOAD_PERCENT = 50;
+
   private static final class Peer {
+    final LossEstimator loss = new LossEstimator();
     FitnessReport report = FitnessReport.getDefaultInstance();
 
     /** The peer's clock at a send less this node's clock at the arrival. */
@@ -45,18 +50,25 @@ final class PeerFitness {
   }
 
   private final EventLoop loop;
+  private final PeerMessenger messenger;
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private FitnessReport ownReport = FitnessReport.getDefaultInstance();
   private long tickCount;
   private long impairedPeerCount;
   private long takeoverEndTick;
 
-  PeerFitness(EventLoop loop) {
+  PeerFitness(EventLoop loop, PeerMessenger messenger) {
+    this.messenger = messenger;
     this.loop = loop;
   }
 
   void setOwnReport(FitnessReport report) {
-    ownReport = report;
+    long commonPenaltyMicros =
+        peersById.values().stream()
+            .mapToLong(peer -> peer.loss.getMaxPenaltyMicros())
+            .min()
+            .orElse(0);
+    ownReport = report.toBuilder().setCommonLossPenaltyMicros(commonPenaltyMicros).build();
   }
 
   FitnessReport createReport(int nodeId) {
@@ -65,6 +77,8 @@ final class PeerFitness {
     Peer peer = peersById.get(nodeId);
     if (peer != null) {
       report.setEchoedMicros(nowMicros + peer.clockOffsetMicros);
+      report.setLossPenaltyMicros(peer.loss.getMinPenaltyMicros());
+      peer.loss.countBatch();
       peer.offsetEchoed = true;
     }
     return report.build();
@@ -90,6 +104,7 @@ final class PeerFitness {
 
   void tick() {
     peersById.values().removeIf(peer -> ++peer.silentTicks > SILENCE_TIMEOUT_TICKS);
+    peersById.forEach((nodeId, peer) -> peer.loss.tick(messenger.getRetransmissionCount(nodeId)));
     tickCount++;
     long previousCount = impairedPeerCount;
     impairedPeerCount = peersById.values().stream().filter(PeerFitness::isImpaired).count();
@@ -131,7 +146,7 @@ final class PeerFitness {
     return peer == null ? 0 : peer.roundTripMicros;
   }
 
-  /** Returns whether most peers are fit, and none has just failed. */
+  /** Returns whether most peers are fit and have spare CPU, and none has just failed. */
   boolean canTakeLoad() {
     long fitCount =
         peersById.values().stream()
@@ -139,12 +154,31 @@ final class PeerFitness {
             .count();
     // If this node's own link is congested, all peers seem to have failed.
     return 2 * fitCount > peersById.size()
+        && haveSpareCpu()
         && (tickCount >= takeoverEndTick
             || computeMedianRoundTripMicros() > CONGESTED_ROUND_TRIP_MICROS / 2);
   }
 
+  boolean haveSpareCpu() {
+    return computeMedian(peer -> MAX_SUCCESSOR_LOAD_PERCENT - peer.report.getCpuLoadPercent()) >= 0;
+  }
+
+  boolean areMostPeersCold() {
+    return computeMedian(peer -> peer.report.getCold() ? 1 : 0) == 1;
+  }
+
   long computeMedianRoundTripMicros() {
     return computeMedian(peer -> peer.roundTripMicros);
+  }
+
+  long computeMedianLinkLatencyMicros() {
+    return computeMedian(peer -> peer.roundTripMicros + computeLossPenaltyMicros(peer));
+  }
+
+  /** Returns by how much the worse direction of the link exceeds the peer's best link. */
+  private static long computeLossPenaltyMicros(Peer peer) {
+    long linkMicros = Math.max(peer.loss.getMinPenaltyMicros(), peer.report.getLossPenaltyMicros());
+    return Math.max(0, linkMicros - peer.report.getCommonLossPenaltyMicros());
   }
 
   long computeMedianLatencyMicros() {

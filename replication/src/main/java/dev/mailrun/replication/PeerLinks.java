@@ -166,23 +166,26 @@ final class PeerLinks {
                 link -> !link.getValue().heardFrom && ledger.getPeerMark(link.getKey()) != null);
   }
 
-  void flush() {
+  /** Sends the due batches. {@code awaited} becomes their field of that name. */
+  void flush(boolean awaited) {
     if (lossUnsynced) {
       return;
     }
     for (int nodeId : dueNodeIds) {
-      messenger.send(nodeId, PeerChannel.REPLICATION, takeLastBatch(nodeId, getLink(nodeId)));
+      messenger.send(
+          nodeId, PeerChannel.REPLICATION, takeLastBatch(nodeId, getLink(nodeId), awaited));
     }
     dueNodeIds.clear();
   }
 
   /** Returns the link's messages as a batch, after queueing those that exceed one batch. */
-  private PeerBatch takeLastBatch(int nodeId, Link link) {
+  private PeerBatch takeLastBatch(int nodeId, Link link, boolean awaited) {
     PeerBatch.Builder batch =
         PeerBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setSender(ledger.getOwnMark())
             .setFitness(fitness.createReport(nodeId))
+            .setAwaited(awaited)
             .setDiskNearlyFull(diskNearlyFull);
     SyncMark peerMark = ledger.getPeerMark(nodeId);
     if (peerMark != null) {

@@ -1,6 +1,5 @@
 package dev.mailrun.replication;
 
-import com.google.protobuf.ByteString;
 import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.storage.WriteAheadLog;
 import java.util.ArrayList;
@@ -8,7 +7,7 @@ import java.util.List;
 
 /** Records for one atomic append to the write-ahead log. Their positions are known in advance. */
 final class RecordBatch {
-  private final List<ByteString> records = new ArrayList<>();
+  private final List<LogRecord> records = new ArrayList<>();
   private long endPosition;
 
   RecordBatch(long startPosition) {
@@ -18,9 +17,8 @@ final class RecordBatch {
   /** Returns the position that the record will have. */
   long add(LogRecord record) {
     long position = endPosition;
-    ByteString encoded = record.toByteString();
-    records.add(encoded);
-    endPosition += WriteAheadLog.getStoredBytes(encoded.size());
+    records.add(record);
+    endPosition += WriteAheadLog.getStoredBytes(record.getSerializedSize());
     return position;
   }
 
@@ -34,7 +32,7 @@ final class RecordBatch {
 
   /** Blocks until the records are durable. */
   void appendTo(WriteAheadLog wal) {
-    wal.append(records);
+    wal.append(records.stream().map(LogRecord::toByteString).toList());
     if (wal.getEndPosition() != endPosition) {
       throw new IllegalStateException(
           "the log ends at position %d; expected %d".formatted(wal.getEndPosition(), endPosition));

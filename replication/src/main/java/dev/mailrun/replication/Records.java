@@ -21,6 +21,9 @@ import java.util.TreeMap;
 
 /** Converts between stored records and the types that the code uses. */
 final class Records {
+  /** The index, term and configuration version of a new group's state. */
+  static final long INITIAL_VERSION = 1;
+
   private Records() {}
 
   /** Parses data whose checksum was verified, so that a failure means a defect. */

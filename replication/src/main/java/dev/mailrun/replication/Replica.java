@@ -12,7 +12,7 @@ public interface Replica {
 
   long getTerm();
 
-  /** Returns the node that leads the group, or 0 if it is unknown. */
+  /** Returns the node that leads the group or is being elected, or 0 if it is unknown. */
   int getLeaderNodeId();
 
   /**

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ public final class ReplicaHost implements ReplicaManager {
   private static final int SIZE_REFRESH_TICKS = 30;
 
   private final HostContext context;
+  private final GroupTable groups = new GroupTable();
   private final LogWriter writer;
   private final FitnessMonitor fitness;
   private final LogTruncator truncator;
@@ -35,6 +38,7 @@ public final class ReplicaHost implements ReplicaManager {
   private final SnapshotReceiver snapshotReceiver;
   private final MessageRouter router;
   private final ApplyScheduler applyScheduler;
+  private final FastForwarder fastForwarder;
   private final StartupReplay replay;
   private final List<HostRecovery.RecoveredGroup> recoveredGroups;
   private final List<Runnable> changeListeners = new ArrayList<>();
@@ -45,15 +49,16 @@ public final class ReplicaHost implements ReplicaManager {
   private ReplicaHost(HostContext context, List<HostRecovery.RecoveredGroup> recoveredGroups) {
     this.context = context;
     this.recoveredGroups = recoveredGroups;
-    writer = new LogWriter(context);
-    fitness = new FitnessMonitor(context, writer);
-    truncator = new LogTruncator(context, writer);
-    lifecycle = new GroupLifecycle(context, truncator, this::onGroupStarted);
+    writer = new LogWriter(context, groups);
+    fitness = new FitnessMonitor(context, groups, writer);
+    truncator = new LogTruncator(context, groups, writer);
+    lifecycle = new GroupLifecycle(context, groups, truncator, this::onGroupStarted);
     snapshotSender = new SnapshotSender(context);
-    snapshotReceiver = new SnapshotReceiver(context, lifecycle);
-    router = new MessageRouter(context, lifecycle, snapshotSender, snapshotReceiver);
-    applyScheduler = new ApplyScheduler(context, lifecycle);
-    replay = new StartupReplay(context);
+    snapshotReceiver = new SnapshotReceiver(context, groups, lifecycle);
+    router = new MessageRouter(context, groups, lifecycle, snapshotSender, snapshotReceiver);
+    applyScheduler = new ApplyScheduler(context, groups, lifecycle);
+    fastForwarder = new FastForwarder(context, groups, lifecycle);
+    replay = new StartupReplay(context, groups);
   }
 
   /**
@@ -113,7 +118,9 @@ public final class ReplicaHost implements ReplicaManager {
     if (context.stopped) {
       return;
     }
+    fastForwarder.runTurn();
     applyScheduler.runTurn();
+    router.routeDeferredProbes();
     replay.advance();
     if (context.statusChanged) {
       context.statusChanged = false;
@@ -123,16 +130,14 @@ public final class ReplicaHost implements ReplicaManager {
 
   private void runReplicateStage() {
     if (!context.stopped) {
-      context.groups.values().forEach(this::flushGroup);
-      context.requestedSnapshots.forEach(snapshotSender::start);
-      context.requestedSnapshots.clear();
+      groups.values().forEach(this::flushGroup);
     }
   }
 
   private void runWriteStage() {
     if (!context.stopped) {
       writer.writeBatch();
-      context.peers.flush();
+      context.peers.flush(context.environment.turns().isTurnAwaited());
     }
     if (shutdown != null) {
       shutdown.advance();
@@ -145,6 +150,9 @@ public final class ReplicaHost implements ReplicaManager {
     Applier applier = group.getApplier();
     if (raft != null && applier != null) {
       raft.flush();
+      group.requestedSnapshotIds.forEach(
+          id -> snapshotSender.start(new SnapshotSender.Target(group, id)));
+      group.requestedSnapshotIds.clear();
       applier.announceEntries();
       if (applier.hasConfirmedRead()) {
         context.requestTurn();
@@ -159,7 +167,7 @@ public final class ReplicaHost implements ReplicaManager {
     long tickNanos = context.settings.tickInterval().toNanos();
     context.environment.loop().schedule(tickNanos, this::tick);
 
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       group.tick();
       publishMark(group);
     }
@@ -192,9 +200,9 @@ public final class ReplicaHost implements ReplicaManager {
       return;
     }
     refreshingSizes = true;
-    List<Group> groups = List.copyOf(context.groups.values());
+    List<Group> measuredGroups = List.copyOf(groups.values());
     List<@Nullable SlotRange> ranges = new ArrayList<>();
-    groups.forEach(group -> ranges.add(group.slots));
+    measuredGroups.forEach(group -> ranges.add(group.slots));
     StateStore store = context.environment.store();
     context.tasks.call(
         context.environment.executors().readers(),
@@ -202,7 +210,7 @@ public final class ReplicaHost implements ReplicaManager {
         sizes -> {
           refreshingSizes = false;
           for (int i = 0; i < sizes.size(); i++) {
-            groups.get(i).sizeBytes = sizes.get(i);
+            measuredGroups.get(i).sizeBytes = sizes.get(i);
           }
         });
   }
@@ -222,12 +230,15 @@ public final class ReplicaHost implements ReplicaManager {
 
   @Override
   public List<ReplicaStatus> listReplicas() {
-    return context.groups.keySet().stream().map(this::getStatus).filter(Objects::nonNull).toList();
+    return groups.values().stream()
+        .map(group -> getStatus(group.id))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   @Override
   public @Nullable ReplicaStatus getStatus(int groupId) {
-    Group group = context.groups.get(groupId);
+    Group group = groups.get(groupId);
     Applier applier = group == null ? null : group.getApplier();
     return group == null || applier == null
         ? null
@@ -241,11 +252,12 @@ public final class ReplicaHost implements ReplicaManager {
 
   @Override
   public boolean isCatchingUp() {
-    return context.replaying
-        || snapshotReceiver.isInstalling()
-        || context.groups.values().stream()
-            .map(Group::getApplier)
-            .anyMatch(applier -> applier != null && applier.isLagging());
+    return context.replaying || snapshotReceiver.isInstalling() || isLagging();
+  }
+
+  @Override
+  public boolean isLagging() {
+    return groups.values().stream().anyMatch(Group::isLagging);
   }
 
   @Override
@@ -292,27 +304,28 @@ public final class ReplicaHost implements ReplicaManager {
 
   @Override
   public void executeLog(int groupId, Duration duration) {
-    Group group = context.groups.get(groupId);
-    if (group != null) {
-      group.executeUntilNanos = context.getNanoTime() + duration.toNanos();
+    Group group = groups.get(groupId);
+    if (group != null && group.getApplier() != null) {
+      group.getApplier().executeUntil(context.getNanoTime() + duration.toNanos());
     }
   }
 
   @Override
   public boolean splitGroup(int groupId, int splitSlot, int newGroupId) {
     Split split = Split.newBuilder().setSplitSlot(splitSlot).setNewGroupId(newGroupId).build();
+    Group child = groups.get(newGroupId);
     return startChange(
         groupId,
         (group, leader) ->
             requireNonNull(group.slots).contains(splitSlot)
                 && splitSlot > group.slots.firstSlot()
                 && newGroupId > 0
-                && !context.groups.containsKey(newGroupId)
+                && (child == null || child.slots == null)
                 && leader.propose(Entry.Type.HOST, split.toByteString()) != 0);
   }
 
   private boolean startChange(int groupId, Change change) {
-    Group group = context.groups.get(groupId);
+    Group group = groups.get(groupId);
     if (group == null || context.shuttingDown) {
       return false;
     }
@@ -331,13 +344,37 @@ public final class ReplicaHost implements ReplicaManager {
 
   @Override
   public boolean destroyReplica(int groupId, long configurationVersion) {
-    Group group = context.groups.get(groupId);
+    Group group = groups.get(groupId);
     return group != null && !context.shuttingDown && lifecycle.destroy(group, configurationVersion);
   }
 
   @Override
+  public void restrictSuspectCandidates(IntPredicate isCandidate) {
+    context.isSuspectCandidate = isCandidate;
+    groups.values().forEach(Group::updateElectability);
+  }
+
+  @Override
+  public boolean resetSuspectMembers(Set<Integer> groupIds) {
+    boolean complete = true;
+    for (Group group : groups.values()) {
+      RaftNode raft = group.getRaft();
+      if (raft == null) {
+        complete = false;
+      } else if (group.durable.isSuspect()
+          && (raft.getMembership().isVoter(context.nodeId)
+              ? groupIds.contains(group.id)
+              : group.hasUnverifiedLog)) {
+        lifecycle.resetMember(group);
+        complete = false;
+      }
+    }
+    return complete;
+  }
+
+  @Override
   public boolean forceSingleVoter(int groupId) {
-    Group group = context.groups.get(groupId);
+    Group group = groups.get(groupId);
     RaftNode raft = group == null || group.getApplier() == null ? null : group.getRaft();
     if (raft == null || context.shuttingDown) {
       return false;
@@ -352,13 +389,13 @@ public final class ReplicaHost implements ReplicaManager {
 
   @Override
   public int getRecoveryEpoch(int groupId) {
-    Group group = context.groups.get(groupId);
+    Group group = groups.get(groupId);
     return group == null ? 0 : group.getRecoveryEpoch();
   }
 
   @Override
   public long getLastTerm(int groupId) {
-    Group group = context.groups.get(groupId);
+    Group group = groups.get(groupId);
     return group == null ? 0 : group.getTerm(group.getLastIndex());
   }
 
@@ -376,7 +413,7 @@ public final class ReplicaHost implements ReplicaManager {
     }
     context.shuttingDown = true;
     snapshotSender.abortAll();
-    shutdown = new GracefulShutdown(context, truncator, onStopped);
+    shutdown = new GracefulShutdown(context, groups, truncator, onStopped);
     context.requestTurn();
   }
 }

@@ -5,6 +5,8 @@ import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ public interface ReplicaManager {
   /** Returns whether any replica is replaying, installing a snapshot or far behind its leader. */
   boolean isCatchingUp();
 
+  /** Returns whether a replica that has state is far behind its leader. */
+  boolean isLagging();
+
   /** Returns whether this node should lead, as of the last tick. */
   Fitness getFitness();
 
@@ -75,6 +80,18 @@ public interface ReplicaManager {
    *     call is refused if the replica knows a later one that includes it
    */
   boolean destroyReplica(int groupId, long configurationVersion);
+
+  /**
+   * Lets a suspect replica campaign only if its group ID passes {@code isCandidate}. Call it again
+   * when the predicate's results change.
+   */
+  void restrictSuspectCandidates(IntPredicate isCandidate);
+
+  /**
+   * Empties the suspect members of {@code groupIds}, and those that are no voters in their own
+   * logs, so that they vote for older copies. Repeat the call until it returns true.
+   */
+  boolean resetSuspectMembers(Set<Integer> groupIds);
 
   /**
    * Makes the local replica the only voter of a group that has lost its majority permanently.

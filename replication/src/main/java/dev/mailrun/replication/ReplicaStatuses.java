@@ -14,7 +14,7 @@ final class ReplicaStatuses {
         group.id,
         applier.getSlots(),
         describeRole(group.getRaft()),
-        applier.getLeaderNodeId(),
+        group.getLeaderId(),
         applier.getTerm(),
         applier.getMembership().voters(),
         applier.getMembership().learners(),

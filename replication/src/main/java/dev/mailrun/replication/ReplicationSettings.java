@@ -11,16 +11,13 @@ import java.time.Duration;
  */
 public record ReplicationSettings(
     Duration tickInterval, RaftSettings raft, Log log, Apply apply, Snapshots snapshots) {
-  /** The JVM limits direct buffers to the size of the heap, and the network needs them too. */
-  private static final long DEFAULT_HISTORY_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   public static final ReplicationSettings DEFAULT =
       new ReplicationSettings(
           Duration.ofMillis(100),
           RaftSettings.DEFAULT,
-          new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 1536 << 20, 4 << 20),
-          new Apply(8 << 20, 1 << 20, Duration.ofMillis(400), 4 << 20, DEFAULT_HISTORY_BYTES),
+          new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 1152 << 20, 4 << 20),
+          new Apply(8 << 20, 1 << 20, Duration.ofMillis(400), 4 << 20),
           new Snapshots(1 << 20, 48 << 20, 512 << 20));
 
   /** Sizes so small that a few kilobytes of commands cause truncation and snapshots, for tests. */
@@ -29,7 +26,7 @@ public record ReplicationSettings(
           DEFAULT.tickInterval,
           new RaftSettings(8, 13, 4 << 10, 32 << 10),
           new Log(new WalSettings(16 << 10, 2), 16 << 10, 32 << 10, 256 << 10, 1 << 20, 2 << 10),
-          new Apply(64 << 10, 8 << 10, Duration.ofMillis(250), 16 << 10, 256 << 10),
+          new Apply(64 << 10, 8 << 10, Duration.ofMillis(250), 16 << 10),
           new Snapshots(4 << 10, 1 << 20, 0));
 
   /**
@@ -56,15 +53,12 @@ public record ReplicationSettings(
    * @param maxBacklogBytes the unapplied entries at which a replica takes no more
    * @param announceBytes how far {@link StateMachine#onAppend} runs ahead of the applied index
    * @param checkpointBytes the dirty bytes that start a checkpoint before its interval has passed
-   * @param historyBytes the memory outside the heap for the recent checkpoints of all groups
-   *     together
    */
   public record Apply(
       long maxBacklogBytes,
       long announceBytes,
       Duration checkpointInterval,
-      long checkpointBytes,
-      long historyBytes) {}
+      long checkpointBytes) {}
 
   /**
    * Snapshot transfers.

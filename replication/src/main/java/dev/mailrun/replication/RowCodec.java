@@ -14,6 +14,8 @@ import dev.mailrun.replication.proto.Rows;
 import dev.mailrun.replication.proto.Rows.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,6 +24,9 @@ import java.util.zip.CRC32C;
  * objects took a seventh of the store thread's time.
  */
 final class RowCodec {
+  static final List<Table> TABLES =
+      Arrays.stream(Table.values()).filter(table -> table != Table.REPLICAS).toList();
+
   private static final byte[] NO_KEY = {};
 
   private RowCodec() {}
@@ -121,7 +126,7 @@ final class RowCodec {
   }
 
   private static Table findTable(int formatId) {
-    for (Table table : SnapshotReader.TABLES) {
+    for (Table table : TABLES) {
       if (table.getFormatId() == formatId) {
         return table;
       }

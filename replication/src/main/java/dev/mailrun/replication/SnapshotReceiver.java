@@ -41,12 +41,14 @@ final class SnapshotReceiver {
   }
 
   private final HostContext context;
+  private final GroupTable groups;
   private final GroupLifecycle lifecycle;
   private final Map<Integer, Installation> installations = new TreeMap<>();
   private long installedCount;
 
-  SnapshotReceiver(HostContext context, GroupLifecycle lifecycle) {
+  SnapshotReceiver(HostContext context, GroupTable groups, GroupLifecycle lifecycle) {
     this.context = context;
+    this.groups = groups;
     this.lifecycle = lifecycle;
   }
 
@@ -70,7 +72,7 @@ final class SnapshotReceiver {
       }
       return;
     }
-    Group group = context.groups.get(message.getGroupId());
+    Group group = groups.get(message.getGroupId());
     if (group != null && chunk.hasState() && acceptsOffer(group, senderId, message)) {
       begin(new Installation(group, senderId, chunk));
     } else {
@@ -94,7 +96,7 @@ final class SnapshotReceiver {
         || installations.size() >= MAX_INSTALLATIONS
         || state.getConfigurationVersion() <= group.removedVersion
         || !Membership.decode(state.getMembership()).contains(context.nodeId)
-        || context.isOccupied(Records.decodeSlots(state.getSlots()), group.id)
+        || groups.isOccupied(Records.decodeSlots(state.getSlots()), group.id)
         || group.hasCommittedSplit()
         || group.log.isAheadOf(state)
         || !hasSpaceFor(offer.getEstimatedBytes() - group.sizeBytes)) {
@@ -128,7 +130,7 @@ final class SnapshotReceiver {
     }
     installation.writing = true;
     context.writeStore(
-        store -> store.write(RowCodec.decode(chunk.getRows())),
+        store -> store.write(RowCodec.decode(chunk.getRows()).markFromScan()),
         () -> {
           if (chunk.getLast()) {
             lifecycle.installState(

@@ -22,6 +22,11 @@ final class SnapshotSender {
   private static final int RETRANSMIT_TICKS = 5;
   private static final int MAX_TRANSFERS = 3;
 
+  /**
+   * A chunk's round trip grows with the load on both nodes' cores and disks, and so does a pause.
+   */
+  private static final int PAUSE_ROUND_TRIPS = 2;
+
   /** A follower of a group. */
   record Target(Group group, int nodeId) {}
 
@@ -75,6 +80,8 @@ final class SnapshotSender {
 
     private @Nullable SnapshotChunk unacknowledged;
     private long pinnedIndex = Long.MAX_VALUE;
+    private long sentNanos;
+    private long pauseNanos;
     private int silentTicks;
     private boolean ended;
 
@@ -107,6 +114,10 @@ final class SnapshotSender {
           && !unacknowledged.getLast()
           && reply.getNextSequence() == unacknowledged.getSequence() + 1) {
         unacknowledged = null;
+        pauseNanos =
+            PAUSE_ROUND_TRIPS
+                * Math.min(
+                    context.getNanoTime() - sentNanos, context.settings.tickInterval().toNanos());
         SnapshotReader reader = requireNonNull(idleReader);
         idleReader = null;
         context.tasks.call(
@@ -132,9 +143,10 @@ final class SnapshotSender {
           .environment
           .loop()
           .schedule(
-              delayNanos,
+              Math.max(delayNanos, pauseNanos),
               () -> {
                 unacknowledged = chunk.setTransferId(id).build();
+                sentNanos = context.getNanoTime();
                 silentTicks = 0;
                 sendChunk();
               });

@@ -21,21 +21,23 @@ final class StartupReplay {
   }
 
   private final HostContext context;
+  private final GroupTable groups;
   private final List<Target> targets = new ArrayList<>();
   private long startNanos;
 
-  StartupReplay(HostContext context) {
+  StartupReplay(HostContext context, GroupTable groups) {
     this.context = context;
+    this.groups = groups;
   }
 
   /** Begins with the groups that the host has just restored. */
   void start() {
     startNanos = context.getNanoTime();
-    for (Group group : context.groups.values()) {
+    for (Group group : groups.values()) {
       targets.add(new Target(group, group.durable.getCommitIndex()));
       Applier applier = group.getApplier();
       if (applier != null) {
-        applier.expectCatchUp();
+        applier.requireExecution(group.durable.getCommitIndex());
       }
     }
     context.replaying = !targets.stream().allMatch(Target::isReached);
@@ -46,7 +48,7 @@ final class StartupReplay {
     if (context.replaying && targets.stream().allMatch(Target::isReached)) {
       LOG.info("Replayed the log in {} ms", (context.getNanoTime() - startNanos) / 1_000_000);
       context.replaying = false;
-      context.groups.values().forEach(Group::updateElectability);
+      groups.values().forEach(Group::onReplayEnd);
       context.markStatusChanged();
     }
   }

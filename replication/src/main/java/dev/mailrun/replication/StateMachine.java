@@ -9,14 +9,18 @@ import dev.mailrun.engine.store.WriteBatch;
  * instance and creates new ones from the stored state.
  */
 public interface StateMachine {
+  /** A command has entered the log. Unlike {@link #onAppend}, this is never delayed or omitted. */
+  default void onCommandLogged() {}
+
   /**
    * Announces an entry that may be applied later, so that its data can be prefetched. Calls come in
-   * index order, a bounded distance ahead of {@link #apply}. A call with an index that is not above
-   * the previous one replaces the announced entries from that index on. Entries that belong to Raft
-   * itself are neither announced nor applied, so indexes have gaps, and an announced entry below an
-   * applied one was replaced.
+   * index order, a bounded distance ahead of {@link #apply}. Entries that belong to Raft itself are
+   * neither announced nor applied, so indexes have gaps.
    */
   void onAppend(long index, long term, ByteString data);
+
+  /** Withdraws the announced entries from {@code fromIndex} on, which a leader has replaced. */
+  default void onTruncate(long fromIndex) {}
 
   /**
    * Applies a committed entry, which was announced before.

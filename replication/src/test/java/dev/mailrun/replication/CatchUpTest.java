@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member that is behind stores the checkpoints that it lost or missed, instead of executing. */
 class CatchUpTest {
@@ -27,30 +29,76 @@ class CatchUpTest {
   void checkpointsDoNotExpireWhileAMemberIsDown() {
     follower.kill();
     cluster.write(500);
-    cluster.runFor(
-        3 * CheckpointHistory.RETENTION_TICKS * cluster.settings.tickInterval().toMillis());
+    cluster.runFor(30_000);
 
     assertThat(restartAndCountExecutions(follower)).isLessThan(MAX_EXECUTED_COUNT);
   }
 
   @Test
-  void restartedLeaderGetsItsUnflushedCheckpointsFromItsSuccessor() {
+  void successorSendsTheCheckpointsThatItRetainedAsAFollower() {
+    follower.kill();
+    cluster.write(100);
+    cluster.runFor(500);
+    cluster.requestOnLeader(GROUP_ID, host -> host.transferLeadership(GROUP_ID, 2));
+    cluster.write(400);
+    cluster.runFor(500);
+
+    assertThat(restartAndCountExecutions(follower)).isLessThan(MAX_EXECUTED_COUNT);
+  }
+
+  @Test
+  void followerThatIsFarBehindSkipsMostEntries() {
+    follower.kill();
+    writeSlowly();
+    follower.start();
+
+    cluster.waitUntil(() -> follower.host.getStatus(GROUP_ID) == null);
+    assertThat(follower.host.isLagging()).isTrue();
+    cluster.waitUntil(() -> follower.host.getStatus(GROUP_ID) != null);
+    assertThat(follower.host.getStatus(GROUP_ID).appliedIndex()).isGreaterThan(200);
+    assertThat(follower.host.getStatistics().installedSnapshotCount()).isZero();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 10, 100, 200, 300, 400, 500})
+  void powerLossDuringAFastForwardLosesNothing(int delayMillis) {
+    follower.kill();
+    writeSlowly();
+    follower.start();
+    cluster.waitUntil(() -> follower.host.getStatus(GROUP_ID) == null);
+    cluster.runFor(delayMillis);
+
+    follower.losePower();
+    follower.start();
+
+    assertThat(follower.hasSuspectReplica()).isFalse();
+    cluster.waitForConvergence();
+    assertThat(follower.host.getStatistics().installedSnapshotCount()).isZero();
+  }
+
+  @Test
+  void filesExistOnlyWhileAMemberIsBehind() {
+    cluster.write(200);
+    assertThat(listFiles(cluster.getNode(1))).isEmpty();
+    follower.kill();
+    cluster.write(200);
+    assertThat(listFiles(cluster.getNode(1))).isNotEmpty();
+
+    follower.start();
+    cluster.waitUntil(() -> cluster.nodes.stream().allMatch(node -> listFiles(node).isEmpty()));
+  }
+
+  @Test
+  void followerExecutesTheEntriesOfADamagedFile() {
     TestNode leader = cluster.getNode(1);
-    leader.flushDelayMicros = 600_000_000;
+    follower.kill();
     cluster.write(500);
     cluster.runFor(500);
-    leader.loseUnflushedWrites();
-    leader.flushDelayMicros = 50_000;
-    cluster.write(1);
+    listFiles(leader)
+        .forEach(name -> leader.disk.flipBit(CheckpointFiles.DIRECTORY + "/" + name, 9, 0));
 
-    leader.applyPaused = true;
-    leader.start();
-    assertThat(leader.host.getStatus(GROUP_ID).appliedIndex()).isLessThan(100);
-
-    cluster.waitUntil(() -> !leader.host.isReplaying());
-    assertThat(leader.host.getStatus(GROUP_ID).appliedIndex()).isGreaterThan(500);
-    leader.applyPaused = false;
-    cluster.waitForConvergence();
+    assertThat(restartAndCountExecutions(follower)).isGreaterThanOrEqualTo(500);
   }
 
   @Test
@@ -68,6 +116,18 @@ class CatchUpTest {
     cluster.waitForConvergence();
 
     assertThat(follower.host.getStatus(GROUP_ID).voters()).isEqualTo(List.of(1, 3));
+  }
+
+  /** Causes about 40 checkpoints. */
+  private void writeSlowly() {
+    for (int count = 0; count < 40; count++) {
+      cluster.write(10);
+      cluster.runFor(200);
+    }
+  }
+
+  private static List<String> listFiles(TestNode node) {
+    return node.disk.list(CheckpointFiles.DIRECTORY);
   }
 
   private int restartAndCountExecutions(TestNode node) {

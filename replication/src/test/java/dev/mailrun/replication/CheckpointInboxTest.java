@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.replication.proto.Checkpoint;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CheckpointInboxTest {
@@ -43,15 +44,15 @@ class CheckpointInboxTest {
   }
 
   @Test
-  void onlyARestartedFollowerWaitsWithAFullBacklog() {
-    var restarted = new CheckpointInbox(ReplicationSettings.DEFAULT.apply(), 0);
-    restarted.expectCatchUp(0);
+  void consecutiveCheckpointsEndAtTheLimitAndAtAGap() {
+    List.of(100, 110, 120, 140).forEach(index -> inbox.add(createCheckpoint(index, index + 10L)));
 
-    inbox.limitBacklog(100, 2_000, Integer.MAX_VALUE, 1);
-    restarted.limitBacklog(100, 2_000, Integer.MAX_VALUE, 1);
-
-    assertThat(inbox.getExecutionLimit()).isEqualTo(2_000);
-    assertThat(restarted.getExecutionLimit()).isZero();
+    assertThat(inbox.takeConsecutive(next -> next.getIndex() <= 125, 0))
+        .extracting(Checkpoint::getIndex)
+        .containsExactly(110L, 120L);
+    assertThat(inbox.takeConsecutive(_ -> true, 0))
+        .extracting(Checkpoint::getIndex)
+        .containsExactly(130L);
   }
 
   private static Checkpoint createCheckpoint(long previousIndex, long index) {

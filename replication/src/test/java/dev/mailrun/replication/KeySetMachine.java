@@ -94,8 +94,13 @@ final class KeySetMachine implements StateMachine.Reloadable {
   @Override
   public void onAppend(long index, long term, ByteString data) {
     assertThat(closed).isFalse();
-    announced.tailMap(index).clear();
+    assertThat(announced.tailMap(index)).isEmpty();
     announced.put(index, data);
+  }
+
+  @Override
+  public void onTruncate(long fromIndex) {
+    announced.tailMap(fromIndex).clear();
   }
 
   @Override
@@ -106,7 +111,7 @@ final class KeySetMachine implements StateMachine.Reloadable {
       node.process.schedule(2_000_000, replica::resumeApply);
       return false;
     }
-    announced.headMap(index, true).clear();
+    assertThat(announced.pollFirstEntry().getKey()).isEqualTo(index);
     assertThat(replica.getSlots().contains(getSlot(data))).isTrue();
     node.executedCount++;
     dirtyKeys.add(data);

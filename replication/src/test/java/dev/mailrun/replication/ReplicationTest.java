@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
   private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
@@ -33,6 +35,23 @@ class ReplicationTest {
         () -> lagging.host.getStatus(TestCluster.FIRST_GROUP_ID).leaderNodeId() == lagging.id);
 
     assertThat(cluster.tryWrite(1_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60})
+  void commitsResumeWithoutAHeartbeatOnceBackloggedFollowersHaveRoom(int tickOffsetMillis) {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    List<TestNode> followers = cluster.nodes.subList(1, 3);
+    for (TestNode follower : followers) {
+      follower.applyPaused = true;
+      follower.host.executeLog(TestCluster.FIRST_GROUP_ID, Duration.ofMinutes(1));
+    }
+    assertThat(cluster.tryWrite(800, 5_000, cluster::propose)).isFalse();
+    cluster.runFor(tickOffsetMillis);
+
+    followers.forEach(follower -> follower.applyPaused = false);
+
+    assertThat(cluster.tryWrite(50)).isTrue();
   }
 
   @Test
@@ -127,6 +146,14 @@ class ReplicationTest {
       assertThat(shared.propose(i * width)).isTrue();
     }
     shared.waitUntil(() -> shared.acknowledged.size() == groupCount);
+    // The slower follower answers after the commit.
+    shared.waitUntil(
+        () ->
+            shared.listLeaders().stream()
+                .allMatch(
+                    leader ->
+                        leader.followers().stream()
+                            .allMatch(f -> f.matchIndex() == leader.lastIndex())));
 
     assertThat(shared.getNode(1).host.getStatistics().walSyncCount()).isEqualTo(syncCount + 1);
     assertThat(shared.messageCount).isEqualTo(4);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 
 /** Hosts on a simulated network, with a record of what they acknowledged and applied. */
@@ -33,6 +34,9 @@ final class TestCluster {
 
   /** The share of messages that are lost, and the share that are repeated after a long delay. */
   double messageFaultRate;
+
+  /** By sender and receiver: the percentage of messages that count as retransmitted. */
+  IntBinaryOperator lossPercents = (_, _) -> 0;
 
   private final Set<List<Integer>> blockedLinks = new HashSet<>();
   private final Map<List<Integer>, Long> lastArrivalNanos = new HashMap<>();

@@ -136,7 +136,7 @@ final class TestNode {
 
   int countKeys() {
     int keyCount = 0;
-    for (Table table : SnapshotReader.TABLES) {
+    for (Table table : RowCodec.TABLES) {
       try (KeyValueReader.Cursor cursor = store.openCursor(table, new byte[] {-1})) {
         for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
           keyCount++;

@@ -6,6 +6,8 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -13,6 +15,7 @@ import java.util.function.Supplier;
 final class TestProcess implements EventLoop, PeerMessenger {
   private final TestCluster cluster;
   private final int nodeId;
+  private final Map<Integer, Long> sentCounts = new HashMap<>();
   private Receiver receiver;
   private boolean alive = true;
   private long postDelayNanos;
@@ -87,12 +90,20 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   @Override
   public void send(int receiverId, PeerChannel channel, MessageLite message) {
+    sentCounts.merge(receiverId, 1L, Long::sum);
     cluster.transmit(nodeId, receiverId, message.toByteString());
   }
 
   @Override
   public void sendNow(int receiverId, PeerChannel channel, MessageLite message) {
     send(receiverId, channel, message);
+  }
+
+  @Override
+  public long getRetransmissionCount(int receiverId) {
+    return sentCounts.getOrDefault(receiverId, 0L)
+        * cluster.lossPercents.applyAsInt(nodeId, receiverId)
+        / 100;
   }
 
   @Override

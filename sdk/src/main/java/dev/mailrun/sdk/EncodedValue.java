@@ -2,6 +2,7 @@ package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,13 @@ public final class EncodedValue {
   /** Copies {@code bytes}. An empty {@code contentType} means JSON. */
   public static EncodedValue ofBytes(byte[] bytes, String contentType) {
     return new EncodedValue(bytes.clone(), contentType);
+  }
+
+  /** Like {@link #ofBytes}, for the remaining bytes of {@code buffer}. Its position stays. */
+  public static EncodedValue ofBuffer(ByteBuffer buffer, String contentType) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(buffer.position(), bytes);
+    return new EncodedValue(bytes, contentType);
   }
 
   /** Encodes {@code value} with the default codec, for example for a {@link RunInfo} in a test. */

@@ -7,7 +7,12 @@ public final class RequestRefusedException extends RuntimeException {
   private final ErrorCode code;
 
   RequestRefusedException(ErrorCode code, String message) {
-    super(message.isEmpty() ? code.name() : code + ": " + message);
+    // A stack trace would cost more than the request, when the client has the least time for it.
+    super(
+        message.isEmpty() ? code.name() : code + ": " + message,
+        null,
+        true,
+        code != ErrorCode.OVERLOADED);
     this.code = code;
   }
 

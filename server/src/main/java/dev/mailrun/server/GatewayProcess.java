@@ -25,6 +25,9 @@ import java.util.function.Consumer;
 public final class GatewayProcess implements AutoCloseable {
   private static final int MAX_PENDING_COUNT = 65_536;
 
+  /** Requests that arrive this close together share a wake-up. */
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
   /**
    * The settings of a gateway.
    *
@@ -51,6 +54,7 @@ public final class GatewayProcess implements AutoCloseable {
   }
 
   private ClusterClient startServing() throws IOException {
+    loop.setPollIntervalNanos(POLL_INTERVAL_NANOS);
     NodeSecurity security = settings.security();
     var network = new NettyNetwork(loop, security.outboundTls(), null);
     var newClient =

@@ -1,6 +1,5 @@
 package dev.mailrun.server;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.cluster.time.ClusterClock;
@@ -13,9 +12,13 @@ import java.util.function.LongSupplier;
  * Spaces turns by the load. A turn costs packets, wake-ups and an fsync on each replica however
  * little it carries, so a busy node waits to share that cost and a quiet one does not.
  *
- * <p>The linger is the maximum divided by a power of two, and its periods count from the epoch of
- * cluster time. All leaders therefore propose at the same instants, and their entries share a
- * follower's fsyncs. See journal/turns.md.
+ * <p>While all clients mark their requests as deferrable, no caller is slowed by a linger, so a
+ * quiet node lingers for even longer than a busy one.
+ *
+ * <p>The linger is that of full load, multiplied or divided by a power of two, and its periods
+ * count from the epoch of cluster time. All leaders therefore propose at the same instants, and
+ * their entries share a follower's fsyncs. Forwarded requests leave three eighths of a period
+ * earlier, so that they reach their leader just before it proposes. See journal/turns.md.
  */
 final class LingerPolicy {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
@@ -27,30 +30,61 @@ final class LingerPolicy {
   /** A linger at lower rates would mainly slow the callers that wait for each answer. */
   private static final int MAX_HALVINGS = 2;
 
-  /** Packets and completions that arrive this close together share a wake-up and a partial turn. */
-  private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
+  /** From this rate, half a linger collects enough commands to share the cost of a turn. */
+  private static final long HEAVY_COMMANDS_PER_SECOND = 28_000;
+
+  /** Below these rates, a deferrable load has four and two times the linger of full load. */
+  private static final long LONG_DEFERRAL_COMMANDS_PER_SECOND = 1_000;
+
+  private static final long SHORT_DEFERRAL_COMMANDS_PER_SECOND = 12_000;
+
+  /**
+   * Packets and completions within this fraction of the linger share a wake-up and a partial turn.
+   */
+  private static final int POLLS_PER_LINGER = 8;
+
+  /** The awaited turns in a window that suspend the poll interval. Each passes four polls. */
+  private static final int MIN_AWAITED_TURNS = 4;
 
   private final EventLoop loop;
   private final TurnScheduler turns;
+  private final TurnScheduler forwardingTurns;
   private final ClusterClock clock;
   private final LongSupplier commandCount;
   private final long maxLingerNanos;
   private long windowStartNanos;
   private long windowStartCount;
   private long epochNanos;
+  private long lingerNanos;
+  private long promptLingerNanos;
+  private boolean hasDeferrableRequest;
+  private boolean hasAwaitedRequest;
+  private boolean hasBusyRun;
 
   LingerPolicy(
       EventLoop loop,
       TurnScheduler turns,
+      TurnScheduler forwardingTurns,
       ClusterClock clock,
       LongSupplier commandCount,
       Duration maxLinger) {
     this.loop = loop;
     this.turns = turns;
+    this.forwardingTurns = forwardingTurns;
     this.clock = clock;
     this.commandCount = commandCount;
     this.maxLingerNanos = maxLinger.toNanos();
     this.windowStartNanos = loop.getNanoTime();
+  }
+
+  /** Notes a client's frame with requests. A deferral ends as soon as a caller waits. */
+  void recordRequests(boolean deferrable) {
+    hasDeferrableRequest |= deferrable;
+    hasAwaitedRequest |= !deferrable;
+    if (!deferrable && lingerNanos > maxLingerNanos) {
+      setLinger(promptLingerNanos);
+      turns.expediteTurn();
+    }
   }
 
   void update() {
@@ -61,15 +95,40 @@ final class LingerPolicy {
     long count = commandCount.getAsLong() - windowStartCount;
     windowStartNanos += elapsedNanos;
     windowStartCount += count;
-    long lingerNanos = computeLingerNanos((double) count * 1e9 / (double) elapsedNanos);
-    turns.setLingerNanos(lingerNanos);
-    loop.setPollIntervalNanos(Math.min(lingerNanos, POLL_INTERVAL_NANOS));
+    double commandsPerSecond = (double) count * 1e9 / (double) elapsedNanos;
+    hasBusyRun = turns.pollAwaitedTurnCount() >= MIN_AWAITED_TURNS;
+    promptLingerNanos = computeLingerNanos(commandsPerSecond);
+    forwardingTurns.setLingerNanos(promptLingerNanos);
+    setLinger(
+        hasDeferrableRequest && !hasAwaitedRequest
+            ? computeDeferralNanos(commandsPerSecond)
+            : promptLingerNanos);
+    hasDeferrableRequest = false;
+    hasAwaitedRequest = false;
     if (lingerNanos > 0) {
       alignToClusterTime();
+      forwardingTurns.alignPeriods(epochNanos - promptLingerNanos * 3 / 8);
     }
   }
 
+  private void setLinger(long newLingerNanos) {
+    lingerNanos = newLingerNanos;
+    turns.setLingerNanos(lingerNanos);
+    loop.setPollIntervalNanos(
+        hasBusyRun ? 0 : Math.min(lingerNanos, maxLingerNanos) / POLLS_PER_LINGER);
+  }
+
+  private long computeDeferralNanos(double commandsPerSecond) {
+    if (commandsPerSecond >= SHORT_DEFERRAL_COMMANDS_PER_SECOND) {
+      return promptLingerNanos;
+    }
+    return maxLingerNanos * (commandsPerSecond < LONG_DEFERRAL_COMMANDS_PER_SECOND ? 4 : 2);
+  }
+
   private long computeLingerNanos(double commandsPerSecond) {
+    if (commandsPerSecond >= HEAVY_COMMANDS_PER_SECOND) {
+      return maxLingerNanos / 2;
+    }
     for (int halvingCount = 0; halvingCount <= MAX_HALVINGS; halvingCount++) {
       if (commandsPerSecond >= (double) (FULL_COMMANDS_PER_SECOND >> halvingCount)) {
         return maxLingerNanos >> halvingCount;

@@ -37,6 +37,7 @@ import dev.mailrun.transport.peer.PeerMessenger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ public final class Node {
   private final NodeConfig config;
   private final NodeEnvironment environment;
   private final TurnScheduler turns;
+  private final TurnScheduler forwardingTurns;
   private final Partitions partitions;
   private final ClusterMember member;
   private final ClientService clientService;
@@ -63,11 +65,13 @@ public final class Node {
   private long mapVersion;
   private long freeDiskBytes;
   private boolean warmingUp;
+  private IntSupplier cpuLoadMeter = () -> 0;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
     this.config = config;
     this.environment = environment;
     turns = new TurnScheduler(environment.loop());
+    forwardingTurns = new TurnScheduler(environment.loop());
     policy = config.policy().toBuilder().setStateMachineVersion(1).build();
     PartitionContext context = createPartitionContext();
     partitions = new Partitions(context, config.resources().runCacheBytes());
@@ -116,10 +120,13 @@ public final class Node {
         new LingerPolicy(
             environment.loop(),
             turns,
+            forwardingTurns,
             member.getClock(),
             partitions::getCommandCount,
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
+    clientService.setRequestListener(lingerPolicy::recordRequests);
+    partitions.setBacklogListener(() -> lingerPolicy.recordRequests(/* deferrable= */ false));
     new IndexGauges(partitions).start();
     workerDiscovery.start();
     checkFreeDiskSpace();
@@ -164,6 +171,11 @@ public final class Node {
     this.warmingUp = warmingUp;
   }
 
+  /** Sets the source of the CPU load in percent, which is 0 on virtual time. */
+  void setCpuLoadMeter(IntSupplier cpuLoadMeter) {
+    this.cpuLoadMeter = cpuLoadMeter;
+  }
+
   public ClusterMember getClusterMember() {
     return member;
   }
@@ -172,7 +184,7 @@ public final class Node {
     return new PartitionContext(
         environment.loop(),
         turns,
-        new NodeTime(environment.loop(), turns),
+        new NodeTime(environment.loop(), turns, environment.clocks().monotonicNanos()),
         environment.storage().store(),
         environment.storage().prefetcher(),
         environment.storage().scanner(),
@@ -225,7 +237,11 @@ public final class Node {
     replicaHost = host;
     host.setFitnessInputs(
         new NodeFitnessInputs(
-            environment, workerDiscovery, clientService.getReachability(), () -> warmingUp));
+            environment,
+            workerDiscovery,
+            clientService.getReachability(),
+            () -> warmingUp,
+            cpuLoadMeter));
     host.start();
     return host;
   }
@@ -239,7 +255,7 @@ public final class Node {
             localService::createSession);
     return new ClusterClient(
         new NodeConnection.Context(
-            environment.loop(), network, FrameBatcher.createForwarding(turns)),
+            environment.loop(), network, FrameBatcher.attachTo(forwardingTurns)),
         environment.random(),
         new ClusterClient.Settings(
             List.of(),

@@ -6,6 +6,7 @@ import dev.mailrun.replication.OperationTimer;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
 import dev.mailrun.server.rpc.ClientReachability;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** Tells replication how long store reads wait, and whether workers and clients reach the node. */
 final class NodeFitnessInputs implements FitnessInputs {
@@ -13,13 +14,16 @@ final class NodeFitnessInputs implements FitnessInputs {
   private final WorkerDiscovery workers;
   private final ClientReachability clients;
   private final BooleanSupplier isWarmingUp;
+  private final IntSupplier cpuLoadMeter;
   private final OperationTimer readTimer;
 
   NodeFitnessInputs(
       NodeEnvironment environment,
       WorkerDiscovery workers,
       ClientReachability clients,
-      BooleanSupplier isWarmingUp) {
+      BooleanSupplier isWarmingUp,
+      IntSupplier cpuLoadMeter) {
+    this.cpuLoadMeter = cpuLoadMeter;
     this.isWarmingUp = isWarmingUp;
     this.environment = environment;
     this.workers = workers;
@@ -36,6 +40,11 @@ final class NodeFitnessInputs implements FitnessInputs {
       environment.storage().prefetcher().execute(() -> environment.loop().execute(readTimer::stop));
     }
     return latencyNanos;
+  }
+
+  @Override
+  public int pollCpuLoadPercent() {
+    return cpuLoadMeter.getAsInt();
   }
 
   @Override

@@ -8,7 +8,7 @@ import dev.mailrun.engine.InlineLimits;
  *
  * @param inline must be equal on all nodes of a cluster
  * @param queueCapacity the runs that one queue of a leader keeps in memory; at least 2
- * @param maxCommandCount the commands of clients that are admitted at once
+ * @param maxCommandCount the most commands of clients that are admitted at once
  * @param maxQueryCount the queries that are admitted at once, without long polls
  * @param maxLongPollCount the queries that may wait for a run to close
  * @param readBudgetBytes the heap for values that were read from the store and are still in use
@@ -24,6 +24,6 @@ public record NodeLimits(
 
   public static NodeLimits createForHeap(long heapBytes) {
     return new NodeLimits(
-        InlineLimits.DEFAULT, 4_096, 4_096, 4_096, 65_536, Math.min(128 << 20, heapBytes / 10));
+        InlineLimits.DEFAULT, 4_096, 16_384, 4_096, 65_536, Math.min(128 << 20, heapBytes / 10));
   }
 }

@@ -2,16 +2,17 @@ package dev.mailrun.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.server.http.HttpApi;
 import dev.mailrun.server.http.HttpSettings;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.FileSystemDisk;
+import dev.mailrun.storage.RecordLogStore;
 import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import dev.mailrun.transport.netty.NettyNetwork;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -42,7 +43,10 @@ public final class NodeProcess implements AutoCloseable {
 
   /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
   private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
-      Map.of(STORE_THREAD, 5, FILES_THREAD, 8, "rocksdb:high", 8);
+      Map.of(STORE_THREAD, 5, "mailrun-tls", 5, FILES_THREAD, 8, "rocksdb:high", 8);
+
+  /** The optimizing compiler needs 20 s of CPU after a start, and more after each new code path. */
+  private static final Map<String, Integer> COMPILER_NICE_VALUES = Map.of("C2 CompilerThre", 12);
 
   /** The settings that only a real process has. */
   public record Settings(
@@ -53,11 +57,14 @@ public final class NodeProcess implements AutoCloseable {
       NodeSecurity security,
       Duration warmUp) {}
 
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final StoreDirectory storeDirectory;
   private final NettyEventLoop loop;
   private final Node node;
 
   private NodeProcess(NodeConfig config, Settings settings) throws IOException {
+    ThreadPriorities.setNiceValues(COMPILER_NICE_VALUES);
     storeDirectory = new StoreDirectory(settings.dataDirectory());
     var descriptors = FileDescriptorLimits.readFromProcess();
     NodeEnvironment.Storage storage = openStorage(settings, descriptors.getMaxStoreFiles());
@@ -96,9 +103,14 @@ public final class NodeProcess implements AutoCloseable {
   private NodeEnvironment.Storage openStorage(Settings settings, int maxStoreFiles)
       throws IOException {
     DataDirectory directory = DataDirectory.open(new FileSystemDisk(settings.dataDirectory()));
+    RecordLogStore store =
+        storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles));
+    Gauge.builder("mailrun.record.log.usage", store::getLimitUsage)
+        .description("The used fraction of the record log's index or file descriptors")
+        .register(registry);
     return new NodeEnvironment.Storage(
         directory,
-        storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles)),
+        store,
         createExecutor("mailrun-wal"),
         startBackgroundExecutor(STORE_THREAD),
         createExecutor("mailrun-flush"),
@@ -114,7 +126,7 @@ public final class NodeProcess implements AutoCloseable {
       Consumer<Node> onStarted)
       throws IOException {
     NodeSecurity security = settings.security();
-    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
     var networks =
         new NodeEnvironment.Networks(
             new NettyNetwork(loop, security.outboundTls(), security.peerServerTls()),
@@ -127,7 +139,7 @@ public final class NodeProcess implements AutoCloseable {
             config,
             new NodeEnvironment(
                 loop,
-                new MachineClocks(System::currentTimeMillis, SystemMonotonicClock.create()),
+                SystemMonotonicClock.createMachineClocks(),
                 random,
                 networks,
                 storage,
@@ -141,17 +153,19 @@ public final class NodeProcess implements AutoCloseable {
                 storeDirectory.allowRecordLog();
               }
             });
+    newNode.setCpuLoadMeter(new CpuLoadMeter()::pollLoadPercent);
+    newNode.setWarmingUp(settings.warmUp().isPositive());
     newNode.start(
         () -> {
-          startHttpApi(newNode, settings, registry);
+          startHttpApi(newNode, settings);
           if (settings.warmUp().isPositive()) {
-            new WarmUp().runBeside(newNode, loop, settings.warmUp());
+            WarmUp.scheduleBeside(newNode, loop, settings.warmUp());
           }
           onStarted.accept(newNode);
         });
   }
 
-  private void startHttpApi(Node newNode, Settings settings, PrometheusMeterRegistry registry) {
+  private void startHttpApi(Node newNode, Settings settings) {
     try {
       HttpApi.start(
           new HttpApi.Environment(

@@ -1,17 +1,11 @@
 package dev.mailrun.server;
 
-import dev.mailrun.engine.EncodedRuns;
 import dev.mailrun.storage.CorruptionException;
-import dev.mailrun.storage.FileSystemDisk;
-import dev.mailrun.storage.RecordLogSettings;
 import dev.mailrun.storage.RecordLogStore;
-import dev.mailrun.storage.RocksStateStore;
-import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +28,7 @@ final class StoreDirectory {
     this.corruptionMarker = directory.resolve("CORRUPT");
   }
 
-  StateStore openStore(StoreSettings settings) throws IOException {
+  RecordLogStore openStore(StoreSettings settings) throws IOException {
     if (!Files.exists(corruptionMarker)) {
       try {
         return openFiles(settings);
@@ -48,44 +42,13 @@ final class StoreDirectory {
     return openFiles(settings);
   }
 
-  private StateStore openFiles(StoreSettings settings) {
-    var disk = new FileSystemDisk(directory);
-    boolean mayHaveLog = settings.recordLog() || !disk.list(RecordLogStore.DIRECTORY).isEmpty();
-    int maxSegmentCount = mayHaveLog ? settings.maxOpenFiles() / 2 : 0;
-    RocksStateStore ordered =
-        RocksStateStore.open(
-            directory, settings.withMaxOpenFiles(settings.maxOpenFiles() - maxSegmentCount));
-    try {
-      StateStore store =
-          RecordLogStore.open(
-              ordered,
-              disk,
-              RecordLogSettings.createDefault(settings.recordLog(), maxSegmentCount),
-              EncodedRuns::isOpen,
-              () -> tryMarkRecordLog(ordered),
-              new SecureRandom());
-      if (!(store instanceof RecordLogStore)) {
-        ordered.setRecordLogMarker(false);
-      }
-      return store;
-    } catch (RuntimeException e) {
-      try (ordered) {
-        throw e;
-      }
-    }
+  private RecordLogStore openFiles(StoreSettings settings) {
+    return RecordLogStore.openOnRocksDb(directory, settings, () -> recordLogAllowed);
   }
 
   /** Lets the store start a record log. Until then, the node can be rolled back to 0.1.0. */
   void allowRecordLog() {
     recordLogAllowed = true;
-  }
-
-  private boolean tryMarkRecordLog(RocksStateStore ordered) {
-    if (!recordLogAllowed) {
-      return false;
-    }
-    ordered.setRecordLogMarker(true);
-    return true;
   }
 
   /** Makes the next start replace the store, if {@code failure} reports damaged data. */

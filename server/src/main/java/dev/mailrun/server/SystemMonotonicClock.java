@@ -3,10 +3,15 @@ package dev.mailrun.server;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.mailrun.cluster.time.MachineClocks;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
@@ -15,15 +20,17 @@ import java.util.function.LongSupplier;
  * thread. {@link System#nanoTime} has neither property. Linux has no such clock, so this adds the
  * suspended time, {@code CLOCK_BOOTTIME - CLOCK_MONOTONIC}, to {@code CLOCK_MONOTONIC_RAW}.
  */
-final class SystemMonotonicClock implements LongSupplier {
+public final class SystemMonotonicClock implements LongSupplier {
   static final int CLOCK_MONOTONIC = 1;
   static final int CLOCK_MONOTONIC_RAW = 4;
-  static final int CLOCK_BOOTTIME = 7;
+  public static final int CLOCK_BOOTTIME = 7;
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final IntToLongFunction readClock;
   private long suspendedNanos = Long.MIN_VALUE;
 
-  SystemMonotonicClock(IntToLongFunction readClock) {
+  /** {@code readClock} returns the nanoseconds of a Linux clock ID. */
+  public SystemMonotonicClock(IntToLongFunction readClock) {
     this.readClock = readClock;
     // The first native calls are slow, and underestimate the difference.
     for (int count = 0; count < 10; count++) {
@@ -31,11 +38,23 @@ final class SystemMonotonicClock implements LongSupplier {
     }
   }
 
-  /** Returns {@link System#nanoTime} on other systems than Linux. */
-  static LongSupplier create() {
-    return System.getProperty("os.name").equals("Linux")
-        ? new SystemMonotonicClock(new LinuxClocks())
-        : System::nanoTime;
+  /** Uses {@link System#nanoTime} on other systems than Linux. */
+  static MachineClocks createMachineClocks() {
+    LongSupplier monotonicNanos =
+        System.getProperty("os.name").equals("Linux")
+            ? new SystemMonotonicClock(new LinuxClocks())
+            : System::nanoTime;
+    return new MachineClocks(System::currentTimeMillis, monotonicNanos, readBootId());
+  }
+
+  /** Containers share the ID and the monotonic clock of their host. */
+  private static long readBootId() {
+    try {
+      return UUID.fromString(String.join("", Files.readAllLines(BOOT_ID_FILE)))
+          .getLeastSignificantBits();
+    } catch (IOException | IllegalArgumentException _) {
+      return MachineClocks.UNKNOWN_BOOT_ID;
+    }
   }
 
   @Override

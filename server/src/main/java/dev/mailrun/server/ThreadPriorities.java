@@ -26,7 +26,10 @@ final class ThreadPriorities {
 
   private ThreadPriorities() {}
 
-  /** Sets the nice value of each running thread whose native name is a key of the map. */
+  /**
+   * Sets the nice value of each running thread whose native name, without a number, is a key of the
+   * map.
+   */
   static void setNiceValues(Map<String, Integer> niceValuesByName) throws IOException {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
@@ -40,7 +43,7 @@ final class ThreadPriorities {
 
   private static String readName(Path thread) {
     try {
-      return Files.readString(thread.resolve("comm")).strip();
+      return Files.readString(thread.resolve("comm")).replaceFirst("[-\\d\\s]+$", "");
     } catch (IOException threadExited) {
       return "";
     }

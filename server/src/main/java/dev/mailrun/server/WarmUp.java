@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
-import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.engine.PartitionEngine;
@@ -73,10 +72,27 @@ public final class WarmUp {
     return Thread.currentThread().getName().startsWith(THREAD_NAME);
   }
 
-  /** Runs for {@code duration}, unless {@code node} gets load. It is called on {@code nodeLoop}. */
+  /**
+   * Runs for {@code duration} once {@code node} has caught up, which needs the same cores, unless
+   * it gets load. It is called on {@code nodeLoop}.
+   */
+  static void scheduleBeside(Node node, EventLoop nodeLoop, Duration duration) {
+    ClusterMember member = node.getClusterMember();
+    if (hasLoad(node)) {
+      node.setWarmingUp(false);
+    } else if (member.isReady() || member.getNodeId() == 0) {
+      new WarmUp().runBeside(node, nodeLoop, duration);
+    } else {
+      nodeLoop.schedule(POLL_INTERVAL_NANOS, () -> scheduleBeside(node, nodeLoop, duration));
+    }
+  }
+
+  private static boolean hasLoad(Node node) {
+    return node.getProposedCommandCount() > MAX_REAL_COMMANDS;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // whenComplete receives every failure.
-  void runBeside(Node node, EventLoop nodeLoop, Duration duration) {
-    node.setWarmingUp(true);
+  private void runBeside(Node node, EventLoop nodeLoop, Duration duration) {
     start()
         .whenCompleteAsync(
             (runCount, failure) -> {
@@ -91,8 +107,7 @@ public final class WarmUp {
   }
 
   private void stopWhenDue(Node node, EventLoop nodeLoop, long endNanos) {
-    if (nodeLoop.getNanoTime() - endNanos >= 0
-        || node.getProposedCommandCount() > MAX_REAL_COMMANDS) {
+    if (nodeLoop.getNanoTime() - endNanos >= 0 || hasLoad(node)) {
       node.setWarmingUp(false);
       stop();
     } else {
@@ -175,7 +190,7 @@ public final class WarmUp {
   private NodeEnvironment createEnvironment() {
     return new NodeEnvironment(
         loop,
-        new MachineClocks(System::currentTimeMillis, SystemMonotonicClock.create()),
+        SystemMonotonicClock.createMachineClocks(),
         new SplittableRandom(),
         new NodeEnvironment.Networks(network, network, Authorizer.OPEN, ""),
         new NodeEnvironment.Storage(

@@ -103,6 +103,9 @@ final class WarmUpLoad implements ConnectionHandler {
       startRun(output);
       return;
     }
+    if (timesOut(task)) {
+      return;
+    }
     SendEvent.Builder send =
         SendEvent.newBuilder()
             .setName(NAME)
@@ -145,11 +148,19 @@ final class WarmUpLoad implements ConnectionHandler {
       commit.setComplete(PAYLOAD);
     } else {
       WaitEntry.Builder wait = WaitEntry.newBuilder().addNames(NAME).setMaxEvents(1);
+      if (timesOut(task)) {
+        wait.setTimeoutMs(1);
+      }
       commit.addEntries(
           HistoryEntry.newBuilder()
               .setWait(countEvents(task) == 0 ? wait.setTimeoutMs(WAIT_TIMEOUT_MILLIS) : wait));
     }
     return Command.newBuilder().setRunId(task.getRunId()).setCommit(commit).build();
+  }
+
+  /** Without timeouts in the profile, a node's first storm would deoptimize its engine. */
+  private static boolean timesOut(Task task) {
+    return countEvents(task) == 2 && task.getRunId().hashCode() % 8 == 0;
   }
 
   /** The history alternates between waits and steps, and ends with a wait. */

@@ -8,6 +8,7 @@ import dev.mailrun.transport.TurnScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,9 +18,17 @@ class LingerPolicyTest {
   private static final long REQUEST_INTERVAL_NANOS = 100_000;
 
   /** Returns the cluster times, in microseconds, of the turns in the second second of a load. */
-  private static List<Long> listTurnTimes(long commandsPerSecond, long startMicros) {
+  private static List<Long> listTurnTimes(
+      long commandsPerSecond, long startMicros, boolean ofForwarding) {
+    return listTurnTimes(commandsPerSecond, startMicros, ofForwarding, 0);
+  }
+
+  /** Does the same for requests that are deferrable in the first {@code deferrableMillis}. */
+  private static List<Long> listTurnTimes(
+      long commandsPerSecond, long startMicros, boolean ofForwarding, long deferrableMillis) {
     var loop = new ManualEventLoop();
     var turns = new TurnScheduler(loop);
+    var forwardingTurns = new TurnScheduler(loop);
     ClusterClock clock =
         () -> {
           long millis = (startMicros + loop.getNanoTime() / 1_000) / 1_000;
@@ -29,31 +38,56 @@ class LingerPolicyTest {
         new LingerPolicy(
             loop,
             turns,
+            forwardingTurns,
             clock,
             () -> loop.getNanoTime() * commandsPerSecond / 1_000_000_000,
             Duration.ofMillis(8));
     List<Long> times = new ArrayList<>();
     turns.addStage(TurnScheduler.Phase.SEND, policy::update);
-    turns.addStage(
-        TurnScheduler.Phase.PROPOSE, () -> times.add(startMicros + loop.getNanoTime() / 1_000));
+    (ofForwarding ? forwardingTurns : turns)
+        .addStage(
+            TurnScheduler.Phase.PROPOSE, () -> times.add(startMicros + loop.getNanoTime() / 1_000));
     while (loop.getNanoTime() < 2_000_000_000) {
+      policy.recordRequests(loop.getNanoTime() < deferrableMillis * 1_000_000);
       turns.requestTurn();
+      forwardingTurns.requestTurn();
       loop.advance(REQUEST_INTERVAL_NANOS);
     }
     return times.stream().filter(micros -> (micros - startMicros) / 1_000_000 == 1).toList();
   }
 
   @ParameterizedTest
-  @CsvSource({"900, 10000", "1100, 500", "3000, 250", "50000, 125"})
-  void theLingerGrowsWithTheCommandRate(long commandsPerSecond, int expectedTurnCount) {
-    assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS)).hasSize(expectedTurnCount);
+  @CsvSource({"900, 10000", "1100, 500", "3000, 250", "20000, 125", "50000, 250"})
+  void theLingerFollowsTheCommandRate(long commandsPerSecond, int expectedTurnCount) {
+    assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 31", "2000, 62", "9000, 62", "20000, 125", "50000, 250"})
+  void deferrableRequestsLingerForLongerAtLowerRates(long commandsPerSecond, int minTurnCount) {
+    assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false, 2_000))
+        .hasSizeBetween(minTurnCount, minTurnCount + 1);
+  }
+
+  @Test
+  void anAwaitedRequestEndsADeferralAtOnce() {
+    assertThat(listTurnTimes(500, EPOCH_MICROS, false, 1_520))
+        .filteredOn(micros -> Math.abs(micros - EPOCH_MICROS - 1_515_100) <= 5_000)
+        .containsExactly(EPOCH_MICROS + 1_520_000, EPOCH_MICROS + 1_520_100);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 2_300, 5_900})
   void turnsStartAtTheSameClusterTimesOnEveryNode(long startOffsetMicros) {
-    assertThat(listTurnTimes(50_000, EPOCH_MICROS + startOffsetMicros))
+    assertThat(listTurnTimes(20_000, EPOCH_MICROS + startOffsetMicros, false))
         .isNotEmpty()
         .allMatch(micros -> (micros + 1_000) % 8_000 <= 2_000);
+  }
+
+  @Test
+  void forwardedRequestsLeaveOnceInAPeriodAndBeforeTheLeadersPropose() {
+    assertThat(listTurnTimes(20_000, EPOCH_MICROS, true))
+        .hasSize(125)
+        .allMatch(micros -> Math.abs(micros % 8_000 - 5_000) <= 1_000);
   }
 }

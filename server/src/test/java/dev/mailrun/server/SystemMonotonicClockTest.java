@@ -6,10 +6,20 @@ import static dev.mailrun.server.SystemMonotonicClock.CLOCK_MONOTONIC_RAW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class SystemMonotonicClockTest {
   private final long[] nanosByClockId = new long[CLOCK_BOOTTIME + 1];
   private final SystemMonotonicClock clock = new SystemMonotonicClock(id -> nanosByClockId[id]);
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void bootIdIsKnownAndStable() {
+    assertThat(SystemMonotonicClock.createMachineClocks().bootId())
+        .isNotZero()
+        .isEqualTo(SystemMonotonicClock.createMachineClocks().bootId());
+  }
 
   @Test
   void countsSuspension() {

@@ -5,6 +5,7 @@ import dev.mailrun.simulator.accounting.LedgerAudit;
 import dev.mailrun.simulator.accounting.PaymentWorkload;
 import dev.mailrun.simulator.accounting.Requests;
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.fault.DelayedDeliveries;
 import java.time.Duration;
 import java.util.List;
 
@@ -15,6 +16,7 @@ final class AccountingScenarios {
   private AccountingScenarios() {}
 
   static void runDeadLetters(Simulation simulation) {
+    delayDeliveries(simulation);
     Requests requests = createRequests(simulation);
     new PaymentWorkload(simulation.ledger, requests, simulation.random.split()).planRequests();
     injectFaults(simulation);
@@ -23,6 +25,7 @@ final class AccountingScenarios {
 
   /** The faults strike either the first or the second child with each run ID. */
   static void runChildReuse(Simulation simulation) {
+    delayDeliveries(simulation);
     var workload = new ChildWorkload(simulation.ledger, createRequests(simulation));
     workload.planStarts(simulation.random);
     if (simulation.random.nextBoolean()) {
@@ -31,6 +34,11 @@ final class AccountingScenarios {
     }
     injectFaults(simulation);
     workload.checkParents();
+  }
+
+  static void delayDeliveries(Simulation simulation) {
+    new DelayedDeliveries(simulation.scheduler, simulation.clients, simulation.random.split())
+        .observeFrames(simulation.cluster);
   }
 
   private static Requests createRequests(Simulation simulation) {

@@ -1,6 +1,8 @@
 package dev.mailrun.simulator;
 
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Operation;
 import dev.mailrun.simulator.history.RunHistory;
 import dev.mailrun.simulator.workload.ScriptedWorkflow;
@@ -10,7 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Several wall clocks have the same error. */
+/** Clock faults that random schedules rarely combine. */
 final class ClockScenarios {
   private ClockScenarios() {}
 
@@ -35,6 +37,10 @@ final class ClockScenarios {
   /** Log time runs a day ahead, and then the cluster restarts with corrected clocks. */
   static void runCorrectedClocks(Simulation simulation) {
     restartWithWallError(simulation, Duration.ofDays(1));
+    if (simulation.random.nextBoolean()) {
+      // The runs are then still runnable at the rewind.
+      simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
+    }
     List<RunHistory> runs = new ArrayList<>();
     for (int count = 0; count < 3; count++) {
       runs.add(simulation.history.addRun(List.of(new Operation.Step())));
@@ -43,6 +49,27 @@ final class ClockScenarios {
     simulation.cluster.waitUntil(
         "the runs have started", simulation.clients::isIdle, Simulation.PROGRESS_TIMEOUT);
     restartWithWallError(simulation, Duration.ZERO);
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::start);
+    runWorkload(simulation);
+  }
+
+  /** One machine is suspended, and the other nodes restart or are cut off at about that time. */
+  static void runSuspendedSurvivor(Simulation simulation) {
+    List<FaultKind> peerFaults =
+        List.of(FaultKind.KILL_NODE, FaultKind.ISOLATE_NODE, FaultKind.POWER_LOSS)
+            .subList(0, simulation.random.nextInt(1, 4));
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    SimulatedNode survivor = nodes.get(simulation.random.nextInt(nodes.size()));
+    for (SimulatedNode node : nodes) {
+      FaultKind kind =
+          node.equals(survivor)
+              ? FaultKind.SUSPEND_MACHINE
+              : peerFaults.get(simulation.random.nextInt(peerFaults.size()));
+      Duration duration = Duration.ofMillis(simulation.random.nextLong(4_000));
+      simulation.scheduler.schedule(
+          Duration.ofMillis(simulation.random.nextLong(500, 1_500)),
+          () -> simulation.faults.inject(kind, node, duration));
+    }
     runWorkload(simulation);
   }
 

@@ -6,17 +6,24 @@ import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.StartRun;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.NodeCopies;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** An operator starts copies of a loaded cluster's nodes. The cluster must keep every promise. */
 final class CopyScenarios {
@@ -24,6 +31,9 @@ final class CopyScenarios {
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(700);
   private static final String DRILL_RUN_ID = "drill";
   private static final int DEADLINE_MILLIS = 5_000;
+  private static final int FORKED_RUN_COUNT = 24;
+  private static final int REPLICA_COUNT = 3;
+  private static final Duration DRAIN_DURATION = Duration.ofSeconds(15);
   private static final List<FaultKind> FAULT_KINDS =
       List.of(
           FaultKind.KILL_NODE, FaultKind.POWER_LOSS, FaultKind.ISOLATE_NODE, FaultKind.PAUSE_NODE);
@@ -147,6 +157,105 @@ final class CopyScenarios {
     checkConnections(fork.getFirst(), 0);
     fork.forEach(SimulatedNode::kill);
     simulation.heal();
+  }
+
+  static ClusterShape drawForkShape(RandomGenerator random) {
+    return random.nextBoolean() ? ClusterShape.draw(random) : ClusterShape.drawMedium(random);
+  }
+
+  /**
+   * The copies are seconds apart and in any order, while nodes join and drain. The fork must have
+   * one leader for each slot, and every run that was started before the first copy.
+   */
+  static void startForkAcrossMoves(Simulation simulation) {
+    simulation.createWorkloads().planStorm(FORKED_RUN_COUNT, DEADLINE_MILLIS);
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    List<String> runIds =
+        IntStream.rangeClosed(1, FORKED_RUN_COUNT)
+            .mapToObj(number -> "run-" + number)
+            .filter(runId -> describeRun(simulation, nodes.getFirst(), runId).hasRun())
+            .toList();
+    List<Integer> nodeIndexes = new ArrayList<>(IntStream.range(0, nodes.size()).boxed().toList());
+    Collections.shuffle(nodeIndexes, simulation.random);
+    List<SimulatedNode> fork = new ArrayList<>();
+    NodeCopies factory = createFactory(simulation);
+    if (nodes.size() >= 2 * REPLICA_COUNT && simulation.random.nextBoolean()) {
+      // Both the former and the later replicas of a group are then complete in the copies.
+      List<Integer> drainedIndexes = nodeIndexes.subList(0, REPLICA_COUNT);
+      drainedIndexes.forEach(index -> fork.add(factory.forkNode(index)));
+      drainedIndexes.forEach(
+          index ->
+              simulation.faults.inject(FaultKind.DRAIN_NODE, nodes.get(index), DRAIN_DURATION));
+      drainedIndexes.clear();
+      simulation.scheduler.runFor(DRAIN_DURATION);
+    } else {
+      simulation.faults.inject(FaultKind.DRAIN_NODE, nodes.getLast(), Duration.ofMillis(100));
+    }
+    for (int index : nodeIndexes) {
+      simulation.scheduler.runFor(Latency.ofMillis(0, 3_000).draw(simulation.random));
+      fork.add(factory.forkNode(index));
+    }
+
+    fork.forEach(SimulatedNode::start);
+    switch (simulation.random.nextInt(3)) {
+      case 0 -> interruptResumption(simulation, fork);
+      case 1 -> delayAnswers(simulation, fork.getLast().getMachine());
+      default -> {}
+    }
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    checkSingleConfiguration(fork);
+    for (String runId : runIds) {
+      if (!describeRun(simulation, fork.getFirst(), runId).hasRun()) {
+        throw new Violation("fork", "the fork has lost " + runId);
+      }
+    }
+    fork.forEach(SimulatedNode::kill);
+    simulation.heal();
+  }
+
+  /** Only some nodes learn the positions of all copies, and others restart before they resume. */
+  private static void interruptResumption(Simulation simulation, List<SimulatedNode> fork) {
+    List<Machine> machines = new ArrayList<>(fork.stream().map(SimulatedNode::getMachine).toList());
+    Collections.shuffle(machines, simulation.random);
+    Runnable endPartition =
+        simulation
+            .cluster
+            .getNetwork()
+            .partition(machines.subList(0, 1), machines.subList(1, 1 + machines.size() / 2));
+    for (int count = simulation.random.nextInt(4); count > 0; count--) {
+      simulation.scheduler.runFor(Latency.ofMillis(0, 1_000).draw(simulation.random));
+      SimulatedNode node = fork.get(simulation.random.nextInt(fork.size()));
+      node.losePower();
+      node.start();
+    }
+    // This exceeds the timeout of a call.
+    simulation.scheduler.runFor(Duration.ofSeconds(7));
+    endPartition.run();
+  }
+
+  /** Groups then elect leaders and split between the first and the last answer of a poll. */
+  private static void delayAnswers(Simulation simulation, Machine machine) {
+    machine.setExtraNetworkLatency(Latency.ofMillis(300, 400));
+    simulation.scheduler.runFor(Duration.ofSeconds(10));
+    machine.setExtraNetworkLatency(Latency.NONE);
+  }
+
+  /** A deposed leader may not know it yet, but it shares a voter with its successor. */
+  private static void checkSingleConfiguration(List<SimulatedNode> fork) {
+    List<ReplicaStatus> leaders =
+        fork.stream()
+            .flatMap(node -> Objects.requireNonNull(node.getMember()).listReplicas().stream())
+            .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+            .toList();
+    for (ReplicaStatus leader : leaders) {
+      for (ReplicaStatus other : leaders) {
+        if (leader.slots().overlaps(other.slots())
+            && Collections.disjoint(leader.voters(), other.voters())) {
+          throw new Violation("fork", "two leaders: %s and %s".formatted(leader, other));
+        }
+      }
+    }
   }
 
   private static QueryResult describeRun(Simulation simulation, SimulatedNode node, String runId) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * Bookings run and are cancelled while workers die inside steps. At first one worker is a canary,
@@ -40,6 +41,10 @@ final class DeployScenario {
   private final SplittableRandom random;
   private final List<SimulatedWorker> workers;
   private final boolean hasRandomFaults;
+
+  /** Whether steps restart their run's leader instead of killing their worker. */
+  private final boolean restartsLeaders;
+
   private final Map<String, BookingRecord> bookingsByRunId = new LinkedHashMap<>();
   private final Set<String> openRunIds = new LinkedHashSet<>();
   private int remainingKillCount;
@@ -47,17 +52,30 @@ final class DeployScenario {
   /** Whether the run's leader dies with the next worker, and so cannot note the lost task. */
   private boolean killsLeader;
 
-  private DeployScenario(Simulation simulation) {
+  private DeployScenario(Simulation simulation, boolean restartsLeaders) {
     this.simulation = simulation;
     this.random = simulation.random.split();
     this.workers = simulation.cluster.getWorkers();
-    this.hasRandomFaults = random.nextInt(3) > 0;
+    this.restartsLeaders = restartsLeaders;
+    this.hasRandomFaults = !restartsLeaders && random.nextInt(3) > 0;
   }
 
   static void run(Simulation simulation) {
-    var scenario = new DeployScenario(simulation);
+    var scenario = new DeployScenario(simulation, false);
     scenario.runWithBothBuilds();
     scenario.runWithNewBuild();
+  }
+
+  /** The leadership of marked runs moves, in a large cluster to nodes without the only canary. */
+  static void runCanary(Simulation simulation) {
+    var scenario = new DeployScenario(simulation, true);
+    scenario.workers.forEach(worker -> scenario.deploy(worker, scenario.isCanary(worker)));
+    scenario.runPhase(false);
+    simulation.heal();
+  }
+
+  private boolean isCanary(SimulatedWorker worker) {
+    return worker.equals(workers.getFirst());
   }
 
   private void runWithBothBuilds() {
@@ -134,24 +152,38 @@ final class DeployScenario {
   }
 
   private void deploy(SimulatedWorker worker, boolean hasChange) {
-    var build =
-        new BookingWorkflow.Build(hasChange, random.split(), runId -> killAtRandom(worker, runId));
+    Consumer<String> onEffect =
+        restartsLeaders
+            ? runId -> restartLeader(worker, runId)
+            : runId -> killAtRandom(worker, runId);
+    var build = new BookingWorkflow.Build(hasChange, random.split(), onEffect);
     worker.deploy(
         hasChange ? "new" : "old",
         List.of(BookingWorkflow.createDefinition(build, bookingsByRunId)));
   }
 
+  private void restartLeader(SimulatedWorker worker, String runId) {
+    if (isCanary(worker) && random.nextInt(4) == 0 && remainingKillCount-- > 0) {
+      FaultKind kind = random.nextBoolean() ? FaultKind.GRACEFUL_RESTART : FaultKind.KILL_NODE;
+      injectLeaderFault(kind, runId, Duration.ofSeconds(1));
+    }
+  }
+
+  private void injectLeaderFault(FaultKind kind, String runId, Duration duration) {
+    simulation
+        .cluster
+        .findLeader(runId)
+        .ifPresent(leader -> simulation.faults.inject(kind, leader, duration));
+  }
+
   private void killAtRandom(SimulatedWorker worker, String runId) {
-    boolean isProtectedCanary = !hasRandomFaults && worker.equals(workers.getFirst());
+    boolean isProtectedCanary = !hasRandomFaults && isCanary(worker);
     if (!isProtectedCanary && random.nextInt(12) == 0 && remainingKillCount-- > 0) {
       worker.kill();
       planAfter(Duration.ofMillis(random.nextInt(200)), worker::start);
       if (killsLeader) {
         killsLeader = false;
-        simulation
-            .cluster
-            .findLeader(runId)
-            .ifPresent(leader -> simulation.faults.inject(FaultKind.POWER_LOSS, leader, PHASE));
+        injectLeaderFault(FaultKind.POWER_LOSS, runId, PHASE);
       }
     }
   }

@@ -4,6 +4,8 @@ import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.cluster.ClusterShape;
+import dev.mailrun.simulator.cluster.DrawnLimits;
 import dev.mailrun.simulator.cluster.Gateway;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
@@ -16,11 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 
 /**
  * A leader stays alive, but is slow or partly unreachable for far longer than P7 allows a timeout
- * to be late. P7 must hold throughout, and from 5 s on every command must be answered quickly. That
- * needs the limits of production: small ones delay a burst of commands without any fault.
+ * to be late. P7 must hold throughout, and from 5 s on every command must be answered quickly.
  */
 final class ImpairedNodeScenarios {
   /** No such run exists, which only a committed entry of the impaired node's partition can say. */
@@ -30,6 +32,9 @@ final class ImpairedNodeScenarios {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
+
+  /** Small limits delay a burst of commands without any fault. */
+  private static final Duration SMALL_LIMITS_PROBE_TIMEOUT = Duration.ofMillis(500);
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -47,6 +52,10 @@ final class ImpairedNodeScenarios {
     machine = node.getMachine();
     simulation.allowFailoverDelay();
     simulation.scheduler.trace("FAULT", node, "is impaired");
+  }
+
+  static ClusterShape drawShape(RandomGenerator random) {
+    return random.nextBoolean() ? ClusterShape.drawForHighLoad(random) : ClusterShape.draw(random);
   }
 
   static void slowReads(Simulation simulation) {
@@ -76,7 +85,7 @@ final class ImpairedNodeScenarios {
   static void losePackets(Simulation simulation) {
     var scenario = new ImpairedNodeScenarios(simulation);
     scenario.machine.setPacketLossProbability(simulation.random.nextDouble(0.6, 0.9));
-    scenario.checkService();
+    scenario.checkSlowNode();
     scenario.machine.setPacketLossProbability(0);
   }
 
@@ -159,7 +168,8 @@ final class ImpairedNodeScenarios {
   private void checkService() {
     sendProbes(RECOVERY_TIMEOUT, RECOVERY_TIMEOUT);
     simulation.createWorkloads().planRace(10, 6);
-    sendProbes(WORKLOAD_DURATION, PROBE_TIMEOUT);
+    boolean hasSmallLimits = !cluster.getShape().limits().equals(DrawnLimits.PRODUCTION);
+    sendProbes(WORKLOAD_DURATION, hasSmallLimits ? SMALL_LIMITS_PROBE_TIMEOUT : PROBE_TIMEOUT);
   }
 
   /** Sends through every client and every other node for {@code duration}. */

@@ -3,11 +3,8 @@ package dev.mailrun.simulator;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResendDeadLetter;
-import dev.mailrun.protocol.RestoreAction;
-import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunRow;
-import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.simulator.cluster.ClusterShape;
@@ -45,7 +42,7 @@ final class RestoreScenario {
   private static final int TIMEOUT_MILLIS = 4_000;
   private static final Duration LOAD_PERIOD = Duration.ofMillis(400);
   private static final Duration RESTORE_PERIOD = Duration.ofSeconds(2);
-  private static final List<FaultKind> FAULT_KINDS =
+  static final List<FaultKind> FAULT_KINDS =
       List.of(
           FaultKind.KILL_NODE,
           FaultKind.POWER_LOSS,
@@ -119,7 +116,7 @@ final class RestoreScenario {
     operator.executeCommands(DEAD_LETTER_RUN_IDS.stream().map(RestoreScenario::createTermination));
   }
 
-  private static Command createTermination(String runId) {
+  static Command createTermination(String runId) {
     return Command.newBuilder()
         .setRunId(runId)
         .setTerminate(TerminateRun.getDefaultInstance())
@@ -149,10 +146,7 @@ final class RestoreScenario {
     target.startWorkers();
 
     faults.planFaults(RESTORE_PERIOD, FAULT_KINDS, RESTORE_PERIOD);
-    changePartitions(operator, RestoreAction.RESTORE_ACTION_BEGIN);
-    operator.executeCommands(
-        rows.stream().map(row -> createStep(RestoreAction.RESTORE_ACTION_LOAD_ROW, row)));
-    changePartitions(operator, RestoreAction.RESTORE_ACTION_FINISH);
+    operator.restoreRows(rows, PartitionEngine.STATE_MACHINE_VERSION);
     scheduler.runFor(RESTORE_PERIOD);
     faults.heal(false);
 
@@ -186,26 +180,6 @@ final class RestoreScenario {
             ? RunDescription.getDefaultInstance()
             : operator.describeRun(followUpRunId);
     return followUp.getClosedAt() != 0 && followUp.getEventCount() == 1;
-  }
-
-  private static void changePartitions(Operator operator, RestoreAction action) {
-    for (int slot = 0; slot < Slots.COUNT; ) {
-      RunRow address = RunRow.newBuilder().setRunId(Slots.findRunId(slot)).build();
-      slot =
-          operator.executeCommands(Stream.of(createStep(action, address))).getFirst().getEndSlot();
-    }
-  }
-
-  private static Command createStep(RestoreAction action, RunRow row) {
-    return Command.newBuilder()
-        .setRunId(row.getRunId())
-        .setRestore(
-            RestoreStep.newBuilder()
-                .setBackupId("backup")
-                .setStateMachineVersion(PartitionEngine.STATE_MACHINE_VERSION)
-                .setAction(action)
-                .setRow(row))
-        .build();
   }
 
   private static List<String> createRunIds(String prefix) {

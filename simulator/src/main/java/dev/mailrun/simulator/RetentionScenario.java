@@ -49,6 +49,7 @@ final class RetentionScenario {
 
   static void run(Simulation simulation) {
     long firstPurgeMillis = simulation.scheduler.getNowMillis() + HISTORY_RETENTION.toMillis();
+    AccountingScenarios.delayDeliveries(simulation);
     Workloads workloads = simulation.createWorkloads();
     workloads.planMixed(10);
     workloads.planFamilies(2);

@@ -149,8 +149,7 @@ final class Simulation {
     long endNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
     while (true) {
       List<String> findings =
-          IdleCheck.listFindings(
-              faults.listMembers(), scheduler.getNowMillis(), ledger.getPaddingBytes());
+          IdleCheck.listFindings(faults.listMembers(), scheduler.getNowMillis());
       if (findings.isEmpty()) {
         return;
       }

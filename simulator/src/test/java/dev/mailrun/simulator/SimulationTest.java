@@ -22,6 +22,8 @@ class SimulationTest {
     checkReconfigurationStages();
     // Only one of these in six has a run that kills its workers.
     runSeeds(_ -> Scenario.STEPS, 24);
+    // Only one of these in five reads the payload of a sealed event.
+    runSeeds(_ -> Scenario.DEAD_LETTERS, 24);
 
     assertThat(SeedCoverage.listUnreachedMethods()).isEmpty();
 

@@ -20,10 +20,12 @@ final class Checksums {
   /** Reads the frame in the first {@code frameBytes} of {@code file}; null if it is invalid. */
   static @Nullable ByteBuffer readVerified(Disk.OpenFile file, int frameBytes) {
     ByteBuffer frame = ByteBuffer.allocate(frameBytes);
-    if (frameBytes < BYTES || !file.read(0, frame)) {
-      return null;
-    }
-    int expected = frame.flip().getInt();
+    return frameBytes >= BYTES && file.read(0, frame) ? verifyFrame(frame.flip()) : null;
+  }
+
+  /** Advances {@code frame} to its value and returns it, or returns null if it is invalid. */
+  static @Nullable ByteBuffer verifyFrame(ByteBuffer frame) {
+    int expected = frame.getInt();
     return computeChecksum(frame) == expected ? frame : null;
   }
 

@@ -52,8 +52,17 @@ public interface Disk {
     /** Fills {@code buffer}, and returns false if the file ended first. */
     boolean read(long offset, ByteBuffer buffer);
 
+    /**
+     * Fills {@code buffer} if that needs no wait for the disk. Otherwise it returns false, leaves
+     * {@code buffer} unchanged, and may start to load those bytes.
+     */
+    boolean readCached(long offset, ByteBuffer buffer);
+
     /** Writes all remaining bytes of {@code buffer}. */
     void write(long offset, ByteBuffer buffer);
+
+    /** Starts to transfer written bytes to the disk, which shortens the next {@link #sync}. */
+    default void startWriteback(long offset, int sizeBytes) {}
 
     /** Makes the contents and the size durable (fdatasync). */
     void sync();

@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of a POSIX file system. Interrupting a thread closes the file that it is using. */
 public final class FileSystemDisk implements Disk {
@@ -171,7 +172,34 @@ public final class FileSystemDisk implements Disk {
     void run() throws IOException;
   }
 
-  private record ChannelFile(Path path, FileChannel channel) implements OpenFile {
+  private static final class ChannelFile implements OpenFile {
+    private final Path path;
+    private final FileChannel channel;
+    private volatile @Nullable PageCache pageCache;
+
+    ChannelFile(Path path, FileChannel channel) {
+      this.path = path;
+      this.channel = channel;
+    }
+
+    @Override
+    public boolean readCached(long offset, ByteBuffer buffer) {
+      PageCache opened = pageCache;
+      return (opened == null ? getPageCache() : opened).tryRead(offset, buffer);
+    }
+
+    @Override
+    public void startWriteback(long offset, int sizeBytes) {
+      getPageCache().startWriteback(offset, sizeBytes);
+    }
+
+    private synchronized PageCache getPageCache() {
+      if (pageCache == null) {
+        pageCache = new PageCache(path);
+      }
+      return pageCache;
+    }
+
     @Override
     public boolean read(long offset, ByteBuffer buffer) {
       long origin = offset - buffer.position();
@@ -212,6 +240,9 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public void close() {
+      if (pageCache != null) {
+        pageCache.close();
+      }
       run("close", path, channel::close);
     }
   }

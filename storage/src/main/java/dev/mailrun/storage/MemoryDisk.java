@@ -36,6 +36,7 @@ public final class MemoryDisk implements Disk {
   private long lastTimestamp;
   private long operationsUntilFailure = NEVER;
   private boolean syncsFail;
+  private boolean missesCache;
   private int processGeneration;
 
   public MemoryDisk() {
@@ -295,6 +296,15 @@ public final class MemoryDisk implements Disk {
       synchronized (MemoryDisk.this) {
         checkOpen();
         return file.read(Math.toIntExact(offset), buffer);
+      }
+    }
+
+    @Override
+    public boolean readCached(long offset, ByteBuffer buffer) {
+      synchronized (MemoryDisk.this) {
+        // Every other read misses the cache.
+        missesCache = !missesCache;
+        return !missesCache && offset + buffer.remaining() <= getSize() && read(offset, buffer);
       }
     }
 

@@ -84,6 +84,11 @@ public final class MemoryStateStore implements StateStore {
   }
 
   @Override
+  public byte @Nullable [] getIfCached(Table table, byte[] key) {
+    return get(table, key) == null ? null : UNCACHED;
+  }
+
+  @Override
   public Cursor openCursor(Table table, byte[] endKey) {
     return openSnapshot().openCursor(table, endKey);
   }

@@ -1,12 +1,14 @@
 package dev.mailrun.storage;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The C allocator. A direct buffer is freed only by a full collection once it is old, and closing a
@@ -15,36 +17,57 @@ import java.lang.invoke.MethodHandle;
 @SuppressWarnings("restricted")
 final class NativeMemory {
   private static final MethodHandle CALLOC =
-      findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle FREE = findFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+      findFunction("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE =
+      findFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final ValueLayout.OfInt BIG_ENDIAN_INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   private NativeMemory() {}
 
-  static MemorySegment allocateZeroed(long sizeBytes) {
-    MemorySegment memory;
+  /** Returns the address of new memory, or 0 if {@code sizeBytes} is 0. */
+  static long allocateZeroed(long sizeBytes) {
+    long address;
     try {
-      memory = (MemorySegment) CALLOC.invokeExact(1L, sizeBytes);
+      address = sizeBytes == 0 ? 0 : (long) CALLOC.invokeExact(1L, sizeBytes);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call calloc", e);
     }
-    if (memory.address() == 0) {
+    if (address == 0 && sizeBytes > 0) {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes outside the heap");
     }
-    return memory.reinterpret(sizeBytes);
+    return address;
   }
 
-  /** Frees a result of {@link #allocateZeroed}, or does nothing for {@link MemorySegment#NULL}. */
-  static void freeMemory(MemorySegment memory) {
+  /** The view must not be used after the memory is freed. */
+  static ByteBuffer createView(long address, int sizeBytes) {
+    return ADDRESS_SPACE.asSlice(address, sizeBytes).asByteBuffer();
+  }
+
+  /** Reads like a view, without a check of the bounds. */
+  static int readInt(long address) {
+    return ADDRESS_SPACE.get(BIG_ENDIAN_INT, address);
+  }
+
+  static void writeInt(long address, int value) {
+    ADDRESS_SPACE.set(BIG_ENDIAN_INT, address, value);
+  }
+
+  static void writeBytes(long address, byte[] source, int offset, int length) {
+    MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
+  }
+
+  /** Frees a result of {@link #allocateZeroed}. */
+  static void freeMemory(long address) {
     try {
-      if (memory.address() != 0) {
-        FREE.invokeExact(memory);
-      }
+      FREE.invokeExact(address);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call free", e);
     }
   }
 
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+  static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }

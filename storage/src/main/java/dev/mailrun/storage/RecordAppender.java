@@ -1,151 +1,111 @@
 package dev.mailrun.storage;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** Recovers the record log, and appends to its tail. One thread uses it at a time. */
+/**
+ * Appends records to one segment after another. It writes whole blocks, because the kernel would
+ * read the rest of a partial one from the disk. One thread uses it at a time.
+ */
 final class RecordAppender {
-  private static final int MAX_BUFFER_BYTES = 1 << 20;
+  private static final int MAX_BLOCK_BYTES = 4096;
+  private static final int BLOCKS_PER_BUFFER = 64;
 
-  private final RecordSegments segments;
+  private final RecordManifest manifest;
   private final int segmentBytes;
-  private final long salt;
-  private final ByteBuffer buffer;
-  private final ByteArrayOutputStream tailHeaders = new ByteArrayOutputStream();
-  private List<RecordEntry> unsyncedEntries = new ArrayList<>();
-  private int tailSegment;
+  private final int blockBytes;
+  private final ByteBuffer encodedEntry =
+      ByteBuffer.allocate(RecordEntry.KEY_OFFSET + RecordEntry.MAX_KEY_BYTES);
+  private final ByteBuffer encodedChecksum = ByteBuffer.allocate(Checksums.BYTES);
+  private final CRC32C checksum = new CRC32C();
 
-  /** Includes the bytes in {@link #buffer}. */
-  private int tailBytes;
+  /** The end of the segment, from the block at {@link #bufferOffset} on. */
+  private final byte[] buffer;
 
-  private int tailChecksum;
-  private long totalBytes;
+  private int bufferOffset;
+  private int bufferedBytes;
+  private boolean hasUnsyncedBytes;
+  private @Nullable RecordSegment segment;
 
-  RecordAppender(RecordSegments segments, int segmentBytes, long salt) {
-    this.segments = segments;
+  /** Continues {@code segment}, unless it is null. */
+  RecordAppender(RecordManifest manifest, int segmentBytes, @Nullable RecordSegment segment) {
+    this.manifest = manifest;
     this.segmentBytes = segmentBytes;
-    this.salt = salt;
-    this.buffer = ByteBuffer.allocate(Math.min(segmentBytes, MAX_BUFFER_BYTES));
-  }
-
-  /** Opens the segments of {@code state}, and passes their entries to {@code consumer} in order. */
-  void recoverEntries(RecordLogState state, Consumer<RecordEntry> consumer) {
-    for (int segment = state.firstSegment(); segment < state.tailSegment(); segment++) {
-      segments.openSegment(segment);
-      RecordSegments.Summary summary = segments.readSummary(segment);
-      while (summary.hasNext()) {
-        consumer.accept(summary.readEntry());
-      }
-      if (segments.getFile(segment).getSize() < summary.getOffset()) {
-        throw segments.createCorruptionError(segment, summary.getOffset());
-      }
-      totalBytes += summary.getOffset();
-    }
-    tailSegment = state.tailSegment();
-    segments.openSegment(tailSegment);
-    ByteBuffer tail = segments.readBytes(tailSegment, 0, ByteBuffer.allocate(state.tailBytes()));
-    while (tailBytes < state.tailBytes()) {
-      consumer.accept(recoverTailEntry(tail.slice(tailBytes, state.tailBytes() - tailBytes)));
-    }
-    if (tailChecksum != state.tailChecksum()) {
-      throw segments.createCorruptionError(tailSegment, tailBytes);
+    this.blockBytes = Math.min(MAX_BLOCK_BYTES, Math.ceilDiv(segmentBytes, BLOCKS_PER_BUFFER));
+    this.buffer = new byte[blockBytes * BLOCKS_PER_BUFFER];
+    this.segment = segment;
+    if (segment != null) {
+      bufferedBytes = segment.getDataBytes() % blockBytes;
+      bufferOffset = segment.getDataBytes() - bufferedBytes;
+      segment.file.readBytes(bufferOffset, ByteBuffer.wrap(buffer, 0, bufferedBytes));
     }
   }
 
-  private RecordEntry recoverTailEntry(ByteBuffer bytes) {
-    int sizeBytes = bytes.limit() < RecordEntry.BODY_OFFSET ? 0 : bytes.getInt(Checksums.BYTES);
-    if (sizeBytes < RecordEntry.BODY_OFFSET || sizeBytes > bytes.limit()) {
-      throw segments.createCorruptionError(tailSegment, tailBytes);
+  RecordEntry appendRecord(byte[] key, byte[] value, long listingKey, long dueKey) {
+    if (segment == null) {
+      segment = manifest.createSegment();
     }
-    RecordEntry entry =
-        RecordEntry.readHeader(bytes.position(Checksums.BYTES), tailSegment, tailBytes);
-    advanceTail(entry, segments.verifyEntry(entry.location(), bytes));
+    long location = segment.getNextLocation(RecordEntry.computeStoredBytes(key, value));
+    var entry = new RecordEntry(key, segment.id, location, listingKey, dueKey);
+    entry.writeTo(encodedEntry, 0);
+    checksum.reset();
+    checksum.update(encodedEntry.array(), 0, entry.getEncodedBytes());
+    checksum.update(value, 0, value.length);
+    int storedChecksum = segment.file.maskChecksum(checksum);
+    appendBytes(segment, encodedChecksum.putInt(0, storedChecksum).array(), Checksums.BYTES);
+    appendBytes(segment, encodedEntry.array(), entry.getEncodedBytes());
+    appendBytes(segment, value, value.length);
+    segment.addRecord(entry, encodedEntry.array(), storedChecksum);
+    if (segment.isFull(segmentBytes)) {
+      sealSegment(segment);
+    }
     return entry;
   }
 
-  void appendDeletion(byte kind, Fingerprint fingerprint) {
-    appendEntry(kind, fingerprint, ByteBuffer.allocate(0));
-  }
-
-  void appendPut(Fingerprint fingerprint, ByteBuffer body) {
-    appendEntry(RecordEntry.PUT, fingerprint, body);
-  }
-
-  /** Makes the entries since the last call durable, and returns them. */
-  List<RecordEntry> syncEntries() {
-    List<RecordEntry> entries = unsyncedEntries;
-    if (!entries.isEmpty()) {
-      syncTail();
+  /** Makes the appended records durable, and reports the new extent to the manifest. */
+  void syncRecords() {
+    if (segment != null && hasUnsyncedBytes) {
+      writeBuffer(segment);
+      segment.file.handle.sync();
+      manifest.markChanged(segment);
+      hasUnsyncedBytes = false;
     }
-    unsyncedEntries = new ArrayList<>();
-    return entries;
-  }
-
-  RecordLogState getState(int firstSegment) {
-    return new RecordLogState(salt, firstSegment, tailSegment, tailBytes, tailChecksum, null);
-  }
-
-  /** Returns the size of all entries that were recovered or appended. */
-  long getTotalBytes() {
-    return totalBytes;
-  }
-
-  void sealTail() {
-    syncTail();
-    segments.writeSummary(tailSegment, tailHeaders.toByteArray());
-    tailSegment = Math.incrementExact(tailSegment);
-    segments.createSegment(tailSegment);
-    tailHeaders.reset();
-    tailBytes = 0;
-    tailChecksum = 0;
-  }
-
-  private void appendEntry(byte kind, Fingerprint fingerprint, ByteBuffer body) {
-    if (tailBytes >= segmentBytes) {
-      sealTail();
-    }
-    int sizeBytes = RecordEntry.BODY_OFFSET + body.remaining();
-    if (sizeBytes > buffer.remaining()) {
-      writeBuffer();
-    }
-    boolean isBuffered = sizeBytes <= buffer.remaining();
-    ByteBuffer bytes =
-        isBuffered ? buffer.slice(buffer.position(), sizeBytes) : ByteBuffer.allocate(sizeBytes);
-    var location = new RecordLocation(tailSegment, tailBytes, sizeBytes);
-    var entry = new RecordEntry(kind, fingerprint, location);
-    entry.writeHeader(bytes.position(Checksums.BYTES));
-    bytes.put(body).putInt(0, segments.computeChecksum(location, bytes));
-    if (isBuffered) {
-      buffer.position(buffer.position() + sizeBytes);
-    } else {
-      segments.getFile(tailSegment).write(tailBytes, bytes.flip());
-    }
-    advanceTail(entry, bytes);
-    unsyncedEntries.add(entry);
   }
 
   @SuppressWarnings("ByteBufferBackingArray")
-  private void advanceTail(RecordEntry entry, ByteBuffer bytes) {
-    tailHeaders.write(
-        bytes.array(), bytes.arrayOffset() + Checksums.BYTES, RecordEntry.HEADER_BYTES);
-    tailChecksum = 31 * tailChecksum + bytes.getInt(0);
-    tailBytes = entry.getEndOffset();
-    totalBytes += entry.location().sizeBytes();
+  private void sealSegment(RecordSegment target) {
+    ByteBuffer summary = target.seal();
+    appendBytes(target, summary.array(), summary.limit());
+    syncRecords();
+    segment = null;
+    bufferOffset = 0;
+    bufferedBytes = 0;
   }
 
-  private void syncTail() {
-    writeBuffer();
-    segments.getFile(tailSegment).sync();
-  }
-
-  private void writeBuffer() {
-    if (buffer.position() > 0) {
-      int offset = tailBytes - buffer.position();
-      segments.getFile(tailSegment).write(offset, buffer.flip());
-      buffer.clear();
+  private void appendBytes(RecordSegment target, byte[] bytes, int length) {
+    hasUnsyncedBytes = true;
+    for (int offset = 0; offset < length; ) {
+      if (bufferedBytes == buffer.length) {
+        writeBuffer(target);
+        target.file.handle.startWriteback((long) bufferOffset - buffer.length, buffer.length);
+      }
+      int copiedBytes = Math.min(length - offset, buffer.length - bufferedBytes);
+      System.arraycopy(bytes, offset, buffer, bufferedBytes, copiedBytes);
+      bufferedBytes += copiedBytes;
+      offset += copiedBytes;
     }
+  }
+
+  /** Keeps a partial block, which the next write repeats with the same first bytes. */
+  private void writeBuffer(RecordSegment target) {
+    int paddedBytes = Math.ceilDiv(bufferedBytes, blockBytes) * blockBytes;
+    Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
+    target.file.handle.write(bufferOffset, ByteBuffer.wrap(buffer, 0, paddedBytes));
+    int partialBytes = bufferedBytes % blockBytes;
+    System.arraycopy(buffer, bufferedBytes - partialBytes, buffer, 0, partialBytes);
+    bufferOffset += bufferedBytes - partialBytes;
+    bufferedBytes = partialBytes;
   }
 }

@@ -1,84 +1,178 @@
 package dev.mailrun.storage;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Comparator;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the current records of the oldest segment, so that they can be rewritten and the segment
- * dropped. It never selects another segment, whose deletions would have to be kept for older puts.
- * One thread uses it at a time.
+ * Empties sealed segments, to bound the log's garbage and the index's memory. It rewrites their
+ * live records, or moves them to the ordered store if the index has too many of their kind. One
+ * thread uses it at a time.
  */
 final class RecordCleaner {
-  private static final int MAX_READ_BYTES = 256 << 10;
+  /** The garbage that is allowed, as a fraction of the live data of the whole store. */
+  private static final double GARBAGE_RATIO = 0.5;
 
-  /** Scanning an entry of a summary costs about as much as copying this many bytes. */
-  private static final int ENTRY_COST_BYTES = 32;
+  /** The least garbage that is allowed, which saves a small store most of its cleaning. */
+  private static final int MIN_GARBAGE_SEGMENTS = 16;
 
-  private final RecordSegments segments;
-  private final RecordIndex index;
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
-  private RecordSegments.@Nullable Summary summary;
-  private int firstSegment;
-  private long cleanedBytes;
+  // Bounds of the garbage as a fraction of the log's live records. The first holds on a full disk.
+  private static final double MIN_LOG_GARBAGE_RATIO = 0.15;
+  private static final double MAX_LOG_GARBAGE_RATIO = 3;
 
-  RecordCleaner(RecordSegments segments, RecordIndex index, int firstSegment) {
-    this.segments = segments;
-    this.index = index;
-    this.firstSegment = firstSegment;
+  /** Closed runs may take one part in this many of the index. */
+  private static final int CLOSED_RUN_DIVISOR = 4;
+
+  /** Open runs are evicted above this fraction of a limit, which leaves room for active ones. */
+  private static final double EVICTION_THRESHOLD = 0.9;
+
+  /** A disk read counts like copying this part of a segment. */
+  private static final int READ_COST_DIVISOR = 2048;
+
+  private final RecordLog log;
+  private final RecordLogSettings settings;
+  private volatile long orderedStoreBytes;
+  private volatile long freeDiskBytes = Long.MAX_VALUE;
+  private @Nullable RecordSegment victim;
+  private long[] locations = {};
+  private int nextIndex;
+
+  RecordCleaner(RecordLog log, RecordLogSettings settings) {
+    this.log = log;
+    this.settings = settings;
   }
 
-  /** Returns the oldest segment that is not completely cleaned. */
-  int getFirstSegment() {
-    return firstSegment;
+  /** May be called from any thread. */
+  void setDiskUsage(long orderedStoreBytes, long freeDiskBytes) {
+    this.orderedStoreBytes = orderedStoreBytes;
+    this.freeDiskBytes = freeDiskBytes;
   }
 
-  /** Returns the size of all entries that were cleaned, current or not. */
-  long getCleanedBytes() {
-    return cleanedBytes;
+  boolean isDue() {
+    return selectPolicy() != null;
   }
 
-  /**
-   * Passes the bodies of the current records among about the next {@code maxBytes} to {@code
-   * rewriter}, and returns the cost in bytes. The index must have all entries of the first segment.
-   */
-  long cleanRange(long maxBytes, BiConsumer<Fingerprint, ByteBuffer> rewriter) {
-    RecordSegments.Summary entries = summary == null ? segments.readSummary(firstSegment) : summary;
-    long endOffset = entries.getOffset() + Math.min(maxBytes, MAX_READ_BYTES);
-    List<RecordEntry> liveEntries = new ArrayList<>();
+  /** Does and commits about {@code budgetBytes} of work. Returns whether more may be due. */
+  boolean cleanLog(long budgetBytes) {
+    // Copies must not fill the disk before a flush or the end of a snapshot frees their originals.
+    long reservedBytes = (1L + log.countDroppedSegments()) * settings.segmentBytes();
+    if (!isDue() || log.manifest.files.getFreeBytes() < budgetBytes + reservedBytes) {
+      return false;
+    }
     long costBytes = 0;
-    while (entries.hasNext() && entries.getOffset() < endOffset) {
-      RecordEntry entry = entries.readEntry();
-      cleanedBytes += entry.location().sizeBytes();
-      costBytes += ENTRY_COST_BYTES;
-      if (entry.kind() == RecordEntry.PUT
-          && entry.location().equals(index.findLocation(entry.fingerprint()))) {
-        liveEntries.add(entry);
-        costBytes += entry.location().sizeBytes();
+    while (costBytes < budgetBytes) {
+      RecordSegment segment = findVictim();
+      if (segment == null) {
+        break;
+      }
+      int liveBytes = segment.getLiveBytes();
+      nextIndex =
+          segment.file.readRecords(
+              locations, nextIndex, (entry, value) -> cleanRecord(segment, entry, value));
+      costBytes += liveBytes - segment.getLiveBytes();
+      costBytes += Math.ceilDiv(settings.segmentBytes(), READ_COST_DIVISOR);
+      if (segment.getLiveBytes() == 0) {
+        // The next victim may hold records that were just moved, whose entries must be current.
+        log.commitChanges();
       }
     }
-    if (!liveEntries.isEmpty()) {
-      rewriteEntries(liveEntries, rewriter);
-    }
-    summary = entries.hasNext() ? entries : null;
-    firstSegment += entries.hasNext() ? 0 : 1;
-    return costBytes;
+    log.commitChanges();
+    return costBytes >= budgetBytes;
   }
 
-  private void rewriteEntries(
-      List<RecordEntry> entries, BiConsumer<Fingerprint, ByteBuffer> rewriter) {
-    int startOffset = entries.getFirst().location().offset();
-    int sizeBytes = entries.getLast().getEndOffset() - startOffset;
-    if (sizeBytes > buffer.capacity()) {
-      buffer = ByteBuffer.allocate(sizeBytes);
+  private void cleanRecord(RecordSegment segment, RecordEntry entry, byte[] value) {
+    if (!segment.isLive(entry)) {
+      return;
     }
-    segments.readBytes(firstSegment, startOffset, buffer.clear().limit(sizeBytes));
-    for (RecordEntry entry : entries) {
-      RecordLocation location = entry.location();
-      ByteBuffer bytes = buffer.slice(location.offset() - startOffset, location.sizeBytes());
-      rewriter.accept(entry.fingerprint(), segments.verifyEntry(location, bytes));
+    if ((entry.isClosed() && hasExcessClosedRuns()) || isEvictionDue()) {
+      log.keyCodec.unpackEntry(entry, value, log.getOrderedBatch());
+      log.removeRecord(entry);
+    } else {
+      log.moveRecord(entry, value);
     }
+  }
+
+  /** Returns the segment with the next {@link #locations} to clean, or null if none is due. */
+  private @Nullable RecordSegment findVictim() {
+    ToDoubleFunction<RecordSegment> policy = selectPolicy();
+    if (policy == null) {
+      return null;
+    }
+    if (victim == null || victim.getLiveBytes() == 0) {
+      victim =
+          log.manifest.getSegments().stream()
+              .filter(segment -> segment.isSealed() && policy.applyAsDouble(segment) > 0)
+              .max(Comparator.comparingDouble(policy))
+              .orElse(null);
+      LongStream.Builder liveLocations = LongStream.builder();
+      if (victim != null) {
+        victim.forEachLiveEntry(
+            ByteBuffer.allocate(victim.getSummaryBytes()),
+            (entries, offset) ->
+                liveLocations.add(entries.getLong(offset + RecordEntry.LOCATION_OFFSET)));
+      }
+      locations = liveLocations.build().toArray();
+      nextIndex = 0;
+    }
+    return victim;
+  }
+
+  /** Returns the benefit of cleaning a segment, or null if no limit is exceeded. */
+  private @Nullable ToDoubleFunction<RecordSegment> selectPolicy() {
+    if (hasExcessGarbage()) {
+      return this::computeBenefitPerCost;
+    }
+    if (hasExcessClosedRuns()) {
+      return segment -> segment.hasClosedRuns() ? getAge(segment) : 0;
+    }
+    return isEvictionDue() ? this::getAge : null;
+  }
+
+  /** The rule of Rosenblum and Ousterhout: an old segment is unlikely to empty by itself. */
+  private double computeBenefitPerCost(RecordSegment segment) {
+    double liveFraction = (double) segment.getLiveBytes() / segment.getSizeBytes();
+    return (1 - liveFraction) * getAge(segment) / (1 + liveFraction);
+  }
+
+  private double getAge(RecordSegment segment) {
+    return log.manifest.getNextSegmentId() - segment.id;
+  }
+
+  double computeLimitUsage() {
+    return Math.max(
+        (double) log.index.getEntryBytes() / (double) settings.getMaxEntryBytes(),
+        (double) log.manifest.getSegments().size() / settings.maxSegmentCount());
+  }
+
+  private boolean hasExcessClosedRuns() {
+    return log.index.getClosedRunEntryBytes() > settings.getMaxEntryBytes() / CLOSED_RUN_DIVISOR;
+  }
+
+  private boolean isEvictionDue() {
+    return computeLimitUsage() > EVICTION_THRESHOLD;
+  }
+
+  private boolean hasExcessGarbage() {
+    double liveBytes = 0;
+    // The cleaned part of the victim counts as freed, which spreads the work evenly.
+    double garbageBytes =
+        victim != null && victim.getLiveBytes() > 0
+            ? -RecordEntry.decodeOffset(locations[nextIndex])
+            : 0;
+    for (RecordSegment segment : log.manifest.getSegments()) {
+      liveBytes += segment.getLiveBytes();
+      garbageBytes += segment.isSealed() ? segment.getSizeBytes() - segment.getLiveBytes() : 0;
+    }
+    double allowedBytes =
+        Math.max(
+            GARBAGE_RATIO * (liveBytes + orderedStoreBytes),
+            (double) MIN_GARBAGE_SEGMENTS * settings.segmentBytes());
+    return garbageBytes - settings.segmentBytes()
+        > Math.clamp(
+            Math.min(allowedBytes, freeDiskBytes / 2.0),
+            MIN_LOG_GARBAGE_RATIO * liveBytes,
+            MAX_LOG_GARBAGE_RATIO * liveBytes);
   }
 }

@@ -2,106 +2,136 @@ package dev.mailrun.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.mailrun.engine.store.KeyValueReader.Cursor;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Slots;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the records of the log, which it sorts slot by slot, with those of the ordered store. */
-final class RecordCursor implements Cursor {
-  private final RecordSegments segments;
+/**
+ * Yields the rows of one table that the record log holds, in key order. It sorts the entries of one
+ * slot at a time, and only as far as they are read: most scans need the first few of a slot.
+ */
+final class RecordCursor implements KeyValueReader.Cursor {
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Row(byte[] key, RecordEntry entry) implements Comparable<Row> {
+    @Override
+    public int compareTo(Row other) {
+      return Arrays.compareUnsigned(key, other.key);
+    }
+  }
+
   private final RecordIndex.Snapshot index;
-  private final Cursor orderedCursor;
+  private final SegmentFiles files;
+  private final IndexKeyCodec keyCodec;
+  private final Table table;
   private final byte[] endKey;
   private final int endSlot;
-  private final Runnable onClose;
+  private final int firstShard;
+  private final boolean hasPackedRows;
 
-  /** The log's records of one slot, from the current key on. */
-  private final NavigableMap<byte[], RecordLocation> locations =
-      new TreeMap<>(Arrays::compareUnsigned);
+  private int loadedSlot = -1;
+  private List<Row> slotRows = List.of();
+  private @Nullable Row current;
 
-  private int nextSlot;
-  private byte @Nullable [] orderedKey;
-  private byte @Nullable [] currentKey;
+  /** The rows of the slot after {@link #current}, or null until {@link #next} needs them. */
+  private @Nullable PriorityQueue<Row> laterRows;
 
   RecordCursor(
-      RecordSegments segments,
       RecordIndex.Snapshot index,
-      Cursor orderedCursor,
-      byte[] endKey,
-      Runnable onClose) {
-    this.segments = segments;
+      SegmentFiles files,
+      IndexKeyCodec keyCodec,
+      Table table,
+      byte[] endKey) {
     this.index = index;
-    this.orderedCursor = orderedCursor;
+    this.files = files;
+    this.keyCodec = keyCodec;
+    this.table = table;
     this.endKey = endKey;
-    int lastSlot = Fingerprint.decodeSlot(endKey);
-    this.endSlot = Math.min(Slots.COUNT, endKey.length > Short.BYTES ? lastSlot + 1 : lastSlot);
-    this.onClose = onClose;
+    this.firstShard = LogKeys.getShard(table, 0);
+    this.hasPackedRows = IndexKeyCodec.canPack(table);
+    int slotBound = StoreKeys.decodeSlot(endKey) + (endKey.length > StoreKeys.SLOT_BYTES ? 1 : 0);
+
+    this.endSlot = LogKeys.hasRowsOf(table) ? Math.min(Slots.COUNT, slotBound) : 0;
   }
 
   @Override
   public boolean seek(byte[] key) {
-    locations.clear();
-    nextSlot = Fingerprint.decodeSlot(key);
-    orderedKey = orderedCursor.seek(key) ? orderedCursor.getKey() : null;
-    return selectKey(key);
+    return seekFromSlot(StoreKeys.decodeSlot(key), key);
   }
 
   @Override
   public boolean next() {
-    byte[] key = getKey();
-    locations.remove(key);
-    if (Arrays.equals(key, orderedKey)) {
-      orderedKey = orderedCursor.next() ? orderedCursor.getKey() : null;
+    Row previous = getRow();
+    if (laterRows == null) {
+      laterRows =
+          new PriorityQueue<>(
+              slotRows.stream().filter(row -> row.compareTo(previous) > 0).toList());
     }
-    return selectKey(key);
+    current = laterRows.poll();
+    return current != null || seekFromSlot(loadedSlot + 1, previous.key());
   }
 
   @Override
   public byte[] getKey() {
-    return requireNonNull(currentKey, "the cursor is not positioned on a key").clone();
+    return getRow().key();
   }
 
   @Override
   public byte[] getValue() {
-    RecordLocation location = locations.get(getKey());
-    if (location == null) {
-      return orderedCursor.getValue();
-    }
-    ByteBuffer body = segments.readBody(location);
-    RecordBody.readKey(body);
-    return RecordBody.readValue(body);
+    RecordEntry entry = getRow().entry();
+    return hasPackedRows ? keyCodec.unpackValue(getPackedKey(entry)) : files.readValue(entry);
   }
 
   @Override
-  public void close() {
-    orderedCursor.close();
-    onClose.run();
+  public void close() {}
+
+  private Row getRow() {
+    return requireNonNull(current, "the cursor is not positioned on a key");
   }
 
-  private boolean selectKey(byte[] minKey) {
-    while (locations.isEmpty() && nextSlot < endSlot) {
-      nextSlot = index.findUsedSlot(nextSlot, endSlot);
-      if (nextSlot < endSlot) {
-        loadSlot(nextSlot++, minKey);
+  private boolean seekFromSlot(int firstSlot, byte[] key) {
+    current = null;
+    laterRows = null;
+    for (int slot = findUsedSlot(firstSlot);
+        slot < endSlot && current == null;
+        slot = findUsedSlot(slot + 1)) {
+      for (Row row : loadRows(slot)) {
+        if (Arrays.compareUnsigned(row.key(), key) >= 0
+            && (current == null || row.compareTo(current) < 0)) {
+          current = row;
+        }
       }
     }
-    boolean isLogFirst =
-        !locations.isEmpty()
-            && (orderedKey == null || Arrays.compareUnsigned(locations.firstKey(), orderedKey) < 0);
-    currentKey = isLogFirst ? locations.firstKey() : orderedKey;
-    return currentKey != null;
+    return current != null;
   }
 
-  private void loadSlot(int slot, byte[] minKey) {
-    for (RecordLocation location : index.listLocations(slot)) {
-      byte[] key = RecordBody.readKey(segments.readBody(location));
-      if (Arrays.compareUnsigned(key, minKey) >= 0 && Arrays.compareUnsigned(key, endKey) < 0) {
-        locations.put(key, location);
+  private int findUsedSlot(int firstSlot) {
+    return index.findUsedShard(firstShard + firstSlot) - firstShard;
+  }
+
+  private List<Row> loadRows(int slot) {
+    if (slot != loadedSlot) {
+      List<RecordEntry> entries = index.listEntries(firstShard + slot, table);
+      loadedSlot = slot;
+      slotRows = new ArrayList<>(entries.size());
+      for (RecordEntry entry : entries) {
+        byte[] key =
+            hasPackedRows
+                ? keyCodec.unpackKey(getPackedKey(entry), entry.key())
+                : LogKeys.decodeKey(entry.key());
+        if (Arrays.compareUnsigned(key, endKey) < 0) {
+          slotRows.add(new Row(key, entry));
+        }
       }
     }
+    return slotRows;
+  }
+
+  private long getPackedKey(RecordEntry entry) {
+    return table == Table.LISTING ? entry.listingKey() : entry.dueKey();
   }
 }

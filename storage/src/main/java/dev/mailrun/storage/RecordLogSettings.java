@@ -1,16 +1,24 @@
 package dev.mailrun.storage;
 
+import java.util.Objects;
+
 /**
- * The limits of a {@link RecordLogStore}. A record that exceeds one goes to the ordered store.
+ * The limits of a {@link RecordLogStore}. Records beyond them go to the ordered store.
  *
- * @param enabled if false, an existing log is drained into the ordered store, and then removed
  * @param segmentBytes the size at which a segment is sealed
- * @param maxSegmentCount the file descriptors that the log may use
- * @param maxRecordCount limits the index, which takes 32 to 64 bytes for each record as it grows
+ * @param maxSegmentCount limits the file descriptors, of which a segment takes two
+ * @param maxIndexBytes the memory of the index, outside the heap
+ * @param minItemBytes the size from which a value of OVERFLOW or PAYLOADS is worth an index entry
  */
 public record RecordLogSettings(
-    boolean enabled, int segmentBytes, int maxSegmentCount, int maxRecordCount) {
-  public static RecordLogSettings createDefault(boolean enabled, int maxSegmentCount) {
-    return new RecordLogSettings(enabled, 32 << 20, maxSegmentCount, 24_000_000);
+    int segmentBytes, int maxSegmentCount, long maxIndexBytes, int minItemBytes) {
+
+  public RecordLogSettings {
+    Objects.checkIndex(segmentBytes, RecordEntry.MAX_OFFSET);
+  }
+
+  /** Returns the part of the index's memory that is left by buckets and unused capacity. */
+  long getMaxEntryBytes() {
+    return maxIndexBytes / 10 * 7;
   }
 }

@@ -19,6 +19,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.StringAppendOperator;
@@ -36,24 +37,24 @@ final class RocksOptions implements AutoCloseable {
   private static final int ARENA_BLOCKS_PER_MEMTABLE = 128;
 
   /** Flushes are small and frequent, and each compaction of level 0 rewrites the next level. */
-  private static final int LEVEL0_COMPACTION_FILES = 28;
+  private static final int LEVEL0_COMPACTION_FILES = 16;
 
   private static final int LEVEL0_SLOWDOWN_FILES = 64;
   private static final int LEVEL0_STOP_FILES = 80;
   private static final int LEVEL_SIZE_RATIO = 5;
 
   /** Limits level 0 and the level below it, and thus a compaction's temporary disk space. */
-  private static final long BASE_LEVEL_BYTES = 256 << 20;
+  private static final long BASE_LEVEL_BYTES = 64 << 20;
 
   /** The most that one compaction writes before it deletes its input. */
-  static final long MAX_COMPACTION_BYTES = 2 * BASE_LEVEL_BYTES;
+  static final long MAX_COMPACTION_BYTES = 400 << 20;
 
   private static final long FILE_BYTES = 16 << 20;
 
-  /**
-   * The files of a terabyte. Without a limit, a read needs no lookup in the cache of open files.
-   */
-  private static final int UNREACHABLE_FILE_COUNT = 65_536;
+  /** A value of this size moves to a blob file when it leaves level 0, and stays there. */
+  static final int MIN_BLOB_BYTES = 512;
+
+  static final long BLOB_FILE_BYTES = 64 << 20;
 
   private static final int INDEX_SORTED_RUNS = 12;
   private static final int INDEX_MIN_MERGE_WIDTH = 4;
@@ -68,10 +69,13 @@ final class RocksOptions implements AutoCloseable {
   final List<ColumnFamilyDescriptor> families;
   final ColumnFamilyOptions emptyFamily = own(new ColumnFamilyOptions());
   final ReadOptions read = own(new ReadOptions());
-  final ReadOptions uncachedRead = own(new ReadOptions()).setFillCache(false);
+
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
-  final CompactRangeOptions rangeCompaction =
-      own(new CompactRangeOptions()).setExclusiveManualCompaction(false).setAllowWriteStall(true);
+  final CompactRangeOptions rangeCompaction = createCompactionOptions();
+  final CompactRangeOptions blobCollection =
+      createCompactionOptions()
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
   final FlushOptions flush = own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
 
   RocksOptions(StoreSettings settings) {
@@ -97,8 +101,9 @@ final class RocksOptions implements AutoCloseable {
         .setAtomicFlush(true)
         .setDbWriteBufferSize(settings.memtableBytes())
         .setMaxBackgroundJobs(2)
-        .setMaxOpenFiles(
-            settings.maxOpenFiles() < UNREACHABLE_FILE_COUNT ? settings.maxOpenFiles() : -1)
+        .setMaxOpenFiles(settings.maxOpenFiles())
+        // The event loop may be the last user of a memtable or a file.
+        .setAvoidUnnecessaryBlockingIO(true)
         // An fsync of the Raft log waits behind whatever the disk has queued.
         .setBytesPerSync(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)
@@ -106,6 +111,12 @@ final class RocksOptions implements AutoCloseable {
         .setMaxLogFileSize(4 << 20)
         .setKeepLogFileNum(3)
         .setStatsDumpPeriodSec(0);
+  }
+
+  private CompactRangeOptions createCompactionOptions() {
+    return own(new CompactRangeOptions())
+        .setExclusiveManualCompaction(false)
+        .setAllowWriteStall(true);
   }
 
   private ColumnFamilyDescriptor createDescriptor(int family) {
@@ -117,7 +128,19 @@ final class RocksOptions implements AutoCloseable {
   private ColumnFamilyOptions createRunOptions(int family) {
     return createCommonOptions()
         .setTableFormatConfig(
-            createTableConfig().setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY))))
+            createTableConfig()
+                .setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)))
+                .setPartitionFilters(true))
+        // Most large values are compressed already, and level 0 is small.
+        .setCompressionPerLevel(
+            List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(MIN_BLOB_BYTES)
+        // Flushes would create too many small files.
+        .setBlobFileStartingLevel(1)
+        .setBlobFileSize(BLOB_FILE_BYTES)
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobCompactionReadaheadSize(WRITEBACK_BYTES)
         // Joins the parts of a PatchChain.
         .setMergeOperator(own(new StringAppendOperator("")))
         // Most reads miss the memtable, and a miss in its skip list costs about 3 microseconds.
@@ -156,11 +179,15 @@ final class RocksOptions implements AutoCloseable {
   }
 
   /**
-   * Each file's index and filter stay in memory outside the cache. In the cache, an evicted one
-   * would be read again by every {@link #uncachedRead}.
+   * Indexes and filters are in the cache, in small parts, so memory does not grow with the data.
    */
   private BlockBasedTableConfig createTableConfig() {
-    return new BlockBasedTableConfig().setBlockCache(blockCache).setBlockSize(BLOCK_BYTES);
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setBlockSize(BLOCK_BYTES)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
   private <T extends AbstractNativeReference> T own(T object) {

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -39,10 +39,7 @@ public final class RocksStateStore implements StateStore {
   private static final String CURRENT_FILE = "CURRENT";
 
   /** An empty column family. RocksDB refuses to open a database without naming all of them. */
-  private static final byte[] RECORD_LOG_MARKER = "record-log-1".getBytes(UTF_8);
-
-  /** The least size of a deleted range that is worth a compaction. */
-  private static final long MIN_RECLAIMED_BYTES = 8 << 20;
+  private static final byte[] RECORD_LOG_MARKER = "record-log".getBytes(UTF_8);
 
   private final NativeGuard guard = new NativeGuard();
   private final RocksOptions options;
@@ -50,16 +47,21 @@ public final class RocksStateStore implements StateStore {
   private final List<ColumnFamilyHandle> families;
   private final int[] familyIds;
   private final RangeCompactor compactor;
+
+  /** Starts as true, because the previous process may have left deletions to reclaim. */
+  private final AtomicBoolean reclamationDue = new AtomicBoolean(true);
+
   private @Nullable ColumnFamilyHandle recordLogMarker;
 
   private RocksStateStore(
-      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families) {
+      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families, Disk disk) {
     this.options = options;
     this.database = database;
     this.families = families.subList(0, ColumnFamilies.COUNT);
     this.recordLogMarker = families.size() > ColumnFamilies.COUNT ? families.getLast() : null;
     this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
-    this.compactor = new RangeCompactor(database, options.rangeCompaction);
+    this.compactor =
+        new RangeCompactor(database, options, disk::getFreeBytes, () -> reclamationDue.set(true));
   }
 
   /** Opens the store in {@code directory}, and creates it if there is none. */
@@ -79,7 +81,7 @@ public final class RocksStateStore implements StateStore {
       }
       RocksDB database =
           RocksDB.open(options.database, directory.toString(), descriptors, families);
-      return new RocksStateStore(options, database, families);
+      return new RocksStateStore(options, database, families, disk);
     } catch (RocksDBException e) {
       options.close();
       throw NativeGuard.translateError(e);
@@ -94,30 +96,18 @@ public final class RocksStateStore implements StateStore {
   }
 
   /**
-   * Durably records whether a {@link RecordLogStore} may hold some runs. While it does, a release
-   * that would miss them cannot open this store.
+   * Durably records that a {@link RecordLogStore} may hold some runs, so that a release that would
+   * miss them cannot open this store.
    */
-  public void setRecordLogMarker(boolean hasRecordLog) {
+  public void addRecordLogMarker() {
     guard.run(
         () -> {
-          if (hasRecordLog && recordLogMarker == null) {
+          if (recordLogMarker == null) {
             recordLogMarker =
                 database.createColumnFamily(
                     new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
-          } else if (!hasRecordLog && recordLogMarker != null) {
-            database.dropColumnFamily(recordLogMarker);
-            recordLogMarker = null;
           }
         });
-  }
-
-  /** Deletes the files of a closed store. If interrupted, the store is reported as corrupt. */
-  public static void destroy(Path directory) {
-    Disk disk = new FileSystemDisk(directory);
-    disk.delete(CURRENT_FILE);
-    disk.syncDirectory("");
-    disk.list("").forEach(disk::delete);
-    disk.syncDirectory("");
   }
 
   /** Extracts the library under a fixed name and unlinks it, so a killed process leaves no copy. */
@@ -140,6 +130,10 @@ public final class RocksStateStore implements StateStore {
             database.write(options.write, nativeBatch);
           }
         });
+    if (batch.getMutations().stream()
+        .anyMatch(row -> row.value() == null && row.table() != Table.REPLICAS)) {
+      reclamationDue.set(true);
+    }
   }
 
   @Override
@@ -162,30 +156,32 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public void flush() {
+    boolean isDue = reclamationDue.getAndSet(false);
     guard.run(() -> database.flush(options.flush, families));
+    if (isDue) {
+      guard.run(() -> compactor.scheduleReclamation(families, false));
+    }
+  }
+
+  @Override
+  public boolean canFlushFreeSpace() {
+    return reclamationDue.get();
   }
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    // The engine caches busy runs, so a block that holds a cold record is not needed again.
-    return get(table == Table.RUNS ? options.uncachedRead : options.read, table, key);
+
+    return guard.call(() -> Optional.ofNullable(readValue(options.read, table, key))).orElse(null);
   }
 
-  /** Keeps the block of a key whose successor has its slot, as in a scan of one deadline. */
+  /** Answers only for a key that the filters in memory rule out. */
   @Override
-  public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
-    for (int index = 0; index < keys.size(); index++) {
-      byte[] key = keys.get(index);
-      boolean isSequential =
-          index + 1 < keys.size() && Arrays.mismatch(key, keys.get(index + 1)) >= Short.BYTES;
-      values.add(isSequential ? get(options.read, table, key) : get(table, key));
-    }
-    return values;
-  }
-
-  private byte @Nullable [] get(ReadOptions readOptions, Table table, byte[] key) {
-    return guard.call(() -> Optional.ofNullable(readValue(readOptions, table, key))).orElse(null);
+  public byte @Nullable [] getIfCached(Table table, byte[] key) {
+    ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
+    byte[] storedKey = StoreKeys.encodeKey(table, key);
+    return guard.call(() -> database.keyMayExist(family, options.read, storedKey, null))
+        ? UNCACHED
+        : null;
   }
 
   @Override
@@ -204,8 +200,8 @@ public final class RocksStateStore implements StateStore {
   }
 
   @Override
-  public void reclaimSpace(LongSupplier freeBytes) {
-    guard.run(() -> compactor.scheduleReclamation(families, freeBytes));
+  public void reclaimSpace() {
+    guard.run(() -> compactor.scheduleReclamation(families, true));
   }
 
   /** Flushes, and closes all cursors and snapshots. */
@@ -253,7 +249,8 @@ public final class RocksStateStore implements StateStore {
 
   /** The indexes receive writes from every slot, and could only be compacted as a whole. */
   private boolean isWorthCompacting(KeyRange range) {
-    return range.family() != ColumnFamilies.INDEXES && estimateBytes(range) >= MIN_RECLAIMED_BYTES;
+    return range.family() != ColumnFamilies.INDEXES
+        && estimateBytes(range) >= RangeCompactor.MIN_RECLAIMED_BYTES;
   }
 
   private long estimateBytes(KeyRange range) {

@@ -1,16 +1,31 @@
 package dev.mailrun.storage;
 
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
-import java.util.function.LongSupplier;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The applied state of all replicas of a node. Every method blocks and is thread-safe. After a
  * crash, the store holds a prefix of its writes that includes all writes before the last flush.
  */
 public interface StateStore extends KeyValueReader, AutoCloseable {
-  /** Applies {@code batch} atomically. It is visible at once, and durable after a flush. */
+  /** The result of {@link #getIfCached} if only the disk has the answer. Compare by identity. */
+  @SuppressWarnings("MutablePublicArray")
+  byte[] UNCACHED = new byte[0];
+
+  /** Returns what {@link #get} does, or {@link #UNCACHED}. It does not block. */
+  byte @Nullable [] getIfCached(Table table, byte[] key);
+
+  /**
+   * Applies {@code batch} atomically. It is visible at once, and durable after a flush.
+   *
+   * <p>Index rows must follow their run's record. A put to TIMERS, RETENTION or LISTING does not
+   * overwrite a row. A batch that changes a stored run and puts its LISTING row deletes its
+   * previous one or, if it had none, its RETENTION row.
+   */
   void write(WriteBatch batch);
 
   /** Deletes the keys of {@code slots} in every table but REPLICAS, ordered like a write. */
@@ -29,18 +44,17 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
 
   long estimateSizeBytes(SlotRange slots);
 
-  /**
-   * Starts to free the disk space of flushed deletions in the background.
-   *
-   * @param freeBytes returns the free disk space, which temporary files must not exhaust
-   */
-  default void reclaimSpace(LongSupplier freeBytes) {}
+  /** Starts to free the disk space of all flushed deletions in the background, at any cost. */
+  default void reclaimSpace() {}
 
   @Override
   void close();
 
   /** An immutable view of the store. */
   interface Snapshot extends KeyValueReader, AutoCloseable {
+    /** Promises that no other slots will be read, which makes a long-lived view cheaper. */
+    default void restrictTo(List<SlotRange> slotRanges) {}
+
     @Override
     void close();
   }

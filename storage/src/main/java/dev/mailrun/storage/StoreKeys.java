@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Maps all tables to one key space: a stored key is the table's format ID, then the key. */
 final class StoreKeys {
+  static final int SLOT_BYTES = Short.BYTES;
+
   /** The tables whose keys start with a slot. */
   static final List<Table> SLOTTED_TABLES =
       Arrays.stream(Table.values()).filter(table -> table != Table.REPLICAS).toList();
@@ -22,6 +24,12 @@ final class StoreKeys {
 
   static byte[] decodeKey(byte[] storedKey) {
     return Arrays.copyOfRange(storedKey, 1, storedKey.length);
+  }
+
+  /** Returns the first two bytes of {@code key}, which is padded with zeros if it is shorter. */
+  static int decodeSlot(byte[] key) {
+    return (key.length > 0 ? Byte.toUnsignedInt(key[0]) << Byte.SIZE : 0)
+        | (key.length > 1 ? Byte.toUnsignedInt(key[1]) : 0);
   }
 
   /** Returns the least stored key of {@code slot}. */

@@ -1,41 +1,33 @@
 package dev.mailrun.storage;
 
 /**
- * The memory budget of {@link RocksStateStore}, outside the Java heap. Its total is the cache, up
- * to twice {@code memtableBytes}, and under 1% of the stored bytes for the files' indexes and
- * filters.
+ * The memory budget of a node's store, outside the Java heap. Its total is the index, the cache,
+ * and up to twice {@code memtableBytes}.
  *
- * @param blockCacheBytes the cache of data blocks
- * @param memtableBytes the size at which buffered writes are flushed to files
+ * @param recordIndexBytes the limit of the index of the {@link RecordLogStore}
+ * @param blockCacheBytes RocksDB's cache of data blocks, indexes and filters
+ * @param memtableBytes the size at which RocksDB flushes buffered writes to files
  * @param maxOpenFiles the file descriptors that the store may use
- * @param recordLog whether open runs are written to a {@link RecordLogStore}. It saves 9 to 19% of
- *     the CPU of a send. It is off because it needs more disk space and bandwidth, and is
- *     unmeasured beyond the page cache. Turn it on where CPU is the limit and the open runs fit in
- *     memory (journal/record-log.md).
  */
 public record StoreSettings(
-    long blockCacheBytes, long memtableBytes, int maxOpenFiles, boolean recordLog) {
-  public static final StoreSettings DEFAULT = new StoreSettings(256L << 20, 128L << 20);
+    long recordIndexBytes, long blockCacheBytes, long memtableBytes, int maxOpenFiles) {
+  public static final StoreSettings DEFAULT = new StoreSettings(1L << 30, 256L << 20, 128L << 20);
 
   private static final long MIN_BYTES = 1 << 20;
 
   public StoreSettings {
-    if (blockCacheBytes < MIN_BYTES || memtableBytes < MIN_BYTES) {
+    if (recordIndexBytes < MIN_BYTES || blockCacheBytes < MIN_BYTES || memtableBytes < MIN_BYTES) {
       throw new IllegalArgumentException(
-          "blockCacheBytes=%d and memtableBytes=%d must be at least %d"
-              .formatted(blockCacheBytes, memtableBytes, MIN_BYTES));
+          "recordIndexBytes=%d, blockCacheBytes=%d and memtableBytes=%d must be at least %d"
+              .formatted(recordIndexBytes, blockCacheBytes, memtableBytes, MIN_BYTES));
     }
   }
 
-  public StoreSettings(long blockCacheBytes, long memtableBytes) {
-    this(blockCacheBytes, memtableBytes, Integer.MAX_VALUE, false);
+  public StoreSettings(long recordIndexBytes, long blockCacheBytes, long memtableBytes) {
+    this(recordIndexBytes, blockCacheBytes, memtableBytes, Integer.MAX_VALUE);
   }
 
   public StoreSettings withMaxOpenFiles(int fileCount) {
-    return new StoreSettings(blockCacheBytes, memtableBytes, fileCount, recordLog);
-  }
-
-  public StoreSettings withRecordLog(boolean enabled) {
-    return new StoreSettings(blockCacheBytes, memtableBytes, maxOpenFiles, enabled);
+    return new StoreSettings(recordIndexBytes, blockCacheBytes, memtableBytes, fileCount);
   }
 }

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStateStoreTest extends StateStoreContract {
-  private static final StoreSettings SMALL_SETTINGS = new StoreSettings(8 << 20, 1 << 20);
+  private static final StoreSettings SMALL_SETTINGS = new StoreSettings(1 << 20, 8 << 20, 1 << 20);
   private static final byte[] COUNTER_KEY = encodeKey(0);
   private static final byte[] END_KEY = {0x40, 0};
 
@@ -109,16 +109,11 @@ class RocksStateStoreTest extends StateStoreContract {
 
   @ParameterizedTest
   @ValueSource(strings = {"CURRENT", "MANIFEST-.*", ".*\\.sst"})
-  void missingFileIsCorruptionAndTheStoreCanBeDestroyed(String namePattern) {
+  void missingFileIsCorruption(String namePattern) {
     writeValues(Table.RUNS);
     Disk disk = new FileSystemDisk(directory);
     disk.list("").stream().filter(name -> name.matches(namePattern)).forEach(disk::delete);
     assertThatThrownBy(this::openStore).isInstanceOf(CorruptionException.class);
-
-    RocksStateStore.destroy(directory);
-    try (StateStore store = openStore()) {
-      assertThat(store.get(Table.RUNS, encodeKey(1))).isNull();
-    }
   }
 
   @Test
@@ -168,6 +163,37 @@ class RocksStateStoreTest extends StateStoreContract {
         Thread.sleep(20);
       }
       assertThat(store.get(Table.RUNS, keptKey)).isEqualTo(keptValue);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void deletedBlobsFreeTheirDiskSpaceWithoutFurtherWrites() throws InterruptedException {
+    byte[] value = createBytes(20_000);
+    try (StateStore store = openStore()) {
+      for (int round = 0; round < 3; round++) {
+        var batch = new WriteBatch();
+        for (int number = 0; number < 2000; number++) {
+          if (round == 0) {
+            batch.put(Table.PAYLOADS, encodeKey(number), value);
+          } else if (round == 1 ? number % 5 == 1 : number % 100 != 0) {
+            batch.delete(Table.PAYLOADS, encodeKey(number));
+          }
+        }
+        store.write(batch);
+        assertThat(store.canFlushFreeSpace()).isTrue();
+        store.flush();
+        // The compaction of the first deletions moves the other values to a blob file.
+        while (measureDirectoryBytes() > List.of(50_000_000, 35_000_000, 10_000_000).get(round)) {
+          Thread.sleep(20);
+        }
+      }
+      // A finished compaction requests a flush, but not without end.
+      while (store.canFlushFreeSpace()) {
+        store.flush();
+        Thread.sleep(20);
+      }
+      assertThat(store.get(Table.PAYLOADS, encodeKey(100))).isEqualTo(value);
     }
   }
 

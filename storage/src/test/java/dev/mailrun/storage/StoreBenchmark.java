@@ -1,179 +1,185 @@
 package dev.mailrun.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import com.sun.management.OperatingSystemMXBean;
-import dev.mailrun.engine.DueIndex;
-import dev.mailrun.engine.store.KeyValueReader.Cursor;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
 import java.io.File;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Measures the store's CPU time per send: one get and one put of a random run record, and the
- * replacement of its timer key. Every get is verified. See journal/rocksdb-tuning.md.
- *
- * <p>Arguments: an empty directory, the run count, the send count, and sends per second.
+ * Measures a node's store without the node: {@code StoreBenchmark DIRECTORY OPEN_RUNS CLOSED_RUNS
+ * RECORD_BYTES}. It closes random runs and starts others until it has that many closed ones,
+ * reopens the store, purges them, and waits for their disk space to return.
  */
-public final class StoreBenchmark {
-  private static final int BATCH_RUNS = 4_000;
-  private static final int MIN_RECORD_BYTES = 200;
-  private static final int RECORD_GROWTH_BYTES = 233;
-  private static final int SIZE_CLASSES = 4;
-  private static final byte[] NO_VALUE = {};
+final class StoreBenchmark {
+  private static final int BATCH_RUN_COUNT = 2_000;
+  private static final int REPORT_COUNT = 10;
+  private static final byte[] WORKFLOW = "shipment".getBytes(UTF_8);
+  private static final byte[] NO_BYTES = {};
 
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final byte[] randomBytes = new byte[64 << 20];
-  private final StateStore store;
   private final Path directory;
-  private final int[] versions;
-  private int nextVersion = 1;
-  private long getNanos;
-  private long writeNanos;
-  private long maxWriteLatencyNanos;
-  private long maxDiskBytes;
+  private final int recordBytes;
+  private final long[] openRuns;
+  private final long startNanos = System.nanoTime();
+  private StateStore store;
+  private WriteBatch batch = new WriteBatch();
+  private long changeCount;
+  private long flushNanos = startNanos;
 
-  private StoreBenchmark(StateStore store, Path directory, int runCount) {
-    this.store = store;
+  private StoreBenchmark(Path directory, int openRunCount, int recordBytes) {
     this.directory = directory;
-    this.versions = new int[runCount];
-    random.nextBytes(randomBytes);
+    this.recordBytes = recordBytes;
+    this.openRuns = LongStream.range(0, openRunCount).toArray();
+    this.store = openStore(directory);
   }
 
-  public static void main(String[] args) {
-    Path directory = Path.of(args[0]);
-    try (StateStore store = RocksStateStore.open(directory, StoreSettings.DEFAULT)) {
-      var benchmark = new StoreBenchmark(store, directory, Integer.parseInt(args[1]));
-      benchmark.loadRuns();
-      benchmark.measureSends(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
-      benchmark.measureTimerScan("from the slot start", 0);
-      benchmark.measureTimerScan("from a cursor", benchmark.nextVersion - 100_000);
-    }
-    RocksStateStore.destroy(directory);
+  public static void main(String[] args) throws IOException, InterruptedException {
+    new StoreBenchmark(Path.of(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[3]))
+        .runPhases(Long.parseLong(args[2]));
   }
 
-  private void loadRuns() {
-    for (int first = 0; first < versions.length; first += BATCH_RUNS) {
-      WriteBatch batch = new WriteBatch();
-      for (int run = first; run < Math.min(first + BATCH_RUNS, versions.length); run++) {
-        byte[] runKey = encodeRunKey(run);
-        rewriteRun(batch, run, runKey);
-        batch.put(Table.LISTING, encodeIndexKey(runKey, versions[run]), NO_VALUE);
+  private void runPhases(long closedRunCount) throws IOException, InterruptedException {
+    Arrays.stream(openRuns).forEach(this::startRun);
+    printUsage("started");
+    var random = new SplittableRandom(1);
+    for (long count = 1; count <= closedRunCount; count++) {
+      int index = random.nextInt(openRuns.length);
+      closeRun(openRuns[index]);
+      openRuns[index] = openRuns.length + count;
+      startRun(openRuns[index]);
+      if (count % (closedRunCount / REPORT_COUNT) == 0) {
+        printUsage(count + " closed");
       }
-      store.write(batch);
     }
-    store.flush();
-  }
-
-  private void measureSends(int sendCount, int sendsPerSecond) {
-    long backgroundStart = getBackgroundCpuNanos();
-    long start = System.nanoTime();
-    for (long sent = 0; sent < sendCount; sent += BATCH_RUNS) {
-      LockSupport.parkNanos(start + sent * 1_000_000_000 / sendsPerSecond - System.nanoTime());
-      applyBatch(random.ints(0, versions.length).distinct().limit(BATCH_RUNS).toArray());
-      maxDiskBytes = Math.max(maxDiskBytes, measureDiskBytes());
-    }
-    long backgroundNanos = getBackgroundCpuNanos() - backgroundStart;
-    double divisor = 1000.0 * sendCount;
-    System.out.printf(
-        "us/send: get %.1f write %.1f background %.1f total %.1f; %.0f sends/s; "
-            + "slowest write %d ms; peak disk %d MiB%n",
-        getNanos / divisor,
-        writeNanos / divisor,
-        backgroundNanos / divisor,
-        (getNanos + writeNanos + backgroundNanos) / divisor,
-        sendCount * 1e9 / (System.nanoTime() - start),
-        maxWriteLatencyNanos / 1_000_000,
-        maxDiskBytes >> 20);
-  }
-
-  private void applyBatch(int[] runs) {
-    List<byte[]> runKeys = new ArrayList<>();
-    Arrays.stream(runs).forEach(run -> runKeys.add(encodeRunKey(run)));
-    long getStart = getThreadCpuNanos();
-    List<byte[]> records = store.getAll(Table.RUNS, runKeys);
-    getNanos += getThreadCpuNanos() - getStart;
-    WriteBatch batch = new WriteBatch();
-    for (int i = 0; i < runs.length; i++) {
-      if (!Arrays.equals(records.get(i), createRecord(versions[runs[i]]))) {
-        throw new IllegalStateException("wrong record for run " + runs[i]);
+    store.close();
+    store = openStore(directory);
+    printUsage("reopened");
+    printUsage(purgeClosedRuns() + " purged");
+    for (int count = 1; count <= 3 * REPORT_COUNT; count++) {
+      Thread.sleep(Duration.ofSeconds(4));
+      if (store.canFlushFreeSpace()) {
+        store.flush();
       }
-      batch.delete(Table.TIMERS, encodeIndexKey(runKeys.get(i), versions[runs[i]]));
-      rewriteRun(batch, runs[i], runKeys.get(i));
+      if (count % 3 == 0) {
+        printUsage("idle");
+      }
     }
-    long writeStart = getThreadCpuNanos();
-    long wallStart = System.nanoTime();
+    Arrays.stream(openRuns).forEach(this::verifyRecord);
+    store.close();
+  }
+
+  private static StateStore openStore(Path directory) {
+    return RecordLogStore.openOnRocksDb(directory, StoreSettings.DEFAULT, () -> true);
+  }
+
+  private void startRun(long run) {
+    batch.put(Table.TIMERS, encodeDueKey(run), NO_BYTES);
+    batch.put(Table.LISTING, encodeListingKey(run, false), NO_BYTES);
+    batch.put(Table.RUNS, encodeKey(run, NO_BYTES), createRecord(run));
+    endChange();
+  }
+
+  private void closeRun(long run) {
+    batch.delete(Table.TIMERS, encodeDueKey(run));
+    batch.put(Table.RETENTION, encodeDueKey(run), NO_BYTES);
+    batch.delete(Table.LISTING, encodeListingKey(run, false));
+    batch.put(Table.LISTING, encodeListingKey(run, true), NO_BYTES);
+    batch.put(Table.RUNS, encodeKey(run, NO_BYTES), createRecord(run));
+    endChange();
+  }
+
+  private long purgeClosedRuns() {
+    long purgedCount = 0;
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
+      try (var cursor = store.openCursor(Table.RETENTION, Slots.encodeKeyPrefix(slot + 1))) {
+        for (boolean hasKey = cursor.seek(Slots.encodeKeyPrefix(slot));
+            hasKey;
+            hasKey = cursor.next()) {
+          long run = ByteBuffer.wrap(cursor.getKey()).getLong(2 * Short.BYTES);
+          if (++purgedCount % 100 == 0) {
+            verifyRecord(run);
+          }
+          batch.delete(Table.RETENTION, cursor.getKey());
+          batch.delete(Table.LISTING, encodeListingKey(run, true));
+          batch.delete(Table.RUNS, encodeKey(run, NO_BYTES));
+          endChange();
+        }
+      }
+    }
+    return purgedCount;
+  }
+
+  private void verifyRecord(long run) {
+    if (!Arrays.equals(store.get(Table.RUNS, encodeKey(run, NO_BYTES)), createRecord(run))) {
+      throw new IllegalStateException("run " + run + " has a wrong record");
+    }
+  }
+
+  private void endChange() {
+    if (++changeCount % BATCH_RUN_COUNT == 0) {
+      writeBatch();
+      if (System.nanoTime() - flushNanos > Duration.ofSeconds(1).toNanos()) {
+        store.flush();
+        flushNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private void writeBatch() {
     store.write(batch);
-    maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, System.nanoTime() - wallStart);
-    writeNanos += getThreadCpuNanos() - writeStart;
+    batch = new WriteBatch();
   }
 
-  private void measureTimerScan(String label, long dueTime) {
-    long start = getThreadCpuNanos();
-    int foundCount = 0;
-    try (Cursor cursor = store.openCursor(Table.TIMERS, DueIndex.encodePrefix(Slots.COUNT, ""))) {
-      for (int slot = 0; slot < Slots.COUNT; slot += 16) {
-        foundCount += cursor.seek(DueIndex.encodeSeekKey(slot, "", dueTime)) ? 1 : 0;
-      }
-    }
-    System.out.printf(
-        "seek %s: %.1f us%n", label, (getThreadCpuNanos() - start) / 1000.0 / foundCount);
-  }
-
-  private void rewriteRun(WriteBatch batch, int run, byte[] runKey) {
-    versions[run] = nextVersion++;
-    batch.put(Table.RUNS, runKey, createRecord(versions[run]));
-    batch.put(Table.TIMERS, encodeIndexKey(runKey, versions[run]), NO_VALUE);
-  }
-
-  /** Alternates 32 bytes that all records share with 32 random bytes. */
-  private byte[] createRecord(int version) {
-    SplittableRandom source = new SplittableRandom(version);
-    byte[] record = new byte[MIN_RECORD_BYTES + RECORD_GROWTH_BYTES * source.nextInt(SIZE_CLASSES)];
-    int randomStart = source.nextInt(randomBytes.length - record.length);
-    for (int offset = 0; offset < record.length; offset += 32) {
-      int sourceOffset = offset % 64 == 0 ? offset : randomStart + offset;
-      System.arraycopy(
-          randomBytes, sourceOffset, record, offset, Math.min(32, record.length - offset));
-    }
+  private byte[] createRecord(long run) {
+    byte[] record = new byte[recordBytes];
+    new SplittableRandom(run).nextBytes(record);
     return record;
   }
 
-  private static byte[] encodeRunKey(int run) {
+  /** The number of a run is also the time in its index keys. */
+  private static byte[] encodeDueKey(long run) {
+    return encodeKey(run, ByteBuffer.allocate(10).putShort((short) 0).putLong(run).array());
+  }
+
+  private static byte[] encodeListingKey(long run, boolean isClosed) {
+    ByteBuffer infix = ByteBuffer.allocate(11 + WORKFLOW.length).put((byte) (isClosed ? 2 : 1));
+    return encodeKey(
+        run, infix.putShort((short) WORKFLOW.length).put(WORKFLOW).putLong(run).array());
+  }
+
+  private static byte[] encodeKey(long run, byte[] infix) {
     byte[] runId = ("shipment-" + run).getBytes(UTF_8);
-    return ByteBuffer.allocate(Short.BYTES + runId.length)
-        .putShort((short) Slots.computeSlot(runId))
-        .put(runId)
-        .array();
+    ByteBuffer key = ByteBuffer.allocate(Short.BYTES + infix.length + runId.length);
+    return key.putShort((short) Slots.computeSlot(runId)).put(infix).put(runId).array();
   }
 
-  private static byte[] encodeIndexKey(byte[] runKey, long dueTime) {
-    byte[] prefix = DueIndex.encodeSeekKey(ByteBuffer.wrap(runKey).getShort(), "", dueTime);
-    return ByteBuffer.allocate(prefix.length + runKey.length - Short.BYTES)
-        .put(prefix)
-        .put(runKey, Short.BYTES, runKey.length - Short.BYTES)
-        .array();
-  }
-
-  private long measureDiskBytes() {
-    return Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum();
-  }
-
-  private static long getThreadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-  }
-
-  private static long getBackgroundCpuNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
-        - getThreadCpuNanos();
+  private void printUsage(String phase) throws IOException {
+    writeBatch();
+    long diskBytes =
+        Stream.of(directory, directory.resolve(RecordLogStore.DIRECTORY))
+            .flatMap(path -> Arrays.stream(requireNonNull(path.toFile().listFiles())))
+            .mapToLong(File::length)
+            .sum();
+    List<String> memory = Files.readAllLines(Path.of("/proc/self/status"));
+    memory.removeIf(line -> !line.startsWith("RssAnon"));
+    System.out.printf(
+        "%-18s %7.1f s  %7.1f CPU s  %6d MiB on disk  %s%n",
+        phase,
+        (double) (System.nanoTime() - startNanos) / 1e9,
+        (double) ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3,
+        diskBytes >> 20,
+        memory.getFirst());
   }
 }

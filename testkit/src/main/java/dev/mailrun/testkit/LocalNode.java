@@ -163,17 +163,10 @@ final class LocalNode implements RequestSession {
 
   private void deliverMessage(String senderId) {
     Delivery delivery = partition.getNextDelivery(senderId);
-    Command.Builder message = delivery.command().toBuilder();
-    CommandResult answer = partition.apply(message.build());
-    if (answer.getCode() == RESULT_CODE_UNAVAILABLE && message.getSend().getCommittedAt() != 0) {
-      // "Not found" waits for the clock to pass committed_at. Here no other attempt exists.
-      message.getSendBuilder().setCommittedAt(partition.getTime() - 1);
-      answer = partition.apply(message.build());
-    }
+    Command message = delivery.command();
+    CommandResult answer = partition.apply(message);
     if (answer.getCode() == RESULT_CODE_UNAVAILABLE) {
-      // A start waits for the retention of the run with its ID to end, so the clock must advance.
-      partition.schedule(
-          Table.OUTBOX, senderId, partition.getTime() + (message.hasStart() ? 1_000 : 0));
+      partition.schedule(Table.OUTBOX, senderId, partition.getTime());
       return;
     }
     partition.apply(delivery.createCompletion(senderId, Map.of(message.getRunId(), answer)));

@@ -225,7 +225,7 @@ class TestEnvironmentTest {
 
   @Test
   void parallelStepsLackTheThreadLocalsOfTheHandlerAndCanUseTheClient() throws Exception {
-    var tenant = new ThreadLocal<String>();
+    var tenant = new InheritableThreadLocal<String>();
     Step<String> readTenant =
         Step.of("read", String.class, step -> tenant.get() + " " + getState());
     startRun(

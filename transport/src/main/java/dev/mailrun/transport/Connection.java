@@ -10,6 +10,11 @@ public interface Connection {
   /** Returns false while the outbound buffer is above its high-water mark. */
   boolean isWritable();
 
+  /** Returns the number of packets that TCP has retransmitted, or 0 if the system does not tell. */
+  default long getRetransmissionCount() {
+    return 0;
+  }
+
   /** Stops or resumes reading, to push back on the sender. */
   void setReading(boolean enabled);
 

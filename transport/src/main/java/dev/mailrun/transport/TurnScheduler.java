@@ -1,9 +1,11 @@
 package dev.mailrun.transport;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ public final class TurnScheduler {
     APPLY,
     /** Turns queued commands into proposals, and assigns tasks. A partial turn omits it. */
     PROPOSE,
-    /** Produces appends, heartbeats and forwarded requests. A partial turn omits it. */
+    /** Produces appends and heartbeats. A partial turn omits it. */
     REPLICATE,
     /** Writes the log, and collects the Raft messages of each peer. */
     WRITE,
@@ -35,11 +37,9 @@ public final class TurnScheduler {
     SEND
   }
 
-  private static final List<Phase> ALL_PHASES = List.of(Phase.values());
-  private static final List<Phase> PARTIAL_PHASES = List.of(Phase.APPLY, Phase.WRITE, Phase.SEND);
-
   private final EventLoop loop;
   private final Map<Phase, List<Runnable>> stages = new EnumMap<>(Phase.class);
+  private final Queue<Runnable> awaitedProposals = new ArrayDeque<>();
   private long lingerNanos;
   private boolean aligned;
   private long originNanos;
@@ -47,6 +47,8 @@ public final class TurnScheduler {
   private EventLoop.@Nullable ScheduledTask lingerTimer;
   private boolean turnDue;
   private boolean runQueued;
+  private boolean turnAwaited;
+  private int awaitedTurnCount;
 
   public TurnScheduler(EventLoop loop) {
     this.loop = loop;
@@ -97,6 +99,33 @@ public final class TurnScheduler {
     queueRun();
   }
 
+  /**
+   * Requests an awaited turn: a partial turn that also runs {@code propose} and replicates its
+   * entries, whose result a task awaits before its next commit. Other work keeps lingering.
+   */
+  public void requestAwaitedTurn(Runnable propose) {
+    awaitedProposals.add(propose);
+    recordAwaitedTurn();
+    requestPartialTurn();
+  }
+
+  /** Returns whether the running turn serves {@link #requestAwaitedTurn}. */
+  public boolean isTurnAwaited() {
+    return turnAwaited;
+  }
+
+  /** Counts an awaited turn of this process or of a peer. */
+  public void recordAwaitedTurn() {
+    awaitedTurnCount++;
+  }
+
+  /** Returns the number of awaited turns since the previous call. */
+  public int pollAwaitedTurnCount() {
+    int count = awaitedTurnCount;
+    awaitedTurnCount = 0;
+    return count;
+  }
+
   private long getPeriodEndNanos() {
     long offsetNanos = aligned ? Math.floorMod(lastTurnNanos - originNanos, lingerNanos) : 0;
     return lastTurnNanos - offsetNanos + lingerNanos;
@@ -114,7 +143,7 @@ public final class TurnScheduler {
     if (turnDue) {
       runTurn();
     } else {
-      runPhases(PARTIAL_PHASES);
+      runPhases(/* isPartial= */ true);
     }
   }
 
@@ -122,13 +151,27 @@ public final class TurnScheduler {
     lingerTimer = null;
     turnDue = false;
     lastTurnNanos = loop.getNanoTime();
-    runPhases(ALL_PHASES);
+    runPhases(/* isPartial= */ false);
   }
 
-  private void runPhases(List<Phase> phases) {
-    for (Phase phase : phases) {
-      getStages(phase).forEach(Runnable::run);
+  private void runPhases(boolean isPartial) {
+    runStages(Phase.APPLY);
+    if (!isPartial) {
+      runStages(Phase.PROPOSE);
     }
+    turnAwaited = !awaitedProposals.isEmpty();
+    for (int remaining = awaitedProposals.size(); remaining > 0; remaining--) {
+      awaitedProposals.remove().run();
+    }
+    if (!isPartial || turnAwaited) {
+      runStages(Phase.REPLICATE);
+    }
+    runStages(Phase.WRITE);
+    runStages(Phase.SEND);
+  }
+
+  private void runStages(Phase phase) {
+    getStages(phase).forEach(Runnable::run);
   }
 
   private List<Runnable> getStages(Phase phase) {

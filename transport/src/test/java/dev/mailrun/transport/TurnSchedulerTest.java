@@ -44,6 +44,21 @@ class TurnSchedulerTest {
   }
 
   @Test
+  void anAwaitedTurnReplicatesItsProposalWhileOtherProposalsLinger() {
+    List<Long> awaitedTimes = new ArrayList<>();
+
+    turns.requestAwaitedTurn(() -> awaitedTimes.add(loop.getNanoTime()));
+    loop.advance(1_000);
+
+    assertThat(awaitedTimes).containsExactly(10L);
+    assertThat(listTimes(Phase.REPLICATE)).containsExactly(10L, 100L);
+    assertThat(listTimes(Phase.PROPOSE)).containsExactly(100L);
+    assertThat(turns.isTurnAwaited()).isFalse();
+    assertThat(turns.pollAwaitedTurnCount()).isOne();
+    assertThat(turns.pollAwaitedTurnCount()).isZero();
+  }
+
+  @Test
   void withoutALingerTheTurnReplacesThePartialTurn() {
     turns.setLingerNanos(0);
 

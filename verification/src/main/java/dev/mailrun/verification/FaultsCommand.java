@@ -54,6 +54,12 @@ final class FaultsCommand implements Callable<Integer> {
   private int roundCount = 1;
 
   @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "Continue with further rounds until this time has passed.")
+  private Duration minDuration = Duration.ZERO;
+
+  @Option(
       names = "--fault-interval",
       paramLabel = "DURATION",
       description = "The least time from a healthy cluster to the next fault. Default: 6s.")
@@ -105,7 +111,12 @@ final class FaultsCommand implements Callable<Integer> {
       var runner =
           new FaultRunner(cluster, workers, settings, new FaultLog(faultLog, output), seed);
       workload.waitForWorker();
-      workload.generateLoadDuring(() -> runner.injectFaults(kinds, roundCount, faultInterval));
+      workload.generateLoadDuring(
+          () -> {
+            try (var _ = workloadOptions.startWorkerKills(workers)) {
+              runner.injectFaults(kinds, roundCount, minDuration, faultInterval);
+            }
+          });
       workload.readBack();
       return runner.hasRecovered();
     }

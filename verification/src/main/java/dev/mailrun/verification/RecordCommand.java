@@ -1,8 +1,8 @@
 package dev.mailrun.verification;
 
-import dev.mailrun.verification.trace.TrueTime;
 import dev.mailrun.verification.workload.ClusterAccess;
 import dev.mailrun.verification.workload.Launcher;
+import dev.mailrun.verification.workload.PeriodicTask;
 import dev.mailrun.verification.workload.WorkerPool;
 import dev.mailrun.verification.workload.Workload;
 import dev.mailrun.verification.workload.WorkloadSettings;
@@ -12,8 +12,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,10 +35,10 @@ final class RecordCommand implements Callable<Integer> {
   private Duration duration = Duration.ofMinutes(2);
 
   @Option(
-      names = "--worker-kill-interval",
+      names = "--worker-deploy-interval",
       paramLabel = "DURATION",
-      description = "Kill and restart a random worker this often. Default: never.")
-  private @Nullable Duration workerKillInterval;
+      description = "Start a rolling deploy with a guarded change this often. Default: never.")
+  private Duration workerDeployInterval = Duration.ZERO;
 
   @Option(
       names = "--warm-up-nodes",
@@ -77,22 +75,16 @@ final class RecordCommand implements Callable<Integer> {
     try (var workers = new WorkerPool(launcher, access, trace, workloadOptions.getWorkerCount());
         var workload = new Workload(access, settings, trace, spec.commandLine().getOut())) {
       workload.waitForWorker();
-      workload.generateLoadDuring(() -> killWorkersDuring(loadDuration, workers));
+      workload.generateLoadDuring(() -> restartWorkersDuring(loadDuration, workers));
       workload.readBack();
     }
   }
 
-  private void killWorkersDuring(Duration loadDuration, WorkerPool workers)
+  private void restartWorkersDuring(Duration loadDuration, WorkerPool workers)
       throws IOException, InterruptedException {
-    long endMicros = TrueTime.getMicros() + loadDuration.toMillis() * 1_000;
-    Duration interval = workerKillInterval;
-    if (interval != null && interval.isPositive()) {
-      RandomGenerator random = RandomGenerator.getDefault();
-      for (long count = loadDuration.dividedBy(interval); count > 0; count--) {
-        Thread.sleep(interval);
-        workers.pickWorker(random).restart();
-      }
+    try (var _ = workloadOptions.startWorkerKills(workers);
+        var _ = new PeriodicTask(workerDeployInterval, workers::deployNextRelease)) {
+      Thread.sleep(loadDuration);
     }
-    TrueTime.sleepUntilMicros(endMicros);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.verification;
 
+import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.verification.trace.TraceWriter;
 import dev.mailrun.verification.workload.RecordingWorkflows;
 import java.io.IOException;
@@ -17,10 +18,15 @@ final class RecordingWorkerCommand implements Callable<Integer> {
   @Option(names = "--trace-dir", required = true, paramLabel = "DIR")
   private Path traceDirectory = Path.of("");
 
+  @Option(names = "--release", required = true, paramLabel = "N")
+  private int release;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var trace = new TraceWriter(traceDirectory, "worker");
-    RecordingWorkflows.startWorker(access.createAccess(), trace).awaitTermination();
+    Worker worker = RecordingWorkflows.startWorker(access.createAccess(), trace, release);
+    Runtime.getRuntime().addShutdownHook(new Thread(worker::close));
+    worker.awaitTermination();
     return 0;
   }
 }

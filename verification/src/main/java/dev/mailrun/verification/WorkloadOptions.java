@@ -1,18 +1,21 @@
 package dev.mailrun.verification;
 
+import dev.mailrun.verification.workload.PeriodicTask;
 import dev.mailrun.verification.workload.Scenario;
+import dev.mailrun.verification.workload.WorkerPool;
 import dev.mailrun.verification.workload.WorkloadSettings;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Random;
 import picocli.CommandLine.Option;
 
-/** The options that size the workload. */
+/** The options that size the workload and its workers. */
 final class WorkloadOptions {
   @Option(
       names = "--scale",
       paramLabel = "FACTOR",
-      description = "Multiplies the default rates, which add up to 827 runs/s. Default: 1.")
+      description = "Multiplies the default rates, which add up to 839 runs/s. Default: 1.")
   private double scale = 1;
 
   @Option(
@@ -20,8 +23,8 @@ final class WorkloadOptions {
       split = ",",
       paramLabel = "SCENARIO=RUNS_PER_SECOND",
       description =
-          "Sets a rate: race, duplicates, mailbox, storm, hot, reads, family, edge, recovery or"
-              + " limits.")
+          "Sets a rate: race, duplicates, mailbox, storm, hot, reads, family, edge, recovery,"
+              + " limits, steps, pipeline or long.")
   private Map<Scenario, Double> rateOverrides = Map.of();
 
   @Option(
@@ -39,6 +42,26 @@ final class WorkloadOptions {
   @Option(names = "--workers", paramLabel = "N", description = "Worker processes. Default: 2.")
   private int workerCount = 2;
 
+  @Option(
+      names = "--worker-kill-interval",
+      paramLabel = "DURATION",
+      description =
+          "Kill and restart a random worker this often, beside any other fault. Default: never.")
+  private Duration workerKillInterval = Duration.ZERO;
+
+  @Option(
+      names = "--max-worker-kills",
+      paramLabel = "N",
+      description = "Each of those kills hits 1 to N workers together. Default: 1.")
+  private int maxWorkerKillCount = 1;
+
+  PeriodicTask startWorkerKills(WorkerPool workers) throws InterruptedException {
+    var random = new Random();
+    return new PeriodicTask(
+        workerKillInterval,
+        () -> workers.killWorkers(1 + random.nextInt(maxWorkerKillCount), Duration.ZERO, random));
+  }
+
   WorkloadSettings createSettings() {
     Map<Scenario, Double> rates = new EnumMap<>(Scenario.class);
     for (Scenario scenario : Scenario.values()) {
@@ -50,6 +73,10 @@ final class WorkloadOptions {
   int getWorkerCount() {
     if (workerCount < 1) {
       throw new IllegalArgumentException("--workers must be at least 1, but is " + workerCount);
+    }
+    if (maxWorkerKillCount < 1 || maxWorkerKillCount > workerCount) {
+      throw new IllegalArgumentException(
+          "--max-worker-kills must be between 1 and --workers, but is " + maxWorkerKillCount);
     }
     return workerCount;
   }

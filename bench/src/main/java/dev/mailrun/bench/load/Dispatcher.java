@@ -1,17 +1,21 @@
 package dev.mailrun.bench.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.OutcomeUnknownException;
 import dev.mailrun.sdk.RequestRefusedException;
 import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.StartResult;
 import java.time.Duration;
-import java.util.PriorityQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,27 +28,30 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // whenComplete receives every failure.
 public final class Dispatcher {
+  private static final long MAILBOX_POLL_NANOS = Duration.ofMillis(5).toNanos();
+
   /** Receives the definite answer to a send, and the {@link System#nanoTime} of its arrival. */
   interface AnswerListener {
     void onAnswer(SendResult answer, long nanoTime);
   }
 
-  private record Retry(long dueNanos, Runnable action) {}
-
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final int MAX_BACKOFF_DOUBLINGS = 4;
+
   private static final long POLL_INTERVAL_NANOS = 200_000;
 
   private final MailrunClient client;
   private final Sender sender;
   private final Findings findings;
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
-  private final Queue<Retry> retries =
-      new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
-  private boolean retriesRefused;
+
+  /** A heap of single retries would take a third of the thread with a million of them. */
+  private final NavigableMap<Long, List<Runnable>> retriesByDueMillis = new TreeMap<>();
+
+  private @Nullable Duration maxBackoff;
   private long retriedRefusalCount;
   private int openCount;
   private long unknownCount;
+  private String lastUnknownCause = "";
   private String lastFailure = "Check --addresses, and that the cluster is formed.";
 
   /** Starts always use {@code client}, which must complete futures on its I/O thread. */
@@ -63,9 +70,13 @@ public final class Dispatcher {
     return unknownCount;
   }
 
-  /** Makes {@link #send} repeat after each retryable refusal. */
-  public void setRetriesRefused(boolean enabled) {
-    retriesRefused = enabled;
+  public String getLastUnknownCause() {
+    return lastUnknownCause;
+  }
+
+  /** Makes {@link #send} repeat after each retryable refusal, unless {@code limit} is null. */
+  public void setMaxBackoff(@Nullable Duration limit) {
+    maxBackoff = limit;
   }
 
   /** Returns the number of refusals that were retried since the last call. */
@@ -105,10 +116,11 @@ public final class Dispatcher {
                             && refused.code().isRetryable();
                     Runnable retry =
                         () -> attemptSend(event, listener, repeatsRefused, retryCount + 1);
-                    if (isRetryable && retriesRefused) {
+                    if (isRetryable && maxBackoff != null) {
                       retriedRefusalCount++;
-                      long delayNanos = computeRetryDelay(retryAfterSeconds.get(), retryCount);
-                      retries.add(new Retry(nanoTime + delayNanos, retry));
+                      long delayNanos =
+                          computeRetryDelay(retryAfterSeconds.get(), retryCount, maxBackoff);
+                      scheduleRetryAt(nanoTime + delayNanos, retry);
                     } else if (!(repeatsRefused && isRetryable)
                         && event.recordAnswer(answer, storedBefore)) {
                       openCount--;
@@ -121,17 +133,17 @@ public final class Dispatcher {
   }
 
   /** Without a Retry-After, a sender backs off exponentially, with jitter. */
-  private static long computeRetryDelay(int retryAfterSeconds, int retryCount) {
-    long backoffNanos = SECONDS.toNanos(1L << Math.min(retryCount, MAX_BACKOFF_DOUBLINGS));
-    return retryAfterSeconds > 0
-        ? SECONDS.toNanos(retryAfterSeconds)
-        : ThreadLocalRandom.current().nextLong(backoffNanos, 2 * backoffNanos);
+  private static long computeRetryDelay(int retryAfterSeconds, int retryCount, Duration limit) {
+    double maxSeconds = Math.min(Math.scalb(2.0, retryCount), limit.toMillis() / 1e3);
+    double seconds = Math.max(1, maxSeconds * ThreadLocalRandom.current().nextDouble(0.5, 1));
+    return (long) (1e9 * (retryAfterSeconds > 0 ? retryAfterSeconds : seconds));
   }
 
   private void noteFailure(@Nullable SendResult answer, @Nullable Throwable failure) {
     if (failure != null) {
       unknownCount++;
       lastFailure = failure.toString();
+      lastUnknownCause = lastFailure;
     } else if (answer instanceof SendResult.Refused refused) {
       lastFailure = refused.message();
       requireAccess(refused.code());
@@ -139,9 +151,25 @@ public final class Dispatcher {
   }
 
   /** Starts a run, with retries until it exists. */
-  void start(String runId, String workflow, @Nullable Object input, Runnable onStarted) {
+  public void start(String runId, String workflow, @Nullable Object input, Runnable onStarted) {
     openCount++;
     attemptStart(new Start(runId, workflow, input, onStarted), false);
+  }
+
+  /** Waits until the handler of {@code runId} has read its events, or for {@code timeout}. */
+  void awaitEmptyMailbox(String runId, Duration timeout) {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    while (mayHaveUnreadEvents(runId) && System.nanoTime() < endNanos) {
+      LockSupport.parkNanos(MAILBOX_POLL_NANOS);
+    }
+  }
+
+  private boolean mayHaveUnreadEvents(String runId) {
+    try {
+      return client.describe(runId).filter(run -> run.unreadCount() > 0).isPresent();
+    } catch (RequestRefusedException | OutcomeUnknownException e) {
+      return true;
+    }
   }
 
   private record Start(String runId, String workflow, @Nullable Object input, Runnable onStarted) {}
@@ -149,7 +177,8 @@ public final class Dispatcher {
   private void attemptStart(Start start, boolean inDoubt) {
     client
         .startAsync(start.runId, start.workflow, start.input)
-        .whenComplete(
+        // Unlike whenComplete, this does not wrap each refusal in an exception with a stack trace.
+        .handle(
             (result, failure) -> answers.add(() -> finishStart(start, inDoubt, result, failure)));
   }
 
@@ -178,7 +207,13 @@ public final class Dispatcher {
   }
 
   private void scheduleRetry(Runnable action) {
-    retries.add(new Retry(System.nanoTime() + RETRY_DELAY_NANOS, action));
+    scheduleRetryAt(System.nanoTime() + RETRY_DELAY_NANOS, action);
+  }
+
+  private void scheduleRetryAt(long dueNanos, Runnable action) {
+    retriesByDueMillis
+        .computeIfAbsent(NANOSECONDS.toMillis(dueNanos), _ -> new ArrayList<>())
+        .add(action);
   }
 
   /** Runs the callbacks of the answers that have arrived, and the retries that are due. */
@@ -186,9 +221,12 @@ public final class Dispatcher {
     for (Runnable answer = answers.poll(); answer != null; answer = answers.poll()) {
       answer.run();
     }
-    long nowNanos = System.nanoTime();
-    while (!retries.isEmpty() && nowNanos - retries.peek().dueNanos >= 0) {
-      retries.remove().action.run();
+    long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
+    // A backlog of retries in one batch would alternate with seconds without any request.
+    while (!retriesByDueMillis.isEmpty()
+        && retriesByDueMillis.firstKey() < nowMillis
+        && NANOSECONDS.toMillis(System.nanoTime()) <= nowMillis + 1) {
+      retriesByDueMillis.pollFirstEntry().getValue().forEach(Runnable::run);
     }
   }
 
@@ -206,7 +244,7 @@ public final class Dispatcher {
   }
 
   /** Does the same as {@link #awaitOpenCount}, but throws after the timeout. */
-  void requireOpenCount(int count, Duration timeout) {
+  public void requireOpenCount(int count, Duration timeout) {
     if (!awaitOpenCount(count, timeout)) {
       throw new BenchException(
           "%d requests had no answer for %d s. %s"

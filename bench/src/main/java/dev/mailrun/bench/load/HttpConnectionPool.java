@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.Future;
@@ -27,6 +28,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1 keep-alive connections to one node on one loop, with one request at a time on each. */
@@ -92,8 +94,11 @@ final class HttpConnectionPool {
             new ReplyHandler());
   }
 
-  /** The future fails with a {@link ConnectException} only if nothing was sent. */
-  CompletableFuture<Reply> execute(FullHttpRequest request) {
+  /**
+   * Creates the request once it has a connection, since a surge queues millions. The future fails
+   * with a {@link ConnectException} only if nothing was sent.
+   */
+  CompletableFuture<Reply> execute(Supplier<FullHttpRequest> request) {
     var reply = new CompletableFuture<Reply>();
     loop.execute(
         () -> {
@@ -112,15 +117,17 @@ final class HttpConnectionPool {
   }
 
   private static void writeRequest(
-      Future<Channel> acquisition, FullHttpRequest request, CompletableFuture<Reply> reply) {
+      Future<Channel> acquisition,
+      Supplier<FullHttpRequest> request,
+      CompletableFuture<Reply> reply) {
     if (!acquisition.isSuccess()) {
-      request.release();
+
       reply.completeExceptionally(new ConnectException(acquisition.cause().getMessage()));
       return;
     }
     Channel channel = acquisition.getNow();
     channel.pipeline().get(ReplyHandler.class).pendingReply = reply;
-    channel.writeAndFlush(request, channel.voidPromise());
+    channel.writeAndFlush(request.get(), channel.voidPromise());
   }
 
   private final class ReplyHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
@@ -154,10 +161,12 @@ final class HttpConnectionPool {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      SslHandler tls = context.pipeline().get(SslHandler.class);
+      boolean isUnsent = tls != null && !tls.handshakeFuture().isSuccess();
       context.close();
       CompletableFuture<Reply> reply = releaseChannel(context);
       if (reply != null) {
-        reply.completeExceptionally(cause);
+        reply.completeExceptionally(isUnsent ? new ConnectException(cause.toString()) : cause);
       }
     }
 

@@ -41,6 +41,9 @@ public final class HttpSender implements Sender, AutoCloseable {
   private static final long AVOIDANCE_NANOS = SECONDS.toNanos(1);
   private static final int MAX_NODE_CHOICES = 8;
 
+  /** Replies that arrive this close together share a wake-up. The delay counts as latency. */
+  private static final long POLL_INTERVAL_NANOS = 500_000;
+
   private static final class Node {
     final String address;
     final List<HttpConnectionPool> pools = new ArrayList<>();
@@ -66,6 +69,7 @@ public final class HttpSender implements Sender, AutoCloseable {
     int poolSize = Math.max(1, maxConnections / (threadCount * nodes.size()));
     for (int index = 0; index < threadCount; index++) {
       var loop = new NettyEventLoop("bench-http", Throwable::printStackTrace);
+      loop.execute(() -> loop.setPollIntervalNanos(POLL_INTERVAL_NANOS));
       loops.add(loop);
       for (Node node : nodes) {
         node.pools.add(new HttpConnectionPool(loop, node.address, sslContext, poolSize));
@@ -85,19 +89,10 @@ public final class HttpSender implements Sender, AutoCloseable {
   @Override
   public CompletableFuture<SendResult> send(Event.Content content, IntConsumer onRetryAfter) {
     Node node = selectNode();
-    String path = "/v1/runs/" + content.runId() + "/events/" + content.key().name();
-    FullHttpRequest request =
-        createRequest(node, HttpMethod.POST, path, Unpooled.wrappedBuffer(content.payload()));
-    request
-        .headers()
-        .set("Idempotency-Key", content.referenceId())
-        .set(
-            HttpHeaderNames.CONTENT_TYPE,
-            json ? HttpHeaderValues.APPLICATION_JSON : HttpHeaderValues.APPLICATION_OCTET_STREAM);
-    HttpUtil.setKeepAlive(request, keepAlive);
+
     return node.pools
         .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
-        .execute(request)
+        .execute(() -> createSendRequest(node, content))
         .handle(
             (reply, failure) -> {
               if (failure != null) {
@@ -123,7 +118,7 @@ public final class HttpSender implements Sender, AutoCloseable {
             node ->
                 node.pools
                     .getFirst()
-                    .execute(createRequest(node, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER))
+                    .execute(() -> createRequest(node, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER))
                     .thenApply(Reply::body))
         .toList();
   }
@@ -135,6 +130,20 @@ public final class HttpSender implements Sender, AutoCloseable {
       node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     } while (System.nanoTime() - node.avoidedUntilNanos < 0 && ++choiceCount < MAX_NODE_CHOICES);
     return node;
+  }
+
+  private FullHttpRequest createSendRequest(Node node, Event.Content content) {
+    String path = "/v1/runs/" + content.runId() + "/events/" + content.key().name();
+    FullHttpRequest request =
+        createRequest(node, HttpMethod.POST, path, Unpooled.wrappedBuffer(content.payload()));
+    request
+        .headers()
+        .set("Idempotency-Key", content.referenceId())
+        .set(
+            HttpHeaderNames.CONTENT_TYPE,
+            json ? HttpHeaderValues.APPLICATION_JSON : HttpHeaderValues.APPLICATION_OCTET_STREAM);
+    HttpUtil.setKeepAlive(request, keepAlive);
+    return request;
   }
 
   private FullHttpRequest createRequest(Node node, HttpMethod method, String path, ByteBuf body) {

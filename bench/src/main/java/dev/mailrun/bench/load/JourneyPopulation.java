@@ -30,6 +30,11 @@ public final class JourneyPopulation implements Population {
   /** One event in this many has its latency reported in the handler's result. */
   private static final int TIMING_INTERVAL = 64;
 
+  /** So many unread events fit a run's record. Further ones would cost three keys each. */
+  private static final int AGEING_BURST_EVENTS = 6;
+
+  private static final int MAX_BUSY_RUNS = 2_048;
+  private static final int IDLE_CHECK_INTERVAL = 1_024;
   private static final int PREPARATION_WINDOW = 4_096;
   private static final int MAX_SELECTION_ATTEMPTS = 256;
   private static final EventKey<byte[]> ENCODED_SCAN =
@@ -53,7 +58,7 @@ public final class JourneyPopulation implements Population {
     this.findings = findings;
   }
 
-  /** Starts {@code runCount} runs, and sends each the events of its age. */
+  /** Starts {@code runCount} runs, and sends each the events of its age, in rounds. */
   public void startAgedRuns(int runCount, Duration timeout, IntConsumer progress) {
     var random = new SplittableRandom(~workload.seed());
     for (int index = 0; index < runCount; index++) {
@@ -61,15 +66,37 @@ public final class JourneyPopulation implements Population {
       dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
     }
     dispatcher.requireOpenCount(0, timeout);
-    for (LiveRun run : liveRuns) {
-      while (random.nextInt(MEAN_EVENT_COUNT) != 0) {
-        dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
-        dispatcher.sendUntilAdmitted(
-            run.createEvent(random, PhaseClock.UNTIMED, false), (_, _) -> {});
+    List<LiveRun> ageingRuns = liveRuns;
+    long eventCount = 0;
+    while (!ageingRuns.isEmpty()) {
+      List<LiveRun> olderRuns = new ArrayList<>();
+      for (int index = 0; index < ageingRuns.size(); index++) {
+        if (index % IDLE_CHECK_INTERVAL == 0) {
+          dispatcher.awaitEmptyMailbox(
+              ageingRuns.get(Math.max(index - MAX_BUSY_RUNS, 0)).runId, timeout);
+        }
+        int sentCount = sendAgeingBurst(ageingRuns.get(index), random, timeout);
+        if (sentCount == AGEING_BURST_EVENTS) {
+          olderRuns.add(ageingRuns.get(index));
+        }
+        eventCount += sentCount;
+        progress.accept((int) Math.min(eventCount / (MEAN_EVENT_COUNT - 1), runCount - 1));
       }
-      progress.accept(run.liveIndex);
+      ageingRuns = olderRuns;
     }
     dispatcher.requireOpenCount(0, timeout);
+  }
+
+  /** Returns the number of events, which is less than a whole burst once the run has its age. */
+  private int sendAgeingBurst(LiveRun run, RandomGenerator random, Duration timeout) {
+    int sentCount = 0;
+    while (sentCount < AGEING_BURST_EVENTS && random.nextInt(MEAN_EVENT_COUNT) != 0) {
+      dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
+      dispatcher.sendUntilAdmitted(
+          run.createEvent(random, PhaseClock.UNTIMED, false), (_, _) -> {});
+      sentCount++;
+    }
+    return sentCount;
   }
 
   public List<String> listRunIds() {

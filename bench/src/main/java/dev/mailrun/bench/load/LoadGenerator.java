@@ -133,6 +133,8 @@ public final class LoadGenerator {
               timeline.recordRefusal(second, refused.code(), latencyMicros);
             } else {
               timeline.recordAck(second, answer instanceof SendResult.Duplicate, latencyMicros);
+              timeline.recordGoodput(
+                  (int) ((nanoTime - clock.originNanoTime()) / NANOS_PER_SECOND));
             }
           });
     }

@@ -18,10 +18,16 @@ import org.HdrHistogram.Histogram;
 public final class Summary {
   /** One measured second. After a merge, each percentile is that of the worst process. */
   public record Second(
-      long acked, long refused, long backlog, double ackP99Ms, double sendToHandlerP99Ms) {
+      long acked,
+      long goodput,
+      long refused,
+      long backlog,
+      double ackP99Ms,
+      double sendToHandlerP99Ms) {
     Second merge(Second other) {
       return new Second(
           acked + other.acked,
+          goodput + other.goodput,
           refused + other.refused,
           backlog + other.backlog,
           Math.max(ackP99Ms, other.ackP99Ms),

@@ -22,6 +22,9 @@ public final class Timeline {
     long duplicateCount;
     long skipCount;
 
+    /** The acknowledgements that arrived in this second, whenever their sends were scheduled. */
+    long goodput;
+
     /** The events that were scheduled in this second, less those whose step began in it. */
     long backlogChange;
   }
@@ -45,6 +48,12 @@ public final class Timeline {
     seconds[second].ackLatency.recordValue(latencyMicros);
     seconds[second].duplicateCount += duplicate ? 1 : 0;
     progress.ackLatency.recordValue(latencyMicros);
+  }
+
+  public synchronized void recordGoodput(int arrivalSecond) {
+    if (arrivalSecond < seconds.length) {
+      seconds[arrivalSecond].goodput++;
+    }
   }
 
   public synchronized void recordRefusal(int second, ErrorCode code, long latencyMicros) {
@@ -119,6 +128,7 @@ public final class Timeline {
             index - first,
             new Summary.Second(
                 second.ackLatency.getTotalCount(),
+                second.goodput,
                 second.refusalLatency.getTotalCount(),
                 backlog,
                 second.ackLatency.getValueAtPercentile(99) / 1e3,

@@ -24,8 +24,12 @@ public final class LocalResources {
 
   /** Returns the first of {@code count} consecutive loopback ports that are free now. */
   public static int findFreePorts(int count) {
+    return findFreePorts(count, FIRST_PORT, END_PORT);
+  }
+
+  public static int findFreePorts(int count, int firstPort, int endPort) {
     return ThreadLocalRandom.current()
-        .ints(MAX_ATTEMPTS, FIRST_PORT, END_PORT - count)
+        .ints(MAX_ATTEMPTS, firstPort, endPort - count)
         .filter(first -> IntStream.range(first, first + count).allMatch(LocalResources::isFree))
         .findFirst()
         .orElseThrow(() -> new CommandException("Cannot find " + count + " free ports"));

@@ -62,6 +62,13 @@ final class ServerOptions {
   private long runCacheBytes = NodeConfig.Resources.DEFAULT.runCacheBytes();
 
   @Option(
+      names = "--record-index",
+      paramLabel = "SIZE",
+      converter = Units.SizeConverter.class,
+      description = "The limit of the record log's index, outside the heap.")
+  private long recordIndexBytes = StoreSettings.DEFAULT.recordIndexBytes();
+
+  @Option(
       names = "--block-cache",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
@@ -74,13 +81,6 @@ final class ServerOptions {
       converter = Units.SizeConverter.class,
       description = "RocksDB's write buffer; up to two exist, outside the heap.")
   private long memtableBytes = StoreSettings.DEFAULT.memtableBytes();
-
-  @Option(
-      names = "--record-log",
-      paramLabel = "true|false",
-      arity = "1",
-      description = "Store open runs in a hash-indexed log instead of RocksDB.")
-  private boolean recordLog = StoreSettings.DEFAULT.recordLog();
 
   @Option(
       names = "--min-free-disk",
@@ -125,7 +125,7 @@ final class ServerOptions {
   NodeProcess.Settings createProcessSettings() throws IOException {
     return new NodeProcess.Settings(
         dataDirectory,
-        new StoreSettings(blockCacheBytes, memtableBytes).withRecordLog(recordLog),
+        new StoreSettings(recordIndexBytes, blockCacheBytes, memtableBytes),
         network.getHttpListenAddress(),
         http.createSettings(),
         network.loadSecurity(),

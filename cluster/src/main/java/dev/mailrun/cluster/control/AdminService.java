@@ -29,20 +29,22 @@ final class AdminService implements ClusterAdmin {
   private final ReportRoute route;
   private final ControllerHost controllerHost;
   private final CallClient calls;
+  private final ForkElections forkElections;
   private final RecoveryService recoveries;
 
   AdminService(
       ControlContext context,
       ControlChannel channel,
       ReportRoute route,
-      ControllerHost controllerHost) {
+      ControllerHost controllerHost,
+      CallClient calls,
+      ForkElections forkElections) {
     this.context = context;
     this.channel = channel;
     this.route = route;
     this.controllerHost = controllerHost;
-    this.calls =
-        new CallClient(
-            context.environment().loop(), channel, context.environment().random().nextLong());
+    this.calls = calls;
+    this.forkElections = forkElections;
     this.recoveries = new RecoveryService(context, calls, route);
   }
 
@@ -60,10 +62,6 @@ final class AdminService implements ClusterAdmin {
     }
   }
 
-  void onReply(Reply reply) {
-    calls.onReply(reply);
-  }
-
   /** A call that this node cannot serve now gets no reply, and the caller repeats it. */
   void onCall(int senderId, Call call) {
     Consumer<Reply.Builder> onReply =
@@ -74,6 +72,9 @@ final class AdminService implements ClusterAdmin {
       new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
     } else if (controller != null && call.hasReplacePartitionId()) {
       new ControllerCommands(controller, onReply).replacePartition(call, senderId);
+    } else if (call.hasListPositions() && forkElections.isPrepared()) {
+      onReply.accept(
+          Reply.newBuilder().setPositions(forkElections.listPositions(call.getListPositions())));
     } else {
       recoveries.onCall(call, onReply);
     }

@@ -3,6 +3,7 @@ package dev.mailrun.cluster.control;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
@@ -21,6 +22,7 @@ public record ControlContext(
     NodeInfo self,
     ClusterTimeouts timeouts,
     MemberEnvironment environment,
+    MembershipStore store,
     ConnectionMessenger messenger,
     ClusterClock clock,
     MapHistory history,

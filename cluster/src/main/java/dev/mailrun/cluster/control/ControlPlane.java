@@ -29,6 +29,8 @@ public final class ControlPlane implements PeerMessenger.Receiver {
   private final MapPublisher publisher;
   private final Reconciler reconciler;
   private final LeaderPreference leaderPreference;
+  private final CallClient calls;
+  private final ForkElections forkElections;
   private final AdminService admin;
   private long passCount;
   private boolean removed;
@@ -43,13 +45,16 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     this.publisher = new MapPublisher(context.history(), channel);
     this.reconciler = new Reconciler(context, channel, route);
     this.leaderPreference = new LeaderPreference(context, channel);
-    this.admin = new AdminService(context, channel, route, controllerHost);
+    this.calls = new CallClient(loop, channel, context.environment().random().nextLong());
+    this.forkElections = new ForkElections(context, calls);
+    this.admin = new AdminService(context, channel, route, controllerHost, calls, forkElections);
   }
 
   public void start() {
     context.messenger().register(PeerChannel.CONTROL, this);
     context.history().addListener(this::onTopology);
     onTopology(context.getTopology());
+    forkElections.start();
     schedulePass();
   }
 
@@ -106,7 +111,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
       case REMOVAL_CONFIRMATION ->
           reconciler.onRemovalConfirmation(message.getRemovalConfirmation());
       case CALL -> admin.onCall(senderId, message.getCall());
-      case REPLY -> admin.onReply(message.getReply());
+      case REPLY -> calls.onReply(message.getReply());
       case KIND_NOT_SET -> LOG.debug("Ignoring a message of a later release from {}", senderId);
     }
   }
@@ -133,6 +138,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     if (passCount++ % PASSES_PER_TICK == 0) {
       tick();
     }
+    forkElections.tick();
     reconciler.reconcileGroups();
     schedulePass();
   }

@@ -60,7 +60,7 @@ final class Reconciler {
     if (replica.role() != ReplicaStatus.Role.LEADER) {
       replicas.executeLog(parent.getId(), interval);
     } else if (now - splitTime >= 0) {
-      splitGroup(parent);
+      splitGroup(replica);
     }
     return splitTime;
   }
@@ -103,10 +103,12 @@ final class Reconciler {
     replicas.destroyReplica(confirmation.getGroupId(), confirmation.getConfigurationVersion());
   }
 
-  private void splitGroup(PartitionInfo parent) {
+  /** A forked replica may be several splits behind the map, so its last slots leave first. */
+  private void splitGroup(ReplicaStatus parent) {
     context.getTopology().getMap().getPartitionsList().stream()
-        .filter(child -> child.getParentId() == parent.getId())
-        .forEach(child -> replicas.splitGroup(parent.getId(), child.getFirstSlot(), child.getId()));
+        .filter(child -> child.getEndSlot() == parent.slots().endSlot())
+        .forEach(
+            child -> replicas.splitGroup(parent.groupId(), child.getFirstSlot(), child.getId()));
   }
 
   private void executeStep(int groupId, Reconfiguration step) {

@@ -56,8 +56,9 @@ record Reconfiguration(Action action, int nodeId) {
         return create(Action.REMOVE_MEMBER, voter);
       }
     }
-    // A healthy voter leaves only if a healthy majority remains.
-    if (2 * (inSync.size() - 1) <= leader.voters().size() - 1) {
+    // A voter that missed the move knows only the former voters. If those lost their disks, they
+    // would elect it, although the new voter has the data. So a healthy voter waits for it.
+    if (!inSync.containsAll(desired)) {
       return Optional.empty();
     }
     return surplus.stream()

@@ -2,6 +2,7 @@ package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.NodeReport;
+import dev.mailrun.protocol.Fitness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +54,7 @@ final class ReportTable {
 
   Set<Integer> listImpairedNodeIds() {
     return reportsByNodeId.values().stream()
-        .filter(report -> StatusBuilder.isImpaired(report.getFitnessValue()))
+        .filter(report -> report.getFitnessValue() >= Fitness.FITNESS_CATCHING_UP_VALUE)
         .map(NodeReport::getNodeId)
         .collect(Collectors.toSet());
   }

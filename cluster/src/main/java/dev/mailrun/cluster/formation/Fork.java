@@ -82,9 +82,14 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
     Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
     if (!map.getClusterId().equals(getClusterId())) {
       map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
+      List<Integer> liveNodeIds =
+          addressesByNodeId.keySet().stream()
+              .filter(nodeId -> nodeId == membership.getNodeId() || topology.isAlive(nodeId))
+              .sorted()
+              .toList();
       writeMap(
           directory,
-          membership,
+          membership.toBuilder().clearForkedNodeIds().addAllForkedNodeIds(liveNodeIds).build(),
           SettingsEdits.holdTimeoutsOfCopy(map),
           random.nextLong(1, Long.MAX_VALUE));
     } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {

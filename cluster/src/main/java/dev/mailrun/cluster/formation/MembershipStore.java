@@ -35,6 +35,8 @@ public final class MembershipStore {
   private List<Runnable> nextWriteCallbacks = new ArrayList<>();
   private boolean dirty;
   private boolean writing;
+  private int pauseCount;
+  private boolean hasUnsavedSplit;
   private boolean closed;
 
   public MembershipStore(MemberEnvironment environment) {
@@ -86,6 +88,15 @@ public final class MembershipStore {
         : admitted.getForkToken();
   }
 
+  /** Returns the nodes whose copies were forked, or none after {@link #markForkResumed}. */
+  public List<Integer> listForkedNodeIds() {
+    return membership.getForkedNodeIdsList();
+  }
+
+  public void markForkResumed() {
+    saveMembership(membership.toBuilder().clearForkedNodeIds().build());
+  }
+
   long getDiskToken() {
     return admissionRecord.getDiskToken();
   }
@@ -102,9 +113,13 @@ public final class MembershipStore {
         });
   }
 
-  /** Stores {@code map} in the background. */
+  /**
+   * Stores {@code map} in the background. One that announces a split is written without a pause, so
+   * that no copy of the directory has the split without the map. Its fork would reuse the group ID.
+   */
   public void saveMap(ClusterMap map) {
     if (map.getVersion() > getMap().getVersion()) {
+      hasUnsavedSplit |= map.getPartitionsCount() > getMap().getPartitionsCount();
       saveMembership(membership.toBuilder().setMap(map).build());
     }
   }
@@ -144,8 +159,9 @@ public final class MembershipStore {
   }
 
   private void writeMembershipIfDirty() {
-    if (dirty && !writing && !closed) {
+    if (dirty && !writing && (pauseCount == 0 || hasUnsavedSplit) && !closed) {
       dirty = false;
+      hasUnsavedSplit = false;
       writing = true;
       // The end of the bootstrap must not wait.
       long pauseNanos = isBootstrapPending() ? 0 : MIN_WRITE_INTERVAL_NANOS;
@@ -155,14 +171,17 @@ public final class MembershipStore {
           MEMBERSHIP_FILE,
           membership,
           () -> {
-            environment.loop().schedule(pauseNanos, this::allowNextWrite);
+            writing = false;
+            pauseCount++;
+            environment.loop().schedule(pauseNanos, this::endPause);
             callbacks.forEach(Runnable::run);
+            writeMembershipIfDirty();
           });
     }
   }
 
-  private void allowNextWrite() {
-    writing = false;
+  private void endPause() {
+    pauseCount--;
     writeMembershipIfDirty();
   }
 

@@ -112,6 +112,12 @@ public final class ConnectionMessenger implements PeerMessenger {
     return peer == null || peer.isWritable();
   }
 
+  @Override
+  public long getRetransmissionCount(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? 0 : peer.getRetransmissionCount();
+  }
+
   @Nullable Identity getIdentity() {
     return identity;
   }

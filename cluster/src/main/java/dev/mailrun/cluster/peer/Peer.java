@@ -89,6 +89,10 @@ final class Peer {
     return queuedBytes < TARGET_FRAME_BYTES && (link == null || link.isWritable());
   }
 
+  long getRetransmissionCount() {
+    return link == null || link.connection == null ? 0 : link.connection.getRetransmissionCount();
+  }
+
   boolean isUnused() {
     return link == null && isIdle();
   }

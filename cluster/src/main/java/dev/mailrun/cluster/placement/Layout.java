@@ -26,6 +26,7 @@ final class Layout {
   private final int zoneCount;
   private final int controllerCount;
   private final int stayingNodeCount;
+  private final double meanReplicaWeight;
   private int lastPartitionId;
   private int moveCount;
 
@@ -44,6 +45,7 @@ final class Layout {
     this.controllerCount = controllerIds.size();
     controllerIds.forEach(nodeId -> getNode(nodeId).controller = true);
     addGroups();
+    this.meanReplicaWeight = computeMean(node -> node.replicaWeight);
   }
 
   List<PlannedNode> listServingNodes() {
@@ -78,7 +80,10 @@ final class Layout {
 
   /** Returns whether the node that sends the group's snapshots can take on another. */
   boolean canSendSnapshot(PlannedGroup group) {
-    return findSender(group).outgoingMoveCount < PlacementRules.MAX_MOVES_PER_NODE;
+    PlannedNode sender = findSender(group);
+    // A cluster grows because its nodes are busy, and each move first adds to their load.
+    boolean isOverloaded = sender.replicaWeight > 2 * meanReplicaWeight;
+    return sender.outgoingMoveCount < (isOverloaded ? 1 : PlacementRules.MAX_MOVES_PER_NODE);
   }
 
   double computeMean(ToDoubleFunction<PlannedNode> getWeight) {

@@ -10,7 +10,8 @@ import java.util.Set;
  * @param reportsByGroupId the groups that have a leader
  * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
- * @param impairedNodeIds the nodes that are unfit to lead; balancing gives them no replica
+ * @param impairedNodeIds the nodes that are unfit to lead, catching up or warming up; balancing
+ *     gives them no replica
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
  * @param loadKnown false while {@code loadRatiosByPartitionId} is not yet meaningful

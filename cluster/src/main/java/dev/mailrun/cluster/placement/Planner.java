@@ -18,9 +18,14 @@ public final class Planner {
     if (observations.loadKnown()
         && layout.listServingNodes().stream().allMatch(PlannedNode::hasReported)
         && !new ReplicaBalancer(layout).plan(observations.round())
-        && !SplitPlanner.plan(layout)) {
+        && (hasWarmingNode(layout) || !SplitPlanner.plan(layout))) {
       LeaderBalancer.balanceLeaders(layout);
     }
     return layout.buildMap();
+  }
+
+  private static boolean hasWarmingNode(Layout layout) {
+    return layout.listServingNodes().stream()
+        .anyMatch(node -> node.impaired && node.partitions.isEmpty());
   }
 }

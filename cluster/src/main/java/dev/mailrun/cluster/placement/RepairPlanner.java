@@ -81,6 +81,7 @@ final class RepairPlanner {
     Move move = source == null || !group.isStable() ? null : findBestMove(group, source);
     if (move != null
         && source != null
+        && !move.destination().impaired
         && computeViolation(move) < layout.computeViolation(group, source, source)
         && move.destination().replicaWeight <= MAX_FIX_WEIGHT_RATIO * meanWeight) {
       startMove(move);

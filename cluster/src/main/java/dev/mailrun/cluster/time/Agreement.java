@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param wallRange the range of the wall clocks, or null if no majority of them is known to agree
  */
 record Agreement(long time, OffsetRange range, long possibleLag, @Nullable OffsetRange wallRange) {
+  /** A larger step of a majority of wall clocks is always quarantined: 1.5 s, less read errors. */
+  static final long MAX_SHORT_LAG_NANOS = 1_495 * SteadyClock.NANOS_PER_MILLI;
 
   /**
    * Returns the agreement among {@code quorum} of the samples, or null if there is none.
@@ -26,6 +28,8 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
     List<OffsetRange> votes =
         samples.stream()
             .filter(PeerSample::hasSynchronized)
+            .filter(
+                sample -> !sample.mayLag() || samples.stream().noneMatch(sample::isSupersededBy))
             .map(sample -> sample.getVote(now))
             .toList();
     OffsetRange wallRange = OffsetRange.findAgreement(listWalls(samples, now), quorum, maxSkew);
@@ -38,9 +42,30 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
         : new Agreement(now, range, 0, wallRange).coverWallClocks(samples, quorum);
   }
 
+  /**
+   * Returns whether all votes are copies of one steady clock that may have been suspended: the
+   * other nodes have restarted and adopted it, and every wall clock is ahead of it.
+   */
+  static boolean dependsOnSuspendedClock(List<PeerSample> samples) {
+    return samples.stream().filter(sample -> !sample.restarted()).count() <= 1
+        && samples.stream().anyMatch(sample -> sample.restarted() && sample.hasSynchronized())
+        && samples.stream().filter(PeerSample::hasSynchronized).allMatch(PeerSample::mayLag);
+  }
+
+  /** Returns the agreement of the wall clocks if they are a short lag ahead, or else this. */
+  Agreement stepToWallClocks(List<PeerSample> samples) {
+    OffsetRange target = wallRange;
+    return target != null
+            && samples.stream()
+                .filter(PeerSample::mayLag)
+                .anyMatch(sample -> sample.getStepTo(target, time) <= MAX_SHORT_LAG_NANOS)
+        ? new Agreement(time, target, 0, target)
+        : this;
+  }
+
   /** Returns the bounds that one synchronized clock has held since its last agreement. */
   static Agreement fromClock(PeerSample clock, List<PeerSample> samples, long now) {
-    long drift = OffsetRange.getMaxDrift(now - clock.receiveTime());
+    long drift = MachineClocks.getMaxDrift(now - clock.receiveTime());
     return new Agreement(now, clock.possibleOffsets().widen(drift), 0, null)
         .coverWallClocks(samples, samples.size());
   }
@@ -61,7 +86,7 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
 
   /** Returns the bounds of an instant between two monotonic times. */
   ClockAgreement toMessage(long notBefore, long notAfter) {
-    long drift = OffsetRange.getMaxDrift(Math.max(notAfter - time, time - notBefore));
+    long drift = MachineClocks.getMaxDrift(Math.max(notAfter - time, time - notBefore));
     ClockAgreement.Builder message =
         ClockAgreement.newBuilder()
             .setEarliestNanos(notBefore + range.lower() - drift)
@@ -76,7 +101,7 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
   }
 
   OffsetRange getRange(long now) {
-    return range.widen(OffsetRange.getMaxDrift(now - time));
+    return range.widen(MachineClocks.getMaxDrift(now - time));
   }
 
   /** Returns whether this agreement is narrower than {@code other}, or shows that it lags. */
@@ -84,7 +109,7 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
     OffsetRange ownRange = getRange(now);
     OffsetRange otherRange = other.getRange(now);
     return ownRange.overlaps(otherRange)
-        ? ownRange.getWidth() < otherRange.getWidth()
+        ? ownRange.getWidth() + possibleLag < otherRange.getWidth() + other.possibleLag
         : ownRange.lower() > otherRange.upper();
   }
 
@@ -107,7 +132,7 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
     long lag = possibleLag;
     for (PeerSample sample : samples) {
       OffsetRange wall = sample.getWallOffset(now);
-      if (sample.hasSynchronized() && !sample.wallStepped() && wall.overlaps(current)) {
+      if (sample.hasSynchronized() && !sample.hasWallStepped() && wall.overlaps(current)) {
         lag = Math.min(lag, wall.upper() - current.upper());
       }
     }

@@ -54,6 +54,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private final SteadyClock steadyClock;
   private final PeerSamples samples;
   private final ClockPoller poller;
+  private final PeerUptimes uptimes = new PeerUptimes();
   private EventLoop.@Nullable ScheduledTask nextRound;
   private long roundDelayNanos = RETRY_DELAY_NANOS;
   private long roundTime;
@@ -109,10 +110,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       return null;
     }
     OffsetRange range = agreement.getRange(now);
+    // The next vote ends a short lag. Until then the interval covers it, so that no deadline moves.
+    long lag = agreement.possibleLag();
+    long coveredLag = steadyClock.mayLag() && lag <= Agreement.MAX_SHORT_LAG_NANOS ? lag : 0;
     return new Interval(
         Math.floorDiv(now + range.lower(), NANOS_PER_MILLI),
-        Math.ceilDiv(now + range.upper(), NANOS_PER_MILLI),
-        Math.ceilDiv(agreement.possibleLag(), NANOS_PER_MILLI));
+        Math.ceilDiv(now + range.upper() + coveredLag, NANOS_PER_MILLI),
+        Math.ceilDiv(lag - coveredLag, NANOS_PER_MILLI));
   }
 
   @Override
@@ -218,9 +222,11 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       return;
     }
     long now = checkContinuity();
-    if (hasPeerJumpedAhead(nodeId, message, now)) {
+    if (steadyClock.catchUpTo(uptimes.computeEarliestNanos(nodeId, message))
+        || hasPeerJumpedAhead(nodeId, message, now)) {
       resample();
     }
+    uptimes.recordReading(nodeId, message, members.get());
     if (!message.getReply()) {
       onRequest(nodeId, message);
     } else if (message.getSession() == session
@@ -235,11 +241,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
 
   private boolean hasPeerJumpedAhead(int nodeId, ClockMessage message, long now) {
     PeerSample sample = samples.get(nodeId);
+    long peerOffset = message.getSteadyTimeNanos() - now;
+    // A peer also jumps when it moves into the agreement.
     return sample != null
         && sample.hasSynchronized()
         && message.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED
-        && message.getSteadyTimeNanos() - now
-            > sample.getVote(now).upper() + PEER_JUMP_THRESHOLD_NANOS;
+        && peerOffset > sample.getVote(now).upper() + PEER_JUMP_THRESHOLD_NANOS
+        && (agreement == null || peerOffset > agreement.getRange(now).upper());
   }
 
   private void onRequest(int nodeId, ClockMessage request) {
@@ -271,7 +279,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   private void onReply(int nodeId, ClockMessage reply, PeerSample sample) {
-    if (steadyClock.hasSynchronized()) {
+    if (steadyClock.hasSynchronized() && !steadyClock.createSample().isSupersededBy(sample)) {
       steadyClock.catchUpIfConfirmedBy(sample);
     } else if (sample.steadyOffset().getWidth() > settings.maxSkew().toNanos()) {
       // A slow reply agrees with almost any clock, so it must not make a wrong one trusted.
@@ -312,19 +320,24 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private @Nullable Agreement countVotes(List<PeerSample> clocks) {
     long now = steadyClock.getMonotonicTime();
     ClockMembers voters = members.get();
-    boolean mayUseWallClocks =
-        clocks.size() == voters.getCount() || now - resumeTime >= COLD_START_DELAY_NANOS;
+    boolean complete = clocks.size() == voters.getCount();
+    boolean mayUseWallClocks = complete || now - resumeTime >= COLD_START_DELAY_NANOS;
     // Samples of nodes that have just left can outnumber the members.
     int quorum = Math.max(voters.getQuorum(), clocks.size() / 2 + 1);
-    return Agreement.countVotes(
-        clocks, quorum, settings.maxSkew().toNanos(), mayUseWallClocks, now);
+    Agreement counted =
+        Agreement.countVotes(clocks, quorum, settings.maxSkew().toNanos(), mayUseWallClocks, now);
+    if (counted == null || !Agreement.dependsOnSuspendedClock(clocks)) {
+      return counted;
+    }
+    // A silent member may have kept running, and would settle the question.
+    boolean hasWaited = agreement != null || (mayUseWallClocks && now >= availableUntilTime);
+    return complete || hasWaited ? counted.stepToWallClocks(clocks) : null;
   }
 
   private void acceptVote(Agreement counted) {
     agreement = counted;
     voteExpiryTime = counted.time() + VOTE_TIMEOUT_NANOS;
-    steadyClock.onAgreement(counted);
-    steadyClock.followWallMajority(counted);
+    steadyClock.onVote(counted);
   }
 
   /**

@@ -8,13 +8,6 @@ import org.jspecify.annotations.Nullable;
  * Unlike a reading, an offset stays valid as time passes, except for drift.
  */
 record OffsetRange(long lower, long upper) {
-  /** The assumed bound on the rate error of a monotonic clock: 500 parts per million. */
-  private static final long NANOS_PER_DRIFT_NANO = 2_000;
-
-  static long getMaxDrift(long elapsedNanos) {
-    return elapsedNanos / NANOS_PER_DRIFT_NANO;
-  }
-
   /** Returns the offsets of a clock that showed {@code time} between two monotonic times. */
   static OffsetRange fromReading(long time, long notBefore, long notAfter) {
     return new OffsetRange(time - notAfter, time - notBefore);

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  * What a reply that arrived at the monotonic time {@code receiveTime} says of a peer's clocks.
  *
  * @param possibleOffsets where true time can be, as far as the peer knows
- * @param wallStepped whether the peer's wall clock differs from its steady clock
+ * @param wallError how far the peer's wall clock is ahead of its steady clock
+ * @param restarted whether no majority has voted since the peer started
+ * @param mayLag see {@link SteadyClock#mayLag}
  * @param agreement the peer's agreement, or null if it has none
  */
 record PeerSample(
@@ -16,13 +18,15 @@ record PeerSample(
     OffsetRange steadyOffset,
     OffsetRange wallOffset,
     OffsetRange possibleOffsets,
-    boolean wallStepped,
+    long wallError,
     ClockStatus status,
+    boolean restarted,
+    boolean mayLag,
     @Nullable Agreement agreement) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
     long requestTime = reply.getRequestTimeNanos();
-    long margin = SteadyClock.READING_ERROR_NANOS + OffsetRange.getMaxDrift(now - requestTime);
+    long margin = SteadyClock.READING_ERROR_NANOS + MachineClocks.getMaxDrift(now - requestTime);
     OffsetRange steadyOffset =
         OffsetRange.fromReading(reply.getSteadyTimeNanos(), requestTime, now).widen(margin);
     OffsetRange possibleOffsets = steadyOffset.widen(reply.getUncertaintyNanos());
@@ -39,21 +43,37 @@ record PeerSample(
         steadyOffset,
         OffsetRange.fromReading(reply.getWallTimeNanos(), requestTime, now).widen(margin),
         possibleOffsets,
-        SteadyClock.isStep(wallError),
+        wallError,
         reply.getStatus(),
+        reply.getRestarted(),
+        reply.getMayLag(),
         agreement);
   }
 
   OffsetRange getVote(long now) {
-    return steadyOffset.widen(OffsetRange.getMaxDrift(now - receiveTime));
+    return steadyOffset.widen(MachineClocks.getMaxDrift(now - receiveTime));
   }
 
   OffsetRange getWallOffset(long now) {
-    return wallOffset.widen(OffsetRange.getMaxDrift(now - receiveTime));
+    return wallOffset.widen(MachineClocks.getMaxDrift(now - receiveTime));
   }
 
   boolean hasSynchronized() {
     return status != ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
+  }
+
+  /** Returns whether this clock adopted a time that may lag, and {@code other} has a majority's. */
+  boolean isSupersededBy(PeerSample other) {
+    return restarted && mayLag && other.hasSynchronized() && !other.restarted && !other.mayLag;
+  }
+
+  boolean hasWallStepped() {
+    return SteadyClock.isStep(wallError);
+  }
+
+  /** Returns how far the peer's clock steps if it follows a majority at {@code wallRange}. */
+  long getStepTo(OffsetRange wallRange, long now) {
+    return Math.max(wallError, wallRange.lower() - getVote(now).lower());
   }
 
   /** Keeps the bounds of a faster earlier round trip, so that one slow reply widens nothing. */
@@ -65,14 +85,17 @@ record PeerSample(
       return this;
     }
     OffsetRange previousWall = previous.getWallOffset(receiveTime);
-    boolean sameWall = !wallStepped && !previous.wallStepped && previousWall.overlaps(wallOffset);
+    boolean sameWall =
+        !hasWallStepped() && !previous.hasWallStepped() && previousWall.overlaps(wallOffset);
     return new PeerSample(
         receiveTime,
         steadyOffset.intersect(previousVote),
         sameWall ? wallOffset.intersect(previousWall) : wallOffset,
         possibleOffsets,
-        wallStepped,
+        wallError,
         status,
+        restarted,
+        mayLag,
         agreement);
   }
 }

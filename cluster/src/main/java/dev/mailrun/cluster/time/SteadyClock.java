@@ -43,6 +43,10 @@ final class SteadyClock {
   private long quarantineStartTime;
   private long agreementTime;
   private long agreementUncertainty;
+  private boolean restarted = true;
+
+  /** The forward steps of the wall clock since the last vote, which may have been suspensions. */
+  private long wallGain;
 
   SteadyClock(MachineClocks clocks, ClockSettings settings) {
     this.clocks = clocks;
@@ -80,9 +84,32 @@ final class SteadyClock {
         toRange(offset),
         toRange(wallOffset.lower()),
         toRange(offset).widen(getUncertainty(now)),
-        isStep(getWallError()),
+        getWallError(),
         status,
+        restarted,
+        mayLag(),
         null);
+  }
+
+  /** Returns whether a suspension since the last vote may explain why the wall clock is ahead. */
+  boolean mayLag() {
+    return Math.min(wallGain, getWallError()) > READING_ERROR_NANOS;
+  }
+
+  /**
+   * Steps forward to a lower bound on true time, by no more than the wall clock has gained, and
+   * returns whether it did. A bound that is far beyond that gain is no evidence of a suspension.
+   */
+  boolean catchUpTo(long earliestNanos) {
+    long lagNanos = earliestNanos - getMonotonicTime() - offset;
+    long stepNanos = Math.min(lagNanos, wallGain);
+    if (stepNanos <= STEP_THRESHOLD_NANOS || lagNanos > wallGain + settings.maxSkew().toNanos()) {
+      return false;
+    }
+    offset += stepNanos;
+    wallGain -= stepNanos;
+    status = CLOCK_STATUS_INTERRUPTED;
+    return true;
   }
 
   /** Returns a message with the current reading. */
@@ -94,6 +121,10 @@ final class SteadyClock {
         .setUncertaintyNanos(getUncertainty(now))
         .setVersion(MESSAGE_VERSION)
         .setSenderTimeNanos(now)
+        .setUptimeNanos(originNanos + now)
+        .setBootId(clocks.bootId())
+        .setRestarted(restarted)
+        .setMayLag(mayLag())
         .setStatus(status);
   }
 
@@ -115,7 +146,7 @@ final class SteadyClock {
     wallOffset = measureWallOffset();
     long now = getMonotonicTime();
     long difference = wallOffset.clamp(offset) - offset;
-    long maxSlew = 2 * OffsetRange.getMaxDrift(now - wallReadTime);
+    long maxSlew = 2 * MachineClocks.getMaxDrift(now - wallReadTime);
     wallReadTime = now;
     if (status == CLOCK_STATUS_UNSYNCHRONIZED) {
       offset += difference;
@@ -135,7 +166,20 @@ final class SteadyClock {
   void markInterrupted() {
     if (status != CLOCK_STATUS_UNSYNCHRONIZED) {
       status = CLOCK_STATUS_INTERRUPTED;
+      long gain = Math.max(measureWallOffset().lower() - wallOffset.lower(), 0);
+      wallGain = Math.min(wallGain + gain, MAX_WALL_MILLIS * NANOS_PER_MILLI);
     }
+  }
+
+  /** Applies an agreement that a majority has just voted for. */
+  void onVote(Agreement agreement) {
+    if (mayLag() && agreement.range().equals(agreement.wallRange())) {
+      offset = agreement.range().clamp(wallOffset.lower());
+    }
+    restarted = false;
+    wallGain = 0;
+    onAgreement(agreement);
+    followWallMajority(agreement);
   }
 
   /**
@@ -161,7 +205,7 @@ final class SteadyClock {
    * Steps forward once a majority of wall clocks has been ahead for the whole quarantine, as after
    * a suspension that the monotonic clocks missed. In the other direction the clock only slews.
    */
-  void followWallMajority(Agreement agreement) {
+  private void followWallMajority(Agreement agreement) {
     OffsetRange wallRange = agreement.wallRange();
     if (wallRange != null
         && quarantine.recordVote(
@@ -174,29 +218,36 @@ final class SteadyClock {
    * Steps to the wall clock if a peer's steady clock is ahead of this one and shows the same time.
    * The peer proves that the wall clock's gain was a suspension, even if it is outvoted. Its own
    * wall clock must agree, because a steady clock keeps the error of a wall clock that was wrong at
-   * a cold start.
+   * a cold start. A slow reply overlaps almost any time, so all of its range must be nearer to the
+   * wall clock than to this clock.
    */
   void catchUpIfConfirmedBy(PeerSample peer) {
     OffsetRange peerOffset = peer.steadyOffset();
-    boolean trusted = peer.hasSynchronized() && !peer.wallStepped();
-    if (trusted && peerOffset.lower() > offset && peerOffset.overlaps(wallOffset)) {
+    boolean trusted = peer.hasSynchronized() && !peer.hasWallStepped();
+    boolean ahead = peerOffset.lower() - offset > Math.max(getWallError() / 2, 0);
+    if (trusted && ahead && peerOffset.overlaps(wallOffset)) {
       offset = peerOffset.clamp(wallOffset.lower());
+      setUncertainty(peer.possibleOffsets());
     }
   }
 
   /** Starts from the peer's time, unless the peer considers the wall clock's time possible. */
   void adopt(PeerSample peer) {
+    offset = wallOffset.clamp(offset);
     if (!peer.possibleOffsets().contains(offset)) {
       // Only the request can have waited for a connection, so the lower bound is the tight one.
       offset = peer.steadyOffset().lower() + READING_ERROR_NANOS;
     }
     setUncertainty(peer.possibleOffsets());
+    wallGain = peer.mayLag() ? peer.wallError() : 0;
     status = CLOCK_STATUS_INTERRUPTED;
   }
 
   private long chooseOffsetIn(OffsetRange range) {
     if (range.contains(wallOffset.lower())) {
-      return wallOffset.lower();
+      // A clock that matches its wall clock bounds the possible lag, so that one must not be slow.
+      boolean wallMayBeSlow = offset < range.lower() && isStep(range.upper() - wallOffset.upper());
+      return wallMayBeSlow ? range.lower() : wallOffset.lower();
     }
     long nearest = range.clamp(offset);
     return isStep(nearest - offset) ? range.lower() + range.getWidth() / 2 : nearest;
@@ -217,7 +268,7 @@ final class SteadyClock {
   }
 
   private long getUncertainty(long now) {
-    return agreementUncertainty + OffsetRange.getMaxDrift(now - agreementTime);
+    return agreementUncertainty + MachineClocks.getMaxDrift(now - agreementTime);
   }
 
   private OffsetRange measureWallOffset() {

@@ -27,6 +27,7 @@ class ReconfigurationTest {
           1234,   '',       '',      423,     none
           123,    4,        4,       125,     REMOVE_MEMBER 4
           1234,   '',       24,      124,     none
+          1234,   '',       2,       124,     none
           12345,  '',       3,       145,     REMOVE_MEMBER 3
           1,      2,        2,       123,     ADD_LEARNER 3
           """)

@@ -30,8 +30,14 @@ final class ClockSimulation {
   double lossProbability;
   long messageCount;
 
-  /** Whether time may lag once a restarted node could take it from a suspended one. */
+  /**
+   * Whether time may lag once a restarted node could take it from a suspended one with a wrong wall
+   * clock, or a rebooted node from any suspended one.
+   */
   boolean allowsLagAfterRestart;
+
+  /** How much of the possible lag counts as part of an interval, as 50 ms do in a deadline. */
+  long lagMarginMillis;
 
   private boolean mayLag;
 
@@ -69,11 +75,16 @@ final class ClockSimulation {
 
   private void updateMayLag() {
     List<Node> running = getRunningNodes();
-    mayLag |=
-        allowsLagAfterRestart
-            && running.stream()
-                .anyMatch(node -> node.hadInterval && node.suspendedSinceTightInterval)
-            && running.stream().anyMatch(node -> !node.hadInterval);
+    for (Node suspended : running) {
+      mayLag |=
+          allowsLagAfterRestart
+              && suspended.hadInterval
+              && suspended.suspendedSinceTightInterval
+              && running.stream()
+                  .anyMatch(
+                      node ->
+                          !node.hadInterval && (suspended.wallErrorNanos != 0 || node.bootId > 1));
+    }
   }
 
   void assertLagCoveredFor(Duration duration) {
@@ -124,6 +135,7 @@ final class ClockSimulation {
     private Receiver receiver;
     private long bootTrueNanos;
     private long monotonicOrigin;
+    private long bootId;
     private long wallErrorNanos;
     private boolean paused;
     private boolean hadInterval;
@@ -133,9 +145,22 @@ final class ClockSimulation {
       this.id = id;
     }
 
+    /** Boots the machine, which resets its monotonic clock, and starts the process. */
     void start() {
       bootTrueNanos = getTrueNanos();
       monotonicOrigin = random.nextLong();
+      bootId++;
+      startProcess();
+    }
+
+    /** Starts the process on another machine, whose uptime is longer by {@code difference}. */
+    void startOnOtherMachine(Duration difference) {
+      stepMonotonicClock(difference);
+      bootId++;
+      startProcess();
+    }
+
+    void startProcess() {
       List<Integer> peerIds =
           IntStream.range(0, nodes.size()).filter(other -> other != id).boxed().toList();
       var members = new ClockMembers(peerIds, peerIds);
@@ -145,7 +170,9 @@ final class ClockSimulation {
               this,
               this,
               new MachineClocks(
-                  () -> (getTrueNanos() + wallErrorNanos) / NANOS_PER_MILLI, this::getNanoTime),
+                  () -> (getTrueNanos() + wallErrorNanos) / NANOS_PER_MILLI,
+                  this::getNanoTime,
+                  bootId),
               () -> members,
               ClockSettings.DEFAULT);
       clock.start();
@@ -210,7 +237,9 @@ final class ClockSimulation {
       hadInterval = true;
       suspendedSinceTightInterval &=
           interval.latest() - interval.earliest() > MAX_TIGHT_WIDTH_MILLIS;
-      long upperBound = interval.latest() + (mayLag ? interval.possibleLagMillis() : 0);
+      long upperBound =
+          interval.latest()
+              + Math.min(interval.possibleLagMillis(), mayLag ? Long.MAX_VALUE : lagMarginMillis);
       if (interval.earliest() * NANOS_PER_MILLI > getTrueNanos()
           || upperBound * NANOS_PER_MILLI < getTrueNanos()) {
         fail("node %d has %s at true time %d ns", id, interval, getTrueNanos());

@@ -12,6 +12,7 @@ import dev.mailrun.cluster.time.ClockSimulation.Node;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,16 +145,28 @@ class MajorityClockTest {
     cluster.assertAccurateFor(ofSeconds(5), 710);
   }
 
+  /** A silent third node would be awaited for 1 s, as in the next test. */
   @Test
-  void suspensionOfOnlySurvivorIsQuarantinedLikeStepOfMajority() {
+  void suspendedSurvivorHasTimeAtOnceIfAllNodesHaveRestarted() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.subList(1, 3).forEach(Node::kill);
+    cluster.getNode(0).suspend(ofMinutes(10));
+    cluster.nodes.subList(1, 3).forEach(Node::startProcess);
+
+    cluster.assertSafeFor(CONFIRMATION_TIME);
+    cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
+  }
+
+  @Test
+  void suspendedSurvivorTakesTheTimeOfRestartedNode() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.getNode(1).kill();
     cluster.getNode(2).kill();
 
     cluster.getNode(0).suspend(ofMinutes(10));
-    cluster.getNode(1).start();
+    cluster.getNode(1).startProcess();
 
-    cluster.assertLagCoveredFor(ofMinutes(15).plusSeconds(5));
+    cluster.assertSafeFor(ofMillis(1_200));
     cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);
   }
 
@@ -286,6 +299,11 @@ class MajorityClockTest {
   @ParameterizedTest
   @MethodSource("provideSeeds")
   void randomFaultsWithOneWrongClockNeverGiveWrongTime(long seed) {
+    runRandomFaults(seed, Node::startProcess);
+    runRandomFaults(seed, Node::start);
+  }
+
+  private static void runRandomFaults(long seed, Consumer<Node> restart) {
     var cluster = new ClockSimulation(seed % 2 == 0 ? 3 : 5, seed);
     cluster.allowsLagAfterRestart = true;
     cluster.lossProbability = 0.05;
@@ -293,12 +311,12 @@ class MajorityClockTest {
     cluster.nodes.forEach(node -> node.driftPartsPerMillion = cluster.random.nextInt(-400, 400));
     cluster.startAll();
     for (int step = 0; step < 60; step++) {
-      injectRandomFault(cluster);
+      injectRandomFault(cluster, restart);
       cluster.assertSafeFor(ofMillis(cluster.random.nextLong(10, 5_000)));
     }
     cluster.lossProbability = 0;
     cluster.nodes.forEach(node -> node.isolated = false);
-    cluster.nodes.stream().filter(node -> node.clock == null).forEach(Node::start);
+    cluster.nodes.stream().filter(node -> node.clock == null).forEach(restart);
     cluster.assertSafeFor(ofSeconds(1));
     cluster.assertAccurateFor(ofSeconds(5), 50);
   }
@@ -308,7 +326,7 @@ class MajorityClockTest {
   }
 
   /** Any node fails, but only the clocks of node 0 are wrong. */
-  private static void injectRandomFault(ClockSimulation cluster) {
+  private static void injectRandomFault(ClockSimulation cluster, Consumer<Node> restart) {
     Node node = cluster.getNode(cluster.random.nextInt(cluster.nodes.size()));
     Node faultyNode = cluster.getNode(0);
     Duration duration = ofMillis(1L << cluster.random.nextInt(1, 14));
@@ -325,7 +343,7 @@ class MajorityClockTest {
       }
       default -> {
         if (node.clock == null) {
-          node.start();
+          restart.accept(node);
         } else {
           node.kill();
         }

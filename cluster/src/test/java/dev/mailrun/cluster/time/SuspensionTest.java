@@ -124,6 +124,90 @@ class SuspensionTest {
     cluster.assertLagCoveredFor(ofSeconds(5));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3, 40, true",
+    "3, 1450, true",
+    "9, 1450, true",
+    "3, 600000, false",
+    "5, 9000, false"
+  })
+  void restartedMajorityEndsLagOfSuspendedSurvivor(
+      int nodeCount, long durationMillis, boolean rebooted) {
+    var cluster = new ClockSimulation(nodeCount, 1).startAll();
+    cluster.nodes.subList(1, nodeCount).forEach(Node::kill);
+    cluster.getNode(0).suspend(ofMillis(durationMillis));
+
+    cluster
+        .nodes
+        .subList(1, 1 + nodeCount / 2)
+        .forEach(rebooted ? Node::start : Node::startProcess);
+
+    cluster.assertSafeFor(ofSeconds(3));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS + 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-20, 20})
+  void rebootedPeerWithSkewedWallClockEndsLagOfSuspendedSurvivor(long skewMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.subList(1, 3).forEach(Node::kill);
+    cluster.getNode(0).suspend(ofMillis(700));
+
+    cluster.getNode(1).stepWallClock(ofMillis(skewMillis));
+    cluster.getNode(1).start();
+
+    cluster.assertSafeFor(ofSeconds(3));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS + Math.abs(skewMillis));
+  }
+
+  @Test
+  void slowWallClockInsideWideAgreementDoesNotHideSuspensions() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.getNode(0).stepWallClock(ofMillis(-300));
+    cluster.advance(ofSeconds(4));
+    cluster.getNode(1).suspend(ofMillis(900));
+    cluster.advance(ofSeconds(2));
+
+    cluster.getNode(0).isolated = true;
+    cluster.getNode(0).suspend(ofSeconds(2));
+    cluster.getNode(0).isolated = false;
+
+    cluster.assertLagCoveredFor(ofSeconds(5));
+  }
+
+  /** The nodes observe the same in both cases, so the one that must not fire early decides. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longSuspensionBesideRebootedPeerIsQuarantinedLikeStepOfMajority(boolean suspended) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.subList(1, 3).forEach(Node::kill);
+    if (suspended) {
+      cluster.getNode(0).suspend(ofMillis(1_501));
+    } else {
+      cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(1_501)));
+    }
+
+    cluster.getNode(1).start();
+
+    cluster.assertLagCoveredFor(ofMinutes(14));
+    assertThat(getPossibleLagMillis(cluster.getNode(0))).isBetween(1_490L, 1_510L);
+  }
+
+  @Test
+  void restartedProcessDoesNotConfirmStepOfMajority() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.subList(1, 3).forEach(Node::kill);
+    cluster.advance(ofMinutes(1));
+    cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(1_501)));
+
+    cluster.getNode(1).startProcess();
+
+    cluster.assertSafeFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofMinutes(14), TIGHT_MILLIS + 3);
+  }
+
   @Test
   void resumedNodeDoesNotTakeTheTimeOfPeerWithFastClock() {
     var cluster = new ClockSimulation(3, 1);
@@ -181,6 +265,34 @@ class SuspensionTest {
                 ofMillis(2 + (1L << cluster.random.nextInt(0, 14))));
       }
       cluster.assertLagCoveredFor(ofMillis(cluster.random.nextLong(10, 5_000)));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  // A node that was cut off for a minute takes the narrower agreement of the suspended one.
+  @ValueSource(longs = 7_325)
+  void suspensionsOfOneMachineBesideRestartsCauseNoLag(long seed) {
+    var cluster = new ClockSimulation(seed % 2 == 0 ? 3 : 5, seed);
+    cluster.maxLatencyNanos = cluster.random.nextLong(100_000, 20_000_000);
+    cluster.nodes.forEach(node -> node.driftPartsPerMillion = cluster.random.nextInt(-400, 400));
+    // A lag that is shorter than a round trip can remain.
+    cluster.lagMarginMillis = 50;
+    cluster.startAll();
+    for (int step = 0; step < 40; step++) {
+      Node node = cluster.getNode(cluster.random.nextInt(1, cluster.nodes.size()));
+      switch (cluster.random.nextInt(4)) {
+        case 0 -> node.isolated = !node.isolated;
+        case 1 -> cluster.getNode(0).suspend(ofMillis(2 + (2L << cluster.random.nextInt(13))));
+        default -> {
+          if (node.clock == null) {
+            node.startProcess();
+          } else {
+            node.kill();
+          }
+        }
+      }
+      cluster.assertSafeFor(ofMillis(cluster.random.nextLong(10, 5_000)));
     }
   }
 

@@ -109,6 +109,18 @@ class WrongClocksTest {
   }
 
   @Test
+  void uptimeOfAnotherMachineDoesNotConfirmStepOfOneWallClock() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.subList(1, 3).forEach(Node::kill);
+    cluster.getNode(0).stepWallClock(ofDays(1));
+
+    cluster.getNode(1).startOnOtherMachine(ofHours(5));
+
+    cluster.assertSafeFor(ofSeconds(3));
+    cluster.assertAccurateFor(ofSeconds(5), MAX_WIDTH_MILLIS);
+  }
+
+  @Test
   void secondStepOfMajorityStartsNewQuarantine() {
     var cluster = new ClockSimulation(3, 1).startAll();
 
@@ -120,6 +132,8 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @MethodSource("dev.mailrun.cluster.time.MajorityClockTest#provideSeeds")
+  // Rare cases: a peer steps into the agreement, or its wide range overlaps a wrong wall clock.
+  @ValueSource(longs = {707, 1_091, 1_874, 2_818, 2_966})
   void randomFaultsWithWrongMinorityNeverGiveWrongTime(long seed) {
     var cluster = new ClockSimulation(3 + (int) (seed % 23), seed);
     cluster.lossProbability = 0.05;

@@ -1,5 +1,7 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.transport.TurnScheduler;
@@ -29,6 +31,9 @@ final class Assignment {
     ENDED
   }
 
+  /** An expedited command costs every replica an fsync, and a slower handler gains little by it. */
+  private static final long MAX_EXPEDITED_EXECUTION_NANOS = MILLISECONDS.toNanos(8);
+
   final WorkerSession worker;
   final RunHandle run;
   final String workflow;
@@ -40,6 +45,7 @@ final class Assignment {
 
   private State state = State.EXECUTING;
   private long commandCount;
+  private long resumeNanos;
 
   /** When the worker began to execute the task, or empty while it has yet to report that. */
   private OptionalLong startNanos = OptionalLong.empty();
@@ -77,9 +83,15 @@ final class Assignment {
     return commandCount > 0;
   }
 
-  /** Returns whether the task's commands skip the linger. */
-  boolean isExpedited() {
-    return commandCount > TurnScheduler.MAX_LINGERING_COMMITS;
+  /** Notes that the worker is sent a result after which the task continues. */
+  void markResumed(long nowNanos) {
+    resumeNanos = nowNanos;
+  }
+
+  /** Returns whether the command that arrived at {@code nowNanos} skips the linger. */
+  boolean isExpedited(long nowNanos) {
+    return commandCount > TurnScheduler.MAX_LINGERING_COMMITS
+        && nowNanos - resumeNanos <= MAX_EXPEDITED_EXECUTION_NANOS;
   }
 
   /** Notes that the handler is executing. {@code alone} makes the loss of its worker a failure. */

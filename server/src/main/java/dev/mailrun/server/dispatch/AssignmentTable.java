@@ -6,7 +6,6 @@ import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
@@ -51,6 +50,7 @@ final class AssignmentTable {
   private final Consumer<RunHandle> onRunUnassigned;
   private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
   private final Map<Long, Assignment> assignmentsByCounter = new HashMap<>();
+  private final long firstCounter;
   private long lastCounter;
 
   AssignmentTable(
@@ -67,7 +67,8 @@ final class AssignmentTable {
     this.poolsByWorkflow = poolsByWorkflow;
     this.onRunUnassigned = onRunUnassigned;
     // Tokens must differ from those of an earlier leadership of this node, whatever its term.
-    this.lastCounter = getNanoTime();
+    this.firstCounter = getNanoTime();
+    this.lastCounter = firstCounter;
   }
 
   int getSize() {
@@ -80,6 +81,11 @@ final class AssignmentTable {
 
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
   void assign(RunHandle run, WorkerSession worker) {
+    WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
+    if (protocol1Worker != null) {
+      // Only runs that start while its build is active in the log get keys that it supports.
+      builds.addHolder(run.getWorkflow(), protocol1Worker.hello);
+    }
     Task.Builder builder = router.buildTask(run, worker, createToken());
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
     Task task = builder.build();
@@ -113,6 +119,7 @@ final class AssignmentTable {
       run.unpin();
       return Response.newBuilder().setResult(refusal);
     }
+    builds.addHolder(run.getWorkflow(), worker.hello);
     Assignment assignment = addAssignment(run, worker, createToken(), 0);
     assignment.markStarted(getNanoTime(), false);
     return Response.newBuilder()
@@ -139,7 +146,9 @@ final class AssignmentTable {
     Command command = request.getCommand();
     Assignment assignment = findHeld(worker, request.getTaskToken());
     if (assignment == null) {
-      callback.accept(NodeResults.TASK_LOST);
+      // A split starts a new leadership in the same term, from which earlier tasks are reclaimed.
+      boolean isEarlierTask = request.getTaskToken().getCounter() - firstCounter <= 0;
+      callback.accept(isEarlierTask ? NodeResults.NOT_LEADER : NodeResults.TASK_LOST);
       return;
     }
     CommandResult refusal = CommandValidator.validate(command);
@@ -157,16 +166,17 @@ final class AssignmentTable {
       callback.accept(OK);
     } else {
       transition(assignment, State.COMMITTING);
-      if (assignment.isExpedited()) {
-        leadership.getContext().turns().expediteTurn();
+      if (assignment.isExpedited(getNanoTime())) {
+        leadership.expediteProposal();
       }
       if (assignment.build != null) {
         assignment.build.onCommand(command);
       }
+      CommitSummary commit = CommitSummary.of(worker, request);
       leadership.submit(
           command,
           result -> {
-            onCommandResult(assignment, request, result);
+            onCommandResult(assignment, commit, result);
             callback.accept(result);
           });
     }
@@ -178,38 +188,27 @@ final class AssignmentTable {
     return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
   }
 
-  private void onCommandResult(Assignment assignment, Request request, CommandResult result) {
+  private void onCommandResult(Assignment assignment, CommitSummary commit, CommandResult result) {
     String runId = assignment.run.getRunId();
-    CommitTask commit = request.getCommand().getCommit();
-    boolean hasProgress =
-        commit.getEntriesCount() > 0 || commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
-    if (result.getCode() == ResultCode.RESULT_CODE_OK && hasProgress) {
+    if (result.getCode() == ResultCode.RESULT_CODE_OK && commit.hasProgress()) {
       hints.clearWorkerLosses(runId);
       assignment.markStarted(getNanoTime(), false);
-      if (request.getHandlerCached() && !result.getTaskContinues()) {
-        int waitPosition = Math.max(0, commit.getPosition() + commit.getEntriesCount() - 1);
+      if (commit.cachedHandler() != null && !result.getTaskContinues()) {
         assignment.worker.firstCachedHandlerNumber =
-            Math.max(
-                assignment.worker.firstCachedHandlerNumber, request.getFirstCachedHandlerNumber());
-        hints.putCachedHandler(
-            runId,
-            new RunHints.CachedHandler(
-                assignment.worker,
-                commit.getGeneration(),
-                waitPosition,
-                request.getHandlerNumber()));
+            Math.max(assignment.worker.firstCachedHandlerNumber, commit.firstCachedHandlerNumber());
+        hints.putCachedHandler(runId, commit.cachedHandler());
       }
     }
-    if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING
-        && commit.getEntriesCount() > 0
-        && !commit.getEntriesList().getLast().getWait().getRetriedStep().isEmpty()) {
+    if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING && commit.retriesStep()) {
       leadership.getContext().metrics().countCancellationRetry();
     }
     boolean mayRepeat =
         result.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE
             && !assignment.worker.usesProtocol1();
     boolean continues = assignment.isHeld() && (result.getTaskContinues() || mayRepeat);
-    if (!continues && result.getCode() != ResultCode.RESULT_CODE_OK) {
+    if (continues) {
+      assignment.markResumed(getNanoTime());
+    } else if (result.getCode() != ResultCode.RESULT_CODE_OK) {
       recordLoss(assignment);
     }
     transition(assignment, continues ? State.EXECUTING : State.ENDED);
@@ -239,11 +238,12 @@ final class AssignmentTable {
     for (Assignment assignment : lost) {
       leadership.getContext().metrics().countLostTask();
       OptionalLong startNanos = assignment.getStartNanos();
-      if (startNanos.isPresent()) {
-        long survivalMicros = NANOSECONDS.toMicros(getNanoTime() - startNanos.getAsLong());
-        hints.addWorkerLoss(assignment.run.getRunId(), survivalMicros);
-      }
-      if (assignment.isExecutingAlone()) {
+      boolean isRepeatedLoss =
+          startNanos.isPresent()
+              && hints.addWorkerLoss(
+                  assignment.run.getRunId(),
+                  NANOSECONDS.toMicros(getNanoTime() - startNanos.getAsLong()));
+      if (isRepeatedLoss && assignment.isExecutingAlone()) {
         fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run)));
       } else {
         revoke(assignment);

@@ -13,9 +13,12 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.Leadership;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.Set;
 
 /**
  * Tells each task of one leadership which other builds may have started a step of its run and
@@ -25,10 +28,24 @@ import java.util.function.BiPredicate;
  * inactive only together with the time of its last lost task. A new leader assumes that every
  * active build has just lost tasks. A loss concerns every run that was runnable at its time. That
  * needs no state per run, and one log entry per build and not per task.
+ *
+ * <p>In the same way, a build's record lists a worker as a holder before that receives a task, and
+ * until it has left. The next leader's {@link ReclaimWindow} waits for these workers.
  */
 final class BuildTracker {
+  /** Stands for the workers of a build beyond {@link #MAX_LISTED_HOLDERS}. */
+  static final long UNLISTED_HOLDER_ID = 0;
+
+  /** Every checkpoint stores the list. */
+  static final int MAX_LISTED_HOLDERS = 32;
+
   private static final long DEACTIVATION_PERIOD_NANOS = SECONDS.toNanos(5);
   private static final int MAX_RECORD_BYTES = 4 << 10;
+
+  /** The workers that are attached to this node. */
+  interface AttachedWorkers {
+    List<Long> listInstanceIds(String workflow, String buildId, int protocolVersion);
+  }
 
   private record Key(String workflow, String buildId, int protocolVersion) {}
 
@@ -36,7 +53,7 @@ final class BuildTracker {
 
   private final Leadership leadership;
   private final PartitionEngine engine;
-  private final BiPredicate<String, String> isAttached;
+  private final AttachedWorkers attachedWorkers;
 
   /** The engine's ledger, plus the losses that are not in the log. */
   private final BuildLedger ledger;
@@ -49,11 +66,10 @@ final class BuildTracker {
   private long proposedUpdateCount;
   private long lastDeactivationNanos;
 
-  /** {@code isAttached} tells whether the node has a worker of a workflow and a build ID. */
-  BuildTracker(Leadership leadership, BiPredicate<String, String> isAttached) {
+  BuildTracker(Leadership leadership, AttachedWorkers attachedWorkers) {
     this.leadership = leadership;
     this.engine = leadership.getEngine();
-    this.isAttached = isAttached;
+    this.attachedWorkers = attachedWorkers;
     BuildLedger logged = engine.getBuilds();
     this.ledger = logged.createCopy();
     this.proposedUpdateCount = logged.getUpdateCount();
@@ -68,17 +84,19 @@ final class BuildTracker {
 
   /** Sets the earlier builds of {@code task}, and returns the build that is to receive it. */
   Build prepareTask(Task.Builder task, RunHandle run, WorkerHello worker) {
-    var key = new Key(task.getWorkflow(), worker.getBuildId(), worker.getProtocolVersion());
-    Build build = builds.computeIfAbsent(key, Build::new);
-    if (!build.record.getActive() && task.getStateMachineVersion() >= 2) {
-      build.propose(build.record.toBuilder().setActive(true));
-      build.activationCount = proposedUpdateCount;
-    }
+    Build build = addHolder(task.getWorkflow(), worker);
     var earlierBuilds = ledger.findEarlierBuilds(build.record, engine.getRunnableSince(run));
     if (earlierBuilds != null) {
       task.setEarlierBuilds(earlierBuilds);
     }
-    build.wasDetached = false;
+    return build;
+  }
+
+  /** Logs that {@code worker} may hold tasks of {@code workflow}, unless the log says so. */
+  Build addHolder(String workflow, WorkerHello worker) {
+    var key = new Key(workflow, worker.getBuildId(), worker.getProtocolVersion());
+    Build build = builds.computeIfAbsent(key, Build::new);
+    build.addHolder(worker.getInstanceId());
     return build;
   }
 
@@ -86,6 +104,12 @@ final class BuildTracker {
     while (!deferredSends.isEmpty() && isApplied(deferredSends.getFirst().updateCount())) {
       deferredSends.removeFirst().action().run();
     }
+  }
+
+  /** Runs the remaining sends, whose assignments have ended, so that they return their credits. */
+  void onLeadershipEnd() {
+    deferredSends.forEach(send -> send.action().run());
+    deferredSends.clear();
   }
 
   void poll() {
@@ -102,6 +126,9 @@ final class BuildTracker {
 
   /** One build of one workflow. */
   final class Build {
+    /** The holders that were not attached at the last check, and have had no task since. */
+    private final Set<Long> detachedHolderIds = new HashSet<>();
+
     private BuildRecord record;
     private long activationCount;
     private boolean wasDetached;
@@ -116,7 +143,30 @@ final class BuildTracker {
                   .build());
     }
 
-    /** Runs {@code send} once the build is active in the log, unless the leadership ends first. */
+    private void addHolder(long instanceId) {
+      long holderId =
+          record.getHolderIdsCount() < MAX_LISTED_HOLDERS || hasHolder(instanceId)
+              ? instanceId
+              : UNLISTED_HOLDER_ID;
+      wasDetached = false;
+      detachedHolderIds.remove(holderId);
+      // A worker of protocol 1 does not reclaim, so no leader waits for it.
+      boolean isNewHolder = record.getProtocolVersion() >= 2 && !hasHolder(holderId);
+      if ((isNewHolder || !record.getActive())
+          && engine.getPolicy().getStateMachineVersion() >= 2) {
+        BuildRecord.Builder changed = record.toBuilder().setActive(true);
+        propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
+        activationCount = proposedUpdateCount;
+      }
+    }
+
+    private boolean hasHolder(long holderId) {
+      return record.getHolderIdsList().contains(holderId);
+    }
+
+    /**
+     * Runs {@code send} once the log has the build and its holders, or the leadership has ended.
+     */
     void runWhenActive(Runnable send) {
       if (isApplied(activationCount)) {
         send.run();
@@ -153,13 +203,28 @@ final class BuildTracker {
 
     /** Waits for a whole period without a worker, by which time all its tasks have ended. */
     private boolean deactivateIfDetached() {
-      boolean isDetached = !isAttached.test(record.getWorkflow(), record.getBuildId());
-      boolean deactivates = isDetached && wasDetached;
-      wasDetached = isDetached;
-      if (deactivates && record.getActive()) {
-        propose(record.toBuilder().setActive(false));
+      List<Long> attachedIds =
+          attachedWorkers.listInstanceIds(
+              record.getWorkflow(), record.getBuildId(), record.getProtocolVersion());
+      boolean deactivates = attachedIds.isEmpty() && wasDetached;
+      wasDetached = attachedIds.isEmpty();
+      if (!deactivates) {
+        removeDetachedHolders(attachedIds);
+      } else if (record.getActive()) {
+        propose(record.toBuilder().setActive(false).clearHolderIds());
       }
       return deactivates;
+    }
+
+    private void removeDetachedHolders(List<Long> attachedIds) {
+      Set<Long> absentIds = new HashSet<>(record.getHolderIdsList());
+      attachedIds.forEach(id -> absentIds.remove(hasHolder(id) ? id : UNLISTED_HOLDER_ID));
+      List<Long> holderIds = new ArrayList<>(record.getHolderIdsList());
+      if (holderIds.removeIf(id -> absentIds.contains(id) && detachedHolderIds.contains(id))) {
+        propose(record.toBuilder().clearHolderIds().addAllHolderIds(holderIds));
+      }
+      detachedHolderIds.clear();
+      detachedHolderIds.addAll(absentIds);
     }
 
     private void propose(BuildRecord.Builder changed) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.TextFormat;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,14 +41,12 @@ public final class Dispatcher {
 
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
-  /** Workers reconnect at least once a second, so after this time without one, none is missing. */
-  private static final long ATTACHMENT_SETTLE_NANOS = MILLISECONDS.toNanos(1_250);
-
   /** Workers send a frame at least once a second. */
   private static final long HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_250);
 
   private final EventLoop loop;
   private final TurnScheduler turns;
+  private final long startNanos;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
   /** The pools that have had assignments lately. Only they take part in turns. */
@@ -58,7 +56,6 @@ public final class Dispatcher {
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
   private long turnStartNanos;
-  private long lastAttachNanos;
   private int delayedRunCount;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
@@ -66,6 +63,7 @@ public final class Dispatcher {
   public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
     this.loop = loop;
     this.turns = turns;
+    this.startNanos = loop.getNanoTime();
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
     metrics.addGauge("mailrun.workers", "Attached workers", sessions::size);
@@ -120,8 +118,9 @@ public final class Dispatcher {
     var partition =
         new PartitionDispatcher(
             leadership,
+            startNanos,
             this::activatePool,
-            this::isBuildAttached,
+            this::listInstanceIds,
             () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
@@ -148,15 +147,15 @@ public final class Dispatcher {
     }
     for (String workflow : session.getWorkflows()) {
       WorkerPool pool = requireNonNull(getOrCreatePool(workflow));
-      if (!isBuildAttached(pool.workflow, hello.getBuildId())) {
+      if (listInstanceIds(pool.workflow, hello.getBuildId(), hello.getProtocolVersion())
+          .isEmpty()) {
         partitionsById.values().forEach(p -> p.retryParkedRuns(workflow, hello.getBuildId()));
         needsUnstoredRuns = true;
       }
       pool.add(session);
     }
     sessions.add(session);
-    lastAttachNanos = loop.getNanoTime();
-    lastFrameNanosBySession.put(session, lastAttachNanos);
+    lastFrameNanosBySession.put(session, loop.getNanoTime());
     partitionsById.values().forEach(p -> p.getReclaimWindow().addWorker(session));
     hasChangedPoolSizes = true;
     return session;
@@ -195,25 +194,16 @@ public final class Dispatcher {
     for (TaskToken token : frame.getReleasedTasksList()) {
       withAssignments(token, table -> table.release(session, token));
     }
-    for (ReclaimReport report : frame.getReclaimReportsList()) {
-      onReclaimReport(session, report);
+    for (TaskToken token : frame.getReclaimReportsList()) {
+      PartitionDispatcher partition = findPartition(token);
+      if (partition != null) {
+        partition.getReclaimWindow().onReport(session, token);
+      }
     }
     if (frame.getCredits() != 0 || frame.getCreditBytes() != 0) {
       session.addCredits(frame.getCredits(), frame.getCreditBytes());
       turns.requestTurn();
     }
-  }
-
-  private void onReclaimReport(WorkerSession session, ReclaimReport report) {
-    PartitionDispatcher partition = findPartition(report.getToken());
-    if (partition == null || !partition.getReclaimWindow().isAnnouncedWith(report.getToken())) {
-      return;
-    }
-    if (report.getWorkersAttachEverywhere()
-        && loop.getNanoTime() - lastAttachNanos > ATTACHMENT_SETTLE_NANOS) {
-      partition.getReclaimWindow().markWorkersComplete();
-    }
-    partition.getReclaimWindow().removeWorker(session);
   }
 
   /** Validates and proposes the CommitTask or FailTask of {@code request}. */
@@ -314,9 +304,13 @@ public final class Dispatcher {
     return requireNonNull(poolsByWorkflow.get(workflow));
   }
 
-  private boolean isBuildAttached(String workflow, String buildId) {
-    WorkerPool pool = poolsByWorkflow.get(workflow);
-    return pool != null && pool.hasWorker(worker -> worker.hello.getBuildId().equals(buildId));
+  private List<Long> listInstanceIds(String workflow, String buildId, int protocolVersion) {
+    return Stream.ofNullable(poolsByWorkflow.get(workflow))
+        .flatMap(pool -> pool.getSessions().stream())
+        .filter(worker -> worker.hello.getBuildId().equals(buildId))
+        .filter(worker -> worker.hello.getProtocolVersion() == protocolVersion)
+        .map(worker -> worker.hello.getInstanceId())
+        .toList();
   }
 
   private WorkerPool activatePool(String workflow) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +27,16 @@ final class PartitionDispatcher implements Leadership.Service {
 
   PartitionDispatcher(
       Leadership leadership,
+      long nodeStartNanos,
       Function<String, WorkerPool> poolsByWorkflow,
-      BiPredicate<String, String> isBuildAttached,
+      BuildTracker.AttachedWorkers attachedWorkers,
       Runnable onEnd) {
     this.leadership = leadership;
-    this.router = new TaskRouter(leadership, new RunHints());
-    this.reclaimWindow = new ReclaimWindow(leadership);
+    this.router =
+        new TaskRouter(leadership, new RunHints(), leadership.getContext().loop().getNanoTime());
+    this.reclaimWindow = new ReclaimWindow(leadership, nodeStartNanos);
     this.pauseDetector = new PauseDetector(leadership);
-    this.builds = new BuildTracker(leadership, isBuildAttached);
+    this.builds = new BuildTracker(leadership, attachedWorkers);
     this.assignments =
         new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
     this.onEnd = onEnd;
@@ -82,19 +83,24 @@ final class PartitionDispatcher implements Leadership.Service {
         reclaimWindow.isOpen()
             ? !reclaimWindow.isInherited(run)
             : expiredDeadline == Long.MAX_VALUE;
-    enqueue(run, isLive, expiredDeadline);
+    WorkflowQueue queue = enqueue(run, isLive, expiredDeadline);
+    if (queue != null && !leadership.getEngine().isRestoring() && pauseDetector.checkLeadership()) {
+      queue.startOnlyLiveRun();
+    }
   }
 
   private void requeue(RunHandle run) {
     enqueue(run, true, Long.MAX_VALUE);
   }
 
-  private void enqueue(RunHandle run, boolean isLive, long expiredDeadline) {
+  /** Returns the queue of the run, or null if it has no work or its workflow has no queue. */
+  private @Nullable WorkflowQueue enqueue(RunHandle run, boolean isLive, long expiredDeadline) {
     boolean hasWork = run.getDueTime(WorkflowQueue.getIndex(run)) != Long.MAX_VALUE;
     WorkflowQueue queue = hasWork ? activateQueue(run.getWorkflow()) : null;
     if (queue != null) {
       queue.addRun(run, isLive, expiredDeadline);
     }
+    return queue;
   }
 
   private @Nullable WorkflowQueue activateQueue(String workflow) {
@@ -136,5 +142,6 @@ final class PartitionDispatcher implements Leadership.Service {
   public void onEnd() {
     onEnd.run();
     assignments.onLeadershipEnd();
+    builds.onLeadershipEnd();
   }
 }

@@ -20,8 +20,9 @@ import java.util.Set;
  * the middle of a step. Such runs are not dispatched while the window is open. Runs that become
  * runnable in this term are not delayed.
  *
- * <p>The window closes when every attached worker has reported that it has reclaimed its tasks. If
- * other workers may still be connecting, it also lasts until they can have done so.
+ * <p>The log lists the workers that may hold a task (see {@link BuildTracker}), and the window
+ * closes when all of them have reported. One that is not attached may be dead, or hold nothing, so
+ * it is awaited only for the time that a worker with a task needs to connect.
  */
 final class ReclaimWindow {
   /**
@@ -32,15 +33,24 @@ final class ReclaimWindow {
   /** A worker suspects a silent leader before an election ends, and reconnects every 250 ms. */
   static final long CONNECT_MILLIS = 600;
 
+  /**
+   * A worker's connection to a machine that was off can be silent for 2 s between retransmissions.
+   * So a node waits for missing workers until it has been up for this long.
+   */
+  static final long MIN_UPTIME_MILLIS = 2_500;
+
   private final PartitionContext context;
+  private final long nodeStartNanos;
   private final long startLogTime;
   private final TaskNotice announcement;
+  private final Set<Long> unreportedHolderIds = new HashSet<>();
   private final Set<WorkerSession> unreportedWorkers = new HashSet<>();
   private boolean open;
   private boolean hasSeenWorker;
   private boolean mayLackWorkers = true;
 
-  ReclaimWindow(Leadership leadership) {
+  ReclaimWindow(Leadership leadership, long nodeStartNanos) {
+    this.nodeStartNanos = nodeStartNanos;
     PartitionEngine engine = leadership.getEngine();
     Replica replica = leadership.getReplica();
     context = leadership.getContext();
@@ -56,8 +66,11 @@ final class ReclaimWindow {
             .setFirstSlot(replica.getSlots().firstSlot())
             .setEndSlot(replica.getSlots().endSlot())
             .build();
-    // An empty log has had no tasks, and version 1 has had only workers that do not reclaim.
-    open = startLogTime > 0 && engine.getPolicy().getStateMachineVersion() >= 2;
+    engine
+        .getBuilds()
+        .listRecords()
+        .forEach(build -> unreportedHolderIds.addAll(build.getHolderIdsList()));
+    open = !unreportedHolderIds.isEmpty();
     context.loop().schedule(MILLISECONDS.toNanos(MAX_DURATION_MILLIS), this::close);
   }
 
@@ -71,38 +84,51 @@ final class ReclaimWindow {
     return run.getDueTime(Table.RUNNABLE) <= startLogTime || run.hasTaskFailure();
   }
 
-  boolean isAnnouncedWith(TaskToken token) {
-    return announcement.getToken().equals(token);
-  }
-
   void addWorker(WorkerSession worker) {
     if (!open) {
       return;
     }
     if (!hasSeenWorker) {
       hasSeenWorker = true;
-      context.loop().schedule(MILLISECONDS.toNanos(CONNECT_MILLIS), this::markWorkersComplete);
+      long uptimeNanos = context.loop().getNanoTime() - nodeStartNanos;
+      long delayNanos =
+          Math.max(
+              MILLISECONDS.toNanos(CONNECT_MILLIS),
+              MILLISECONDS.toNanos(MIN_UPTIME_MILLIS) - uptimeNanos);
+      context.loop().schedule(delayNanos, this::markWorkersComplete);
     }
-    if (!worker.usesProtocol1()) {
+    if (!worker.usesProtocol1()
+        && (unreportedHolderIds.contains(worker.hello.getInstanceId())
+            || unreportedHolderIds.contains(BuildTracker.UNLISTED_HOLDER_ID))) {
       unreportedWorkers.add(worker);
       worker.link.sendTaskNotice(announcement);
     }
   }
 
-  /** Stops waiting for a worker that has reported or detached. */
+  /** Notes that {@code worker} has reclaimed its tasks, if {@code token} is this leadership's. */
+  void onReport(WorkerSession worker, TaskToken token) {
+    if (announcement.getToken().equals(token)) {
+      if (worker.hello.getInstanceId() != BuildTracker.UNLISTED_HOLDER_ID) {
+        unreportedHolderIds.remove(worker.hello.getInstanceId());
+      }
+      removeWorker(worker);
+    }
+  }
+
+  /** Stops waiting for a connection. A worker that has not reported on it counts as missing. */
   void removeWorker(WorkerSession worker) {
     unreportedWorkers.remove(worker);
     closeIfComplete();
   }
 
-  /** Notes that every worker that can reach this node is attached. */
-  void markWorkersComplete() {
+  /** Notes that every worker that holds a task, and can reach this node, is attached. */
+  private void markWorkersComplete() {
     mayLackWorkers = false;
     closeIfComplete();
   }
 
   private void closeIfComplete() {
-    if (!mayLackWorkers && unreportedWorkers.isEmpty()) {
+    if (unreportedHolderIds.isEmpty() || (!mayLackWorkers && unreportedWorkers.isEmpty())) {
       close();
     }
   }

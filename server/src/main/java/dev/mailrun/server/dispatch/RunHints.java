@@ -21,6 +21,13 @@ final class RunHints {
   /** See {@code Task.worker_loss_count} and {@code Task.worker_survival_micros}. */
   record WorkerLosses(int count, long survivalMicros) {
     static final WorkerLosses NONE = new WorkerLosses(0, 0);
+    private static final long JITTER_MICROS = 20_000;
+
+    /** Returns whether the last worker survived about as long, within a factor of two. */
+    boolean matchesSurvival(long micros) {
+      return Math.max(micros, survivalMicros)
+          <= 2 * Math.min(micros, survivalMicros) + JITTER_MICROS;
+    }
   }
 
   /** The workers, and their builds, that lack a version marker of the run. */
@@ -56,9 +63,14 @@ final class RunHints {
     return workerLosses.getOrDefault(runId, WorkerLosses.NONE);
   }
 
-  void addWorkerLoss(String runId, long survivalMicros) {
-    putBounded(
-        workerLosses, runId, new WorkerLosses(getWorkerLosses(runId).count() + 1, survivalMicros));
+  /**
+   * Returns whether the loss resembles the previous one. A run that kills workers tends to take the
+   * same time for it, while other causes strike at any time.
+   */
+  boolean addWorkerLoss(String runId, long survivalMicros) {
+    WorkerLosses previous = getWorkerLosses(runId);
+    putBounded(workerLosses, runId, new WorkerLosses(previous.count() + 1, survivalMicros));
+    return previous.matchesSurvival(survivalMicros);
   }
 
   void clearWorkerLosses(String runId) {

@@ -1,6 +1,7 @@
 package dev.mailrun.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
@@ -9,11 +10,10 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.partition.Leadership;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers may get the task of a run, and builds that task. */
-record TaskRouter(Leadership leadership, RunHints hints) {
+record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** From this many lost workers in a row, a run is suspected of killing them. */
   private static final int SUSPECT_LOSS_COUNT = 2;
 
@@ -26,27 +26,42 @@ record TaskRouter(Leadership leadership, RunHints hints) {
         || leadership.getEngine().getPolicy().getStateMachineVersion() >= 2;
   }
 
-  /** Returns the workers that can execute {@code run}, as far as its record shows. */
-  Predicate<WorkerSession> createCompatibilityFilter(RunHandle run) {
-    int minVersion = run.getMinWorkerProtocolVersion();
+  /**
+   * Returns the workers that can execute {@code run}, as far as its record shows. Its idempotency
+   * keys must not depend on which of them has a credit, or a restore could change them.
+   */
+  Predicate<WorkerSession> createCompatibilityFilter(RunHandle run, WorkerPool pool) {
+    int keyVersion = run.expectsOccurrenceKeys() && pool.mixesProtocols() ? 2 : 0;
+    int minVersion = Math.max(run.getMinWorkerProtocolVersion(), keyVersion);
     return worker -> supportsWorker(worker) && worker.hello.getProtocolVersion() >= minVersion;
   }
 
   /**
    * Returns the compatible workers that may have the version markers which others lacked, or null
-   * if no worker has declined {@code run}, or if none of {@code pool} is left to try.
+   * if no worker has declined {@code run}, or if none is left to try. The result matches no worker
+   * of {@code pool} while the run waits for one that is attached, or may be attached, to another
+   * node.
    */
   @Nullable Predicate<WorkerSession> createUntriedFilter(RunHandle run, WorkerPool pool) {
     RunHints.Declines declines = hints.getDeclines(run.getRunId());
     if (declines == null) {
       return null;
     }
-    Predicate<WorkerSession> compatible = createCompatibilityFilter(run);
-    return Stream.of(
-            compatible.and(declines::isOtherBuild), compatible.and(declines::isUntriedWorker))
-        .filter(pool::hasWorker)
-        .findFirst()
-        .orElse(null);
+    Predicate<WorkerSession> compatible = createCompatibilityFilter(run, pool);
+    Predicate<WorkerSession> otherBuilds = compatible.and(declines::isOtherBuild);
+    if (pool.hasWorker(otherBuilds) || pool.remoteBuilds.requestOtherBuilds(declines.buildIds())) {
+      return otherBuilds;
+    }
+    Predicate<WorkerSession> untried = compatible.and(declines::isUntriedWorker);
+    return pool.hasWorker(untried) || mayDiscoverBuild(run, pool) ? untried : null;
+  }
+
+  /** Returns whether the build that marked {@code run} may be running, unknown to this node. */
+  private boolean mayDiscoverBuild(RunHandle run, WorkerPool pool) {
+    long termMillis =
+        NANOSECONDS.toMillis(leadership.getContext().loop().getNanoTime() - termStartNanos);
+    long runnableMillis = leadership.getTime() - leadership.getEngine().getRunnableSince(run);
+    return Math.min(termMillis, runnableMillis) < pool.remoteBuilds.getDiscoveryMillis();
   }
 
   /** Returns a worker with a credit that passes {@code filter}, preferring a cached handler's. */

@@ -1,6 +1,9 @@
 package dev.mailrun.server.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -30,10 +34,19 @@ import java.util.random.RandomGenerator;
  * <p>Gossip goes to the nodes at power-of-four distances in the map's node list, so a node has at
  * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds. A node prefers
  * sightings of different workers, so that it need not wait for news when its worker dies.
+ *
+ * <p>Each build has sightings of its own, so that a node finds the few workers of a canary for a
+ * run whose version marker its own workers lack.
  */
 public final class WorkerDiscovery implements PeerMessenger.Receiver {
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(500);
-  private static final int SIGHTINGS_PER_WORKFLOW = 3;
+  /** A worker reconnects to a node that has restarted in less than this. */
+  static final long MIN_DISCOVERY_MILLIS = 3_000;
+
+  private static final long ROUND_MILLIS = 500;
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(ROUND_MILLIS);
+  private static final int DISTANCE_FACTOR = 4;
+  private static final int SIGHTINGS_PER_BUILD = 3;
+  private static final int MAX_BUILDS_PER_WORKFLOW = 8;
   private static final int MAX_AGE_ROUNDS = 60;
 
   /** A referred or restarted worker attaches in fewer rounds than this. */
@@ -63,7 +76,8 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   public void start() {
     messenger.register(PeerChannel.DISPATCH, this);
-    loop.schedule(ROUND_NANOS, this::runRound);
+    // If nodes that start together shared a phase, some rounds would get no gossip and others two.
+    loop.schedule(random.nextLong(ROUND_NANOS), this::runRound);
   }
 
   public void updateMap(ClusterMap map, int localNodeId) {
@@ -76,7 +90,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
             .toList();
     int index = liveNodeIds.indexOf(nodeId);
     gossipPeerIds = new ArrayList<>();
-    for (int distance = 1; index >= 0 && distance < liveNodeIds.size(); distance *= 4) {
+    for (int distance = 1;
+        index >= 0 && distance < liveNodeIds.size();
+        distance *= DISTANCE_FACTOR) {
       gossipPeerIds.add(liveNodeIds.get((index + distance) % liveNodeIds.size()));
     }
   }
@@ -96,12 +112,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       message.addAllSightings(sightings);
       boolean served = dispatcher.hasResponsiveWorker(pool);
       if (served) {
-        message
-            .addSightingsBuilder()
-            .setWorkflow(pool.workflow)
-            .setNodeId(nodeId)
-            .setWorkerHash(pickRandom(pool.getSessions()).hello.getWorkerId().hashCode());
+        addLocalSightings(pool, message);
       }
+      requestBuilds(pool, sightings);
       boolean starved = pool.pollStarved();
       if (served) {
         missedRoundsByWorkflow.remove(pool.workflow);
@@ -119,6 +132,54 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     if (message.getSightingsCount() > 0) {
       sendToNodes(gossipPeerIds, message.build());
     }
+  }
+
+  private void addLocalSightings(WorkerPool pool, DiscoveryMessage.Builder message) {
+    pool.getSessions().stream()
+        .collect(groupingBy(WorkerDiscovery::getBuildId, LinkedHashMap::new, toList()))
+        .entrySet()
+        .stream()
+        .limit(MAX_BUILDS_PER_WORKFLOW)
+        .forEach(
+            build ->
+                message
+                    .addSightingsBuilder()
+                    .setWorkflow(pool.workflow)
+                    .setNodeId(nodeId)
+                    .setBuildId(build.getKey())
+                    .setWorkerHash(pickRandom(build.getValue()).hello.getWorkerId().hashCode()));
+  }
+
+  /** Omits the build of a worker of protocol 1, whose sightings thus remain those of 0.1.0. */
+  private static String getBuildId(WorkerSession worker) {
+    return worker.usesProtocol1() ? "" : worker.hello.getBuildId();
+  }
+
+  /** Tells {@code pool} the builds that only other nodes have, and asks for those that it needs. */
+  private void requestBuilds(WorkerPool pool, List<WorkerSighting> sightings) {
+    int maxHopCount = (DISTANCE_FACTOR - 1) * gossipPeerIds.size();
+    long discoveryMillis = MIN_DISCOVERY_MILLIS + maxHopCount * ROUND_MILLIS;
+    List<WorkerSighting> remote =
+        sightings.stream()
+            .filter(sighting -> sighting.getAgeRounds() * ROUND_MILLIS <= discoveryMillis)
+            .filter(
+                sighting ->
+                    !sighting.getBuildId().isEmpty()
+                        && !pool.hasWorker(createBuildFilter(sighting)))
+            .toList();
+    Set<String> requestedBuildIds =
+        pool.remoteBuilds.update(
+            remote.stream().map(WorkerSighting::getBuildId).collect(toSet()), discoveryMillis);
+    for (WorkerSighting sighting : remote) {
+      if (requestedBuildIds.contains(sighting.getBuildId())) {
+        var request = DiscoveryMessage.newBuilder().addRequestedBuilds(sighting).build();
+        messenger.send(sighting.getNodeId(), PeerChannel.DISPATCH, request);
+      }
+    }
+  }
+
+  private static Predicate<WorkerSession> createBuildFilter(WorkerSighting sighting) {
+    return worker -> getBuildId(worker).equals(sighting.getBuildId());
   }
 
   /** Counting starts only if {@code needsWorker}, but continues after the leaderships have left. */
@@ -139,7 +200,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
    */
   private void requestWorker(WorkerPool pool, List<WorkerSighting> sightings) {
     var request = DiscoveryMessage.newBuilder().addRequestedWorkflows(pool.workflow).build();
-    List<Integer> sourceIds = sightings.stream().map(WorkerSighting::getNodeId).toList();
+    List<Integer> sourceIds = sightings.stream().map(WorkerSighting::getNodeId).distinct().toList();
     if (pool.getSessions().isEmpty()) {
       sendToNodes(sourceIds.isEmpty() ? gossipPeerIds : sourceIds, request);
     } else if (!sourceIds.isEmpty()) {
@@ -159,7 +220,12 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   public void onMessage(int senderId, ByteString bytes) throws InvalidProtocolBufferException {
     DiscoveryMessage message = DiscoveryMessage.parseFrom(bytes);
     message.getSightingsList().forEach(this::addSighting);
-    message.getRequestedWorkflowsList().forEach(workflow -> referWorker(workflow, senderId));
+    message
+        .getRequestedWorkflowsList()
+        .forEach(workflow -> referWorker(workflow, _ -> true, senderId));
+    for (WorkerSighting build : message.getRequestedBuildsList()) {
+      referWorker(build.getWorkflow(), createBuildFilter(build), senderId);
+    }
   }
 
   private void addSighting(WorkerSighting sighting) {
@@ -171,15 +237,18 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     if (sightings.stream().allMatch(old -> old.getAgeRounds() > sighting.getAgeRounds())) {
       sightedWorkflows.add(sighting.getWorkflow());
     }
-    sightings.removeIf(
-        old ->
-            old.getNodeId() == sighting.getNodeId()
-                && old.getAgeRounds() > sighting.getAgeRounds());
-    if (sightings.stream().noneMatch(old -> old.getNodeId() == sighting.getNodeId())) {
+    Predicate<WorkerSighting> isSameBuild = old -> old.getBuildId().equals(sighting.getBuildId());
+    Predicate<WorkerSighting> isSameSource =
+        isSameBuild.and(old -> old.getNodeId() == sighting.getNodeId());
+    sightings.removeIf(isSameSource.and(old -> old.getAgeRounds() > sighting.getAgeRounds()));
+    if (sightings.stream().noneMatch(isSameSource)) {
       sightings.add(sighting);
       sightings.sort(Comparator.comparingInt(WorkerSighting::getAgeRounds));
-      if (sightings.size() > SIGHTINGS_PER_WORKFLOW) {
-        sightings.remove(selectEvictionIndex(sightings));
+      List<WorkerSighting> ofBuild = sightings.stream().filter(isSameBuild).toList();
+      if (ofBuild.size() > SIGHTINGS_PER_BUILD) {
+        sightings.remove(ofBuild.get(selectEvictionIndex(ofBuild)));
+      } else if (sightings.size() > SIGHTINGS_PER_BUILD * MAX_BUILDS_PER_WORKFLOW) {
+        sightings.removeLast();
       }
     }
   }
@@ -196,12 +265,12 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     return sightings.size() - 1;
   }
 
-  private void referWorker(String workflow, int starvedNodeId) {
+  private void referWorker(String workflow, Predicate<WorkerSession> filter, int starvedNodeId) {
     WorkerPool pool = dispatcher.findPool(workflow);
-    if (pool == null || pool.getSessions().isEmpty()) {
+    if (pool == null || !pool.hasWorker(filter)) {
       return;
     }
-    WorkerSession worker = pickRandom(pool.getSessions());
+    WorkerSession worker = pickRandom(pool.getSessions().stream().filter(filter).toList());
     nodes.stream()
         .filter(node -> node.getId() == starvedNodeId)
         .forEach(node -> worker.link.sendAttachAddress(node.getClientAddress()));

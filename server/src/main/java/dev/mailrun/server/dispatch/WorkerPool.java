@@ -6,6 +6,7 @@ import dev.mailrun.server.dispatch.Assignment.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,9 @@ final class WorkerPool {
   private static final double SMOOTHING_FACTOR = 0.05;
 
   final String workflow;
+  final RemoteBuilds remoteBuilds = new RemoteBuilds();
   private final List<WorkerSession> sessions = new ArrayList<>();
+  private final List<WorkerSession> protocol1Sessions = new ArrayList<>();
   private int currentIndex;
 
   /** The tasks of the current slice, from the oldest one that has not been answered. */
@@ -48,11 +51,15 @@ final class WorkerPool {
 
   void add(WorkerSession session) {
     sessions.add(session);
+    if (session.usesProtocol1()) {
+      protocol1Sessions.add(session);
+    }
   }
 
   void remove(WorkerSession session) {
     int index = sessions.indexOf(session);
     sessions.remove(index);
+    protocol1Sessions.remove(session);
     if (index < currentIndex) {
       currentIndex--;
     }
@@ -60,6 +67,20 @@ final class WorkerPool {
 
   List<WorkerSession> getSessions() {
     return sessions;
+  }
+
+  @Nullable WorkerSession findProtocol1Worker() {
+    return protocol1Sessions.isEmpty() ? null : protocol1Sessions.getFirst();
+  }
+
+  /**
+   * Returns whether a worker of protocol 1 is attached, and a newer one exists. If only other nodes
+   * have a newer one, this requests it.
+   */
+  boolean mixesProtocols() {
+    return !protocol1Sessions.isEmpty()
+        && (sessions.size() > protocol1Sessions.size()
+            || remoteBuilds.requestOtherBuilds(Set.of()));
   }
 
   /** Returns a worker that passes {@code filter} and can take a task. */

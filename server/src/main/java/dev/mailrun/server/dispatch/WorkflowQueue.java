@@ -29,12 +29,15 @@ final class WorkflowQueue {
   /**
    * A run that has left its queue and is being loaded.
    *
-   * @param sweep the sweep that yielded the run, which ignores its retry time, or null
+   * @param sweepFilter the filter of the sweep that yielded the run, or null
    * @param requeue returns the run to its queue if the credits run out while it loads. A live run
    *     must stay in the live queue, which admission control counts.
    */
   private record Candidate(
-      String runId, boolean isLive, @Nullable ParkedSweep sweep, Runnable requeue) {}
+      String runId,
+      boolean isLive,
+      @Nullable Predicate<WorkerSession> sweepFilter,
+      Runnable requeue) {}
 
   private final Leadership leadership;
   private final TaskRouter router;
@@ -46,8 +49,6 @@ final class WorkflowQueue {
   private final DueQueue backlog;
   private final DueQueue parked;
   private final Flow liveFlow = new Flow(WorkClass.LIVE_TASK, this::startLiveRun);
-  private final Flow backlogFlow;
-  private final Flow parkedFlow = new Flow(WorkClass.MAINTENANCE, this::startParkedRun);
   private @Nullable ParkedSweep sweep;
 
   /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
@@ -62,13 +63,19 @@ final class WorkflowQueue {
     this.pool = pool;
     this.supportedWorkers = router::supportsWorker;
     this.capacity = leadership.getContext().limits().queueCapacity();
-    this.backlog = createQueue(Table.RUNNABLE);
-    this.parked = createQueue(Table.PARKED);
-    this.backlogFlow = new Flow(WorkClass.BACKLOG_TASK, () -> startDueRun(backlog, null));
+    this.backlog = createQueue(Table.RUNNABLE, WorkClass.BACKLOG_TASK, null);
+    this.parked = createQueue(Table.PARKED, WorkClass.MAINTENANCE, null);
   }
 
-  private DueQueue createQueue(Table index) {
-    return new DueQueue(leadership, index, pool.workflow, _ -> true);
+  private DueQueue createQueue(
+      Table index, WorkClass workClass, @Nullable Predicate<WorkerSession> sweepFilter) {
+    return new DueQueue(
+        leadership,
+        index,
+        pool.workflow,
+        _ -> true,
+        workClass,
+        queue -> startDueRun(queue, sweepFilter));
   }
 
   /** Returns the due index that has the handler work of {@code run}, if any. */
@@ -76,7 +83,10 @@ final class WorkflowQueue {
     return run.getDueTime(Table.PARKED) == Long.MAX_VALUE ? Table.RUNNABLE : Table.PARKED;
   }
 
-  /** Adds a run. The task of a timeout keeps its {@code deadline} as its rank in the backlog. */
+  /**
+   * Adds a run. The task of a timeout counts as live if no other waits, and otherwise keeps its
+   * {@code deadline} as its rank in the backlog.
+   */
   void addRun(RunHandle run, boolean isLive, long deadline) {
     Table index = getIndex(run);
     long dueTime = run.getDueTime(index);
@@ -87,12 +97,29 @@ final class WorkflowQueue {
       }
     } else if (dueTime > leadership.getTime()) {
       backlog.addRun(createEntry(run, dueTime));
-    } else if (isLive && live.size() < capacity) {
+    } else if (isLive ? live.size() < capacity : deadline != Long.MAX_VALUE && !hasWaitingRun()) {
       live.add(run.getRunId());
       requestTurn();
     } else {
       backlog.addRun(createEntry(run, Math.min(dueTime, deadline)));
+      if (deadline != Long.MAX_VALUE) {
+        leadership.getScheduler().refundTaskToken();
+      }
     }
+  }
+
+  /**
+   * Starts a live run that waits behind no other, while its command has left it decoded. Once
+   * credits are scarce, live runs queue up and the scheduler shares the credits.
+   */
+  void startOnlyLiveRun() {
+    if (live.size() == 1) {
+      startLiveRun();
+    }
+  }
+
+  private boolean hasWaitingRun() {
+    return !live.isEmpty() || backlog.hasDueRun(leadership.getTime());
   }
 
   private static DueRun createEntry(RunHandle run, long readyTime) {
@@ -101,32 +128,27 @@ final class WorkflowQueue {
 
   void retryParkedRuns(String buildId) {
     isSweepNew = true;
-    sweep =
-        new ParkedSweep(
-            createQueue(Table.PARKED),
-            supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId)));
+    var filter = supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId));
+    sweep = new ParkedSweep(createQueue(Table.PARKED, WorkClass.MAINTENANCE, filter), filter);
   }
 
   /** Offers the flows of one turn. {@code holdsIndexes} omits all that a scan may yield. */
   void poll(boolean holdsIndexes) {
     isSweepNew = false;
-    offerFlow(liveFlow, !live.isEmpty());
+    if (!live.isEmpty()) {
+      leadership.getScheduler().offerFlow(liveFlow);
+    }
     if (holdsIndexes) {
       return;
     }
     if (sweep != null
         && ((sweep.queue().isIdle() && loadingCount == 0) || !pool.hasWorker(sweep.filter()))) {
       sweep = null;
+    } else if (sweep != null) {
+      sweep.queue().refill(END_OF_TIME);
     }
-    boolean hasSweptRun = sweep != null && sweep.queue().refill(END_OF_TIME);
-    offerFlow(backlogFlow, backlog.refill(leadership.getTime()));
-    offerFlow(parkedFlow, parked.refill(leadership.getTime()) || hasSweptRun);
-  }
-
-  private void offerFlow(Flow flow, boolean hasDueRun) {
-    if (hasDueRun) {
-      leadership.getScheduler().offerFlow(flow);
-    }
+    backlog.refill(leadership.getTime());
+    parked.refill(leadership.getTime());
   }
 
   /** Returns whether {@link #poll} has nothing to do until the next run or sweep is added. */
@@ -152,18 +174,14 @@ final class WorkflowQueue {
     return true;
   }
 
-  private boolean startParkedRun() {
-    return (sweep != null && startDueRun(sweep.queue(), sweep)) || startDueRun(parked, null);
-  }
-
-  private boolean startDueRun(DueQueue queue, @Nullable ParkedSweep source) {
-    long now = source == null ? leadership.getTime() : END_OF_TIME;
-    if (!queue.hasDueRun(now) || !canLoad(source == null ? supportedWorkers : source.filter())) {
+  private boolean startDueRun(DueQueue queue, @Nullable Predicate<WorkerSession> sweepFilter) {
+    long now = sweepFilter == null ? leadership.getTime() : END_OF_TIME;
+    if (!queue.hasDueRun(now) || !canLoad(sweepFilter == null ? supportedWorkers : sweepFilter)) {
       return false;
     }
     DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
-    DueRun retry = source == null ? entry : entry.withReadyTime(0);
-    loadRun(new Candidate(entry.runId(), false, source, () -> queue.addRun(retry)));
+    DueRun retry = sweepFilter == null ? entry : entry.withReadyTime(0);
+    loadRun(new Candidate(entry.runId(), false, sweepFilter, () -> queue.addRun(retry)));
     return true;
   }
 
@@ -214,27 +232,27 @@ final class WorkflowQueue {
     if (!leadership.isActive()) {
       return null;
     }
-    ParkedSweep source = candidate.sweep();
+    Predicate<WorkerSession> sweepFilter = candidate.sweepFilter();
     Table index = getIndex(run);
-    if (run.getDueTime(index) > (source == null ? leadership.getTime() : END_OF_TIME)
+    if (run.getDueTime(index) > (sweepFilter == null ? leadership.getTime() : END_OF_TIME)
         || !run.getWorkflow().equals(pool.workflow)
         || assignments.isAssigned(run.getRunId())) {
       return null;
     }
-    Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run);
+    Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run, pool);
     WorkerSession worker =
         router.findWorker(
             run,
             pool,
-            source == null
+            sweepFilter == null
                 ? Objects.requireNonNullElse(router.createUntriedFilter(run, pool), compatible)
-                : compatible.and(source.filter()));
+                : compatible.and(sweepFilter));
     if (worker != null) {
       return worker;
     }
-    if (pool.findWorker(source == null ? supportedWorkers : source.filter()) == null) {
+    if (pool.findWorker(sweepFilter == null ? supportedWorkers : sweepFilter) == null) {
       candidate.requeue().run();
-    } else if (source == null) {
+    } else if (sweepFilter == null) {
       deferRun(index, run);
     }
     return null;

@@ -3,11 +3,10 @@ package dev.mailrun.server.http;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 
 import dev.mailrun.protocol.ResultCode;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -16,7 +15,6 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -84,6 +82,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    markClosed();
+  }
+
+  private void markClosed() {
+    if (state == State.CLOSED) {
+      return;
+    }
     // The body of an executing request stays reserved until the cluster has answered.
     if (state != State.EXECUTING) {
       releaseRequest();
@@ -103,12 +108,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     close();
   }
 
-  boolean isExecuting() {
-    return state == State.EXECUTING;
+  /** Closes the connection, and stops counting it before the channel reports that. */
+  void evict() {
+    markClosed();
+    close();
   }
 
   void checkTimeout(long nowNanos) {
-    if (state == State.EXECUTING || nowNanos - deadlineNanos < 0) {
+    if (nowNanos - deadlineNanos < 0) {
       return;
     }
     if (state == State.READING_BODY) {
@@ -124,7 +131,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void drainMessages() {
-    if (draining) {
+    if (draining || pipelinedMessages.isEmpty()) {
       return;
     }
     draining = true;
@@ -178,7 +185,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (HttpUtil.is100ContinueExpected(head)) {
       var _ =
           channel.writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+              ByteBufUtil.writeAscii(channel.alloc(), "HTTP/1.1 100 Continue\r\n\r\n"));
     }
   }
 
@@ -191,6 +198,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     body.append(content.content());
     if (inputComplete) {
       state = State.EXECUTING;
+      server.markExecuting(this);
       exchange.dispatch(body.toByteArray());
     }
   }
@@ -219,37 +227,49 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     state = State.RESPONDING;
-    setTimeout(server.getSettings().transferTimeout());
-    FullHttpResponse message = reserveResponse(response);
-    int byteCount = message.content().readableBytes();
-    server.countResponse(message.status());
-    server.adviseRetry(message);
-    message.headers().add(HttpHeaderNames.DATE, server.getDate());
-    if (!keepAlive) {
-      message.headers().add(CONNECTION, HttpHeaderValues.CLOSE);
-    } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
-      message.headers().add(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    if (response.getStatus().equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+      server.markExecuting(this);
+      server.getRefusalPacer().submitWrite(() -> writeResponse(response));
+    } else {
+      writeResponse(response);
     }
+  }
+
+  private void writeResponse(Response response) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    server.markWaiting(this);
+    keepAlive &= !server.hasExcessConnections();
+    setTimeout(server.getSettings().transferTimeout());
+    Response reserved = reserveResponse(response);
+    int byteCount = reserved.getBodyBytes();
+    server.countResponse(reserved.getStatus());
+    server.adviseRetry(reserved);
+    reserved.addHeader(HttpHeaderNames.DATE, server.getDate());
+    if (!keepAlive) {
+      reserved.addHeader(CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
+      reserved.addHeader(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    boolean includesBody = request == null || !request.method().equals(HttpMethod.HEAD);
     var _ =
         channel
-            .writeAndFlush(message)
+            .writeAndFlush(reserved.encodeMessage(channel.alloc(), includesBody))
             .addListener(write -> onResponseWritten(byteCount, write.isSuccess()));
   }
 
   /** Only the answer to a read may be replaced by a refusal, since a read has no effect. */
-  private FullHttpResponse reserveResponse(Response response) {
-    FullHttpResponse message = response.getMessage();
-    int byteCount = message.content().readableBytes();
+  private Response reserveResponse(Response response) {
     if (request != null && request.method().equals(HttpMethod.GET)) {
-      if (server.getBudget().tryReserve(byteCount, byteCount)) {
-        return message;
+      if (server.getBudget().tryReserve(response.getBodyBytes(), response.getBodyBytes())) {
+        return response;
       }
       String detail = "The node has no buffer space for the response";
-      message =
-          Problem.fromResult(ResultCode.RESULT_CODE_OVERLOADED, detail).toResponse().getMessage();
+      response = Problem.fromResult(ResultCode.RESULT_CODE_OVERLOADED, detail).toResponse();
     }
-    server.getBudget().reserve(message.content().readableBytes());
-    return message;
+    server.getBudget().reserve(response.getBodyBytes());
+    return response;
   }
 
   private void onResponseWritten(int byteCount, boolean success) {

@@ -4,9 +4,9 @@ import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.netty.HandshakeLimiter;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
@@ -46,8 +46,8 @@ final class HttpListener implements Closeable {
     // The server accepts a connection before it evicts another or refuses its request.
     int maxConnections = Math.min(settings.maxConnections(), loop.getMaxConnectionsPerPort() - 2);
     this.server =
-        new HttpServer(settings, maxConnections, new Router(routes, accessControl), registry);
-    this.channel = bind(address, security.serverTls());
+        new HttpServer(loop, settings, maxConnections, new Router(routes, accessControl), registry);
+    this.channel = bind(address, security.serverTls(), maxConnections);
     tick();
   }
 
@@ -60,9 +60,10 @@ final class HttpListener implements Closeable {
     var _ = channel.close();
   }
 
-  private Channel bind(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
+  private Channel bind(InetSocketAddress address, @Nullable SslContext tls, int maxConnections)
+      throws IOException {
     NettyEventLoop firstLoop = tls == null ? loop : createHandshakeLoop();
-    var handshakeLimiter = HandshakeLimiter.createForDedicatedLoop(firstLoop);
+    var handshakeLimiter = HandshakeLimiter.createForDedicatedLoop(firstLoop, maxConnections);
     var initializer =
         new ChannelInitializer<>() {
           @Override
@@ -77,29 +78,26 @@ final class HttpListener implements Closeable {
             }
           }
         };
-    // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
-    ChannelFuture result =
-        loop.createServerBootstrap(firstLoop)
+    ServerBootstrap bootstrap =
+        firstLoop
+            .createServerBootstrap()
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES)
+                new AdaptiveRecvByteBufAllocator(4_096, 4_096, MAX_READ_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_POLL))
-            .childHandler(initializer)
-            .register();
-    if (result.isSuccess()) {
-      result = result.channel().bind(address);
-    }
-    if (!result.isSuccess()) {
-      var _ = result.channel().close();
-      throw new IOException("Cannot listen on " + address + ": " + result.cause(), result.cause());
-    }
-    return result.channel();
+            .childHandler(initializer);
+    return NettyEventLoop.bindServer(bootstrap, address);
   }
 
   /** A handshake costs as much as several requests, so no request may wait behind one. */
   private NettyEventLoop createHandshakeLoop() {
     var handshakeLoop = new NettyEventLoop("mailrun-tls", loop::reportFailure);
-    var _ = loop.getGroup().terminationFuture().addListener(_ -> handshakeLoop.close());
+    handshakeLoop.setMaxConnectionsPerPort(loop.getMaxConnectionsPerPort());
+    // The listener runs on the thread that completes termination futures, so it must not wait.
+    var _ =
+        loop.getGroup()
+            .terminationFuture()
+            .addListener(_ -> handshakeLoop.execute(handshakeLoop::close));
     return handshakeLoop;
   }
 

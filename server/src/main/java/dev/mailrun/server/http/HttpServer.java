@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,9 +9,8 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
@@ -31,7 +31,6 @@ final class HttpServer {
   static final int MAX_HEADER_BYTES = 16 << 10;
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
-  private static final int MAX_PIPELINED_REQUESTS = 4_096;
 
   /** Half of the requests that a node forwards at once, which also carry sends and deliveries. */
   private static final int MAX_LONG_POLLS = 16_384;
@@ -41,23 +40,33 @@ final class HttpServer {
   private final Router router;
   private final BufferBudget budget;
   private final RetryAdvisor retryAdvisor = new RetryAdvisor(new SplittableRandom());
+  private final RefusalPacer refusalPacer;
   private final MeterRegistry registry;
   private final IntObjectMap<Counter> responseCounters = new IntObjectHashMap<>();
 
-  /** Ordered by the start of the latest request, oldest first. */
-  private final SequencedSet<HttpConnection> connections = new LinkedHashSet<>();
+  /**
+   * The connections that are not executing, from the one that has waited longest for its client.
+   */
+  private final SequencedSet<HttpConnection> waitingConnections = new LinkedHashSet<>();
 
+  private int connectionCount;
   private int longPollCount;
   private long coarseNanoTime;
   private AsciiString date = AsciiString.EMPTY_STRING;
 
-  HttpServer(HttpSettings settings, int maxConnections, Router router, MeterRegistry registry) {
+  HttpServer(
+      EventLoop loop,
+      HttpSettings settings,
+      int maxConnections,
+      Router router,
+      MeterRegistry registry) {
     this.settings = settings;
     this.maxConnections = maxConnections;
     this.router = router;
     this.budget = new BufferBudget(settings.maxBufferedBytes());
     this.registry = registry;
-    Gauge.builder("mailrun.http.connections", connections::size)
+    this.refusalPacer = new RefusalPacer(loop, retryAdvisor::getDrainRate, maxConnections);
+    Gauge.builder("mailrun.http.connections", () -> connectionCount)
         .description("Open HTTP connections")
         .register(registry);
     Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes)
@@ -67,45 +76,58 @@ final class HttpServer {
 
   /** Serves HTTP on a channel that was just accepted. */
   void addConnection(Channel channel) {
-    if (connections.size() >= maxConnections) {
-      evictConnection();
+    if (connectionCount >= maxConnections && !waitingConnections.isEmpty()) {
+      waitingConnections.getFirst().evict();
     }
     var connection = new HttpConnection(this, channel);
-    connections.add(connection);
+    connectionCount++;
+    waitingConnections.add(connection);
     var limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES);
-    channel.pipeline().addLast(new HttpServerCodec(limits, MAX_PIPELINED_REQUESTS), connection);
-  }
-
-  /** Closes the connection that has waited for its client the longest, if any is waiting. */
-  private void evictConnection() {
-    for (HttpConnection connection : connections) {
-      if (!connection.isExecuting()) {
-        connections.remove(connection);
-        connection.close();
-        return;
-      }
-    }
+    channel.pipeline().addLast(new HttpRequestDecoder(limits), connection);
   }
 
   void removeConnection(HttpConnection connection) {
-    connections.remove(connection);
+    connectionCount--;
+    waitingConnections.remove(connection);
+  }
+
+  void markExecuting(HttpConnection connection) {
+    waitingConnections.remove(connection);
+  }
+
+  void markWaiting(HttpConnection connection) {
+    waitingConnections.addLast(connection);
   }
 
   /** Refuses a request while every permitted connection is executing one, except a health check. */
   void admitRequest(HttpConnection connection, String uri) {
-    connections.addLast(connection);
-    if (connections.size() > maxConnections && !uri.startsWith("/health/")) {
+    markWaiting(connection);
+    int executingCount = connectionCount - waitingConnections.size();
+    if (executingCount > getMaxParkedCount()) {
+      refusalPacer.runOldestWrite();
+    }
+    if (executingCount >= maxConnections && !uri.startsWith("/health/")) {
       throw createLimitProblem(maxConnections, "HTTP connections");
     }
   }
 
-  /** Counts a long poll, or refuses it. A quarter of the connections remain for other requests. */
+  /** Long polls and delayed refusals leave a quarter of the connections for other requests. */
+  private int getMaxParkedCount() {
+    return maxConnections - maxConnections / 4;
+  }
+
+  /** Returns whether connections were accepted while none could be evicted. */
+  boolean hasExcessConnections() {
+    return connectionCount > maxConnections;
+  }
+
+  /** Counts a long poll, or refuses it. */
   void admitLongPoll() {
-    int maxLongPolls = Math.min(maxConnections - maxConnections / 4, MAX_LONG_POLLS);
+    int maxLongPolls = Math.min(getMaxParkedCount(), MAX_LONG_POLLS);
     if (longPollCount >= maxLongPolls) {
       throw createLimitProblem(maxLongPolls, "long polls");
     }
@@ -128,17 +150,18 @@ final class HttpServer {
     retryAdvisor.advanceTime(nowNanos - coarseNanoTime);
     coarseNanoTime = nowNanos;
     date = AsciiString.of(DateFormatter.format(Date.from(Instant.now())));
-    for (HttpConnection connection : List.copyOf(connections)) {
+    for (HttpConnection connection : List.copyOf(waitingConnections)) {
       connection.checkTimeout(nowNanos);
     }
   }
 
   /** Adds Retry-After to a retryable refusal. Other responses only inform its value. */
-  void adviseRetry(HttpResponse response) {
-    HttpResponseStatus status = response.status();
+  void adviseRetry(Response response) {
+    HttpResponseStatus status = response.getStatus();
     if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
         || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
-      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, retryAdvisor.scheduleRetry());
+      response.addHeader(
+          HttpHeaderNames.RETRY_AFTER, Integer.toString(retryAdvisor.scheduleRetry()));
     } else if (status.codeClass() == HttpStatusClass.SUCCESS) {
       retryAdvisor.recordSuccess();
     }
@@ -155,6 +178,10 @@ final class HttpServer {
       responseCounters.put(status.code(), counter);
     }
     counter.increment();
+  }
+
+  RefusalPacer getRefusalPacer() {
+    return refusalPacer;
   }
 
   HttpSettings getSettings() {

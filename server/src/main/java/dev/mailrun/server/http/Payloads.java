@@ -52,8 +52,8 @@ final class Payloads {
             && HttpHeaderValidationUtil.validateValidHeaderValue(contentType) < 0;
     byte[] body = payload.getData().toByteArray();
     return new Response(HttpResponseStatus.OK, validHeader ? contentType : BINARY_TYPE, body)
-        .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'")
-        .setHeader("cross-origin-resource-policy", "same-origin");
+        .addHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'")
+        .addHeader("cross-origin-resource-policy", "same-origin");
   }
 
   /**

@@ -95,9 +95,9 @@ public final class Problem extends RuntimeException {
               }
             });
     var response = new Response(status, "application/problem+json", document);
-    headers.forEach(response::setHeader);
+    headers.forEach(response::addHeader);
     if (status.equals(UNAUTHORIZED)) {
-      response.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      response.addHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return response;
   }

@@ -1,30 +1,29 @@
 package dev.mailrun.server.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.AsciiString;
 
-/** A complete answer to one request. An instance is sent once. */
+/**
+ * A complete answer to one request. An instance is sent once. It encodes itself, because Netty's
+ * encoder costs a gateway 8% more CPU (journal/gateway.md).
+ */
 public final class Response {
-  private static final AsciiString CONTENT_TYPE_OPTIONS =
-      AsciiString.cached("x-content-type-options");
-  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
-
-  private final FullHttpResponse message;
+  private final HttpResponseStatus status;
+  private final byte[] body;
+  private final StringBuilder head = new StringBuilder(192);
 
   public Response(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-    message =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
-    message
-        .headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
-        .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+    this.status = status;
+    this.body = body;
+    head.append("HTTP/1.1 ").append(status.code()).append(' ').append(status.reasonPhrase());
+    head.append("\r\nx-content-type-options: nosniff\r\ncontent-length: ").append(body.length);
+    addHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
   }
 
   /** Returns a JSON object with the fields that {@code fields} writes. */
@@ -32,12 +31,26 @@ public final class Response {
     return new Response(status, HttpHeaderValues.APPLICATION_JSON, Json.writeObject(fields));
   }
 
-  public Response setHeader(CharSequence name, CharSequence value) {
-    message.headers().set(name, value);
+  public Response addHeader(CharSequence name, CharSequence value) {
+    if (HttpHeaderValidationUtil.validateValidHeaderValue(value) >= 0) {
+      throw new IllegalArgumentException("The header " + name + " has an invalid character");
+    }
+    head.append("\r\n").append(name.toString()).append(": ").append(value.toString());
     return this;
   }
 
-  FullHttpResponse getMessage() {
-    return message;
+  HttpResponseStatus getStatus() {
+    return status;
+  }
+
+  int getBodyBytes() {
+    return body.length;
+  }
+
+  ByteBuf encodeMessage(ByteBufAllocator allocator, boolean includesBody) {
+    byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(ISO_8859_1);
+    int bodyBytes = includesBody ? body.length : 0;
+    ByteBuf message = allocator.ioBuffer(headBytes.length + bodyBytes);
+    return message.writeBytes(headBytes).writeBytes(body, 0, bodyBytes);
   }
 }

@@ -27,6 +27,10 @@ final class RetryAdvisor {
     this.random = random;
   }
 
+  double getDrainRate() {
+    return drainRate;
+  }
+
   void recordSuccess() {
     successCount++;
   }
@@ -41,7 +45,9 @@ final class RetryAdvisor {
     double seconds = Math.max(elapsedNanos, 1) / 1e9;
     queuedCount = Math.max(queuedCount - drainRate * seconds, 0);
     double weight = Math.min(seconds / RATE_AVERAGING_SECONDS, 1);
-    drainRate = Math.max(drainRate + weight * (successCount / seconds - drainRate), MIN_DRAIN_RATE);
+    double successRate = Math.max(successCount / seconds, MIN_DRAIN_RATE);
+    // The rate rises at once, because an overload often begins after a time of little traffic.
+    drainRate = Math.max(drainRate + weight * (successRate - drainRate), successRate);
     successCount = 0;
   }
 }

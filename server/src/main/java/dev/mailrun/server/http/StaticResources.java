@@ -27,7 +27,7 @@ final class StaticResources {
         exchange ->
             exchange.respond(
                 new Response(HttpResponseStatus.OK, contentType, content)
-                    .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)));
+                    .addHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)));
   }
 
   private static byte[] readResource(String name) {

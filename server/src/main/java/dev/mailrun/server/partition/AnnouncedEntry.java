@@ -4,21 +4,26 @@ import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.server.partition.EncodedCommands.ReadingCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log entry between its append and its application. It pins the runs of its commands, and loads
- * their records and then their items off the loop, while the entry is being replicated.
+ * A log entry between its append and its application. It waits for the records of its runs, and
+ * then loads their items off the loop, while the entry is being replicated.
  *
  * <p>An entry never waits for the read budget, which later entries may hold. A command whose items
  * do not fit reads them when it is applied, one command at a time.
  */
 final class AnnouncedEntry {
   final long index;
-  final CommandBatch batch;
+
+  /** The fields of the entry other than its commands. */
+  final CommandBatch header;
+
+  final EncodedCommands commands;
   private final PartitionEngine engine;
   private final RunLoader loader;
-  private final RunHandle[] runs;
+
   private final @Nullable ItemRead[] itemReads;
   private final ReadBudget.Share budget;
   private boolean loaded;
@@ -26,25 +31,24 @@ final class AnnouncedEntry {
 
   AnnouncedEntry(
       long index,
-      CommandBatch batch,
+      CommandBatch header,
+      EncodedCommands commands,
       PartitionEngine engine,
       RunLoader loader,
       ReadBudget readBudget) {
     this.index = index;
-    this.batch = batch;
+    this.header = header;
+    this.commands = commands;
     this.engine = engine;
     this.loader = loader;
-    runs = new RunHandle[batch.getCommandsCount()];
-    itemReads = new ItemRead[runs.length];
+    itemReads = new ItemRead[commands.getCount()];
     budget = readBudget.getShare(ReadBudget.Purpose.COMMAND);
   }
 
   void startLoading() {
     boolean recordsLoaded = true;
-    for (int position = 0; position < runs.length; position++) {
-      runs[position] = engine.pinRun(batch.getCommands(position).getRunId());
-      loader.prefetch(runs[position]);
-      recordsLoaded &= runs[position].isLoaded();
+    for (ReadingCommand command : commands.getReadingCommands()) {
+      recordsLoaded = recordsLoaded && commands.getRun(command.position()).isLoaded();
     }
     if (recordsLoaded) {
       loadItems();
@@ -58,9 +62,13 @@ final class AnnouncedEntry {
       return;
     }
     loaded = true;
-    for (int position = 0; position < runs.length; position++) {
+    for (ReadingCommand command : commands.getReadingCommands()) {
+      int position = command.position();
+      RunHandle run = commands.getRun(position);
       ItemPrefetch prefetch =
-          engine.createCommandPrefetch(runs[position], batch.getCommands(position));
+          engine.mayReadItems(run, command.kind())
+              ? engine.createCommandPrefetch(run, commands.parseCommand(position))
+              : null;
       if (prefetch != null) {
         var read = new ItemRead(prefetch, budget.createEmptyReservation());
         itemReads[position] = read;
@@ -93,11 +101,6 @@ final class AnnouncedEntry {
     return loaded;
   }
 
-  /** Returns the run of the command at {@code position}, which the caller unpins once applied. */
-  RunHandle getRun(int position) {
-    return runs[position];
-  }
-
   @Nullable ItemPrefetch getItemPrefetch(int position) {
     ItemRead read = itemReads[position];
     return read == null ? null : read.prefetch;
@@ -109,8 +112,6 @@ final class AnnouncedEntry {
     if (loaded) {
       releaseItems();
     }
-    for (RunHandle run : runs) {
-      run.unpin();
-    }
+    commands.unpinRuns();
   }
 }

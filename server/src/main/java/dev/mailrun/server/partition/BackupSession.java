@@ -109,6 +109,7 @@ public final class BackupSession {
 
   private boolean adoptSnapshot(StateStore.Snapshot opened) {
     snapshot = opened;
+    opened.restrictTo(slotRanges);
     reader = new RunRowReader(opened, slotRanges);
     return endStep(State.SNAPSHOT_TAKEN);
   }

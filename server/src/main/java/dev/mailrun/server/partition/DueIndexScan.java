@@ -4,68 +4,58 @@ import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
-import java.util.AbstractList;
+import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One bounded pass over some slots of a due index. It runs off the loop. */
-final class DueIndexScan {
+/**
+ * One bounded pass over some slots of a due index, off the loop. {@code starts} is ordered by slot,
+ * and both due times are inclusive.
+ */
+record DueIndexScan(
+    Table table,
+    String workflow,
+    List<SlotPosition> starts,
+    long minDueTime,
+    long maxDueTime,
+    int maxRunCount) {
   /** The first key of a slot that has not been read, and the due time of that key. */
   @SuppressWarnings("ArrayRecordComponent")
-  record SlotPosition(int slot, long dueTime, byte @Nullable [] key) {}
+  record SlotPosition(int slot, long dueTime, byte @Nullable [] key) {
+    /** Among entries with one due time, only a seek to that time is sure to find them all. */
+    SlotPosition selectEarlier(SlotPosition other) {
+      return dueTime == other.dueTime
+          ? new SlotPosition(slot, dueTime, null)
+          : dueTime < other.dueTime ? this : other;
+    }
+  }
 
-  final List<DueRun> runs = new ArrayList<>();
+  private static final List<SlotPosition> SLOT_STARTS =
+      IntStream.range(0, Slots.COUNT).mapToObj(slot -> new SlotPosition(slot, 0, null)).toList();
 
-  /** The first entry before {@code minDueTime} of each slot that has one. */
-  final List<SlotPosition> earlierPositions = new ArrayList<>();
+  static final class Result {
+    final List<DueRun> runs = new ArrayList<>();
 
-  /** The first entry after {@code maxDueTime} of each slot that has one. */
-  final List<SlotPosition> laterPositions = new ArrayList<>();
+    /** The first entry before {@code minDueTime} of each slot that has one. */
+    final List<SlotPosition> earlierPositions = new ArrayList<>();
 
-  /** The positions that remained when the scan had {@code maxRunCount} runs. */
-  final List<SlotPosition> unread = new ArrayList<>();
+    /** The first entry after {@code maxDueTime} of each slot that has one. */
+    final List<SlotPosition> laterPositions = new ArrayList<>();
 
-  final long minDueTime;
-  private final long maxDueTime;
-  private final Table table;
-  private final String workflow;
-  private final List<SlotPosition> starts;
-  private final int maxRunCount;
-
-  /** {@code starts} is ordered by slot. Both due times are inclusive. */
-  DueIndexScan(
-      Table table,
-      String workflow,
-      List<SlotPosition> starts,
-      long minDueTime,
-      long maxDueTime,
-      int maxRunCount) {
-    this.table = table;
-    this.workflow = workflow;
-    this.starts = starts;
-    this.minDueTime = minDueTime;
-    this.maxDueTime = maxDueTime;
-    this.maxRunCount = maxRunCount;
+    /** The positions that remained when the scan had {@code maxRunCount} runs. */
+    final List<SlotPosition> unread = new ArrayList<>();
   }
 
   /** Returns a view, because the queues of many workflows can wait for their scans at once. */
   static List<SlotPosition> listSlotStarts(SlotRange slots) {
-    return new AbstractList<>() {
-      @Override
-      public SlotPosition get(int offset) {
-        return new SlotPosition(slots.firstSlot() + offset, 0, null);
-      }
-
-      @Override
-      public int size() {
-        return slots.size();
-      }
-    };
+    return SLOT_STARTS.subList(slots.firstSlot(), slots.endSlot());
   }
 
-  DueIndexScan execute(KeyValueReader store) {
+  Result execute(KeyValueReader store) {
+    var result = new Result();
     byte[] endKey = DueIndex.encodeSeekKey(starts.getLast().slot(), workflow, Long.MAX_VALUE);
     try (KeyValueReader.Cursor cursor = store.openCursor(table, endKey)) {
       byte[] key = new byte[0];
@@ -73,8 +63,8 @@ final class DueIndexScan {
         if (key == null) {
           break;
         }
-        if (runs.size() >= maxRunCount) {
-          unread.add(start);
+        if (result.runs.size() >= maxRunCount) {
+          result.unread.add(start);
           continue;
         }
         byte[] seekKey = start.key();
@@ -85,33 +75,33 @@ final class DueIndexScan {
         if (Arrays.compareUnsigned(key, seekKey) < 0) {
           key = cursor.seek(seekKey) ? cursor.getKey() : null;
         }
-        key = readSlot(cursor, start.slot(), key);
+        key = readSlot(cursor, start.slot(), key, result);
       }
     }
-    return this;
+    return result;
   }
 
-  /** Reads from {@code firstKey} on, and returns the key at which the cursor stops. */
+  /** Reads from {@code key} on, and returns the key at which the cursor stops. */
   private byte @Nullable [] readSlot(
-      KeyValueReader.Cursor cursor, int slot, byte @Nullable [] firstKey) {
-    byte[] key = firstKey;
+      KeyValueReader.Cursor cursor, int slot, byte @Nullable [] key, Result result) {
     while (key != null) {
       DueIndex.Entry entry = DueIndex.decodeKey(key);
       if (entry.slot() != slot || !entry.workflow().equals(workflow)) {
         break;
       }
       long dueTime = entry.dueTime();
-      if (dueTime > maxDueTime || runs.size() >= maxRunCount) {
-        (dueTime > maxDueTime ? laterPositions : unread).add(new SlotPosition(slot, dueTime, key));
+      if (dueTime > maxDueTime || result.runs.size() >= maxRunCount) {
+        (dueTime > maxDueTime ? result.laterPositions : result.unread)
+            .add(new SlotPosition(slot, dueTime, key));
         break;
       }
       boolean hasKey;
       if (dueTime < minDueTime) {
-        earlierPositions.add(new SlotPosition(slot, dueTime, key));
+        result.earlierPositions.add(new SlotPosition(slot, dueTime, key));
         hasKey = cursor.seek(DueIndex.encodeSeekKey(slot, workflow, minDueTime));
       } else {
-        int group = table == Table.TIMERS ? DueIndex.decodeWorkflowHash(cursor.getValue()) : 0;
-        runs.add(new DueRun(entry.runId(), slot, group, dueTime, dueTime));
+        int group = table == Table.TIMERS ? DueIndex.decodeTimerGroup(cursor.getValue()) : 0;
+        result.runs.add(new DueRun(entry.runId(), slot, group, dueTime, dueTime));
         hasKey = cursor.next();
       }
       key = hasKey ? cursor.getKey() : null;

@@ -22,7 +22,6 @@ abstract class DueIndexService implements Leadership.Service {
   final DueQueue queue;
 
   private final Table table;
-  private final Scheduler.Flow flow;
   private final Set<String> runIdsInFlight = new HashSet<>();
   private final Map<Integer, Integer> tokenCountsByGroup = new HashMap<>();
   private int unusedTokenCount;
@@ -30,8 +29,7 @@ abstract class DueIndexService implements Leadership.Service {
   DueIndexService(Leadership leadership, Table table, WorkClass workClass, int maxTokensInFlight) {
     this.leadership = leadership;
     this.table = table;
-    this.queue = new DueQueue(leadership, table, "", this::hasRoom);
-    this.flow = new Scheduler.Flow(workClass, this::startJob);
+    this.queue = new DueQueue(leadership, table, "", this::hasRoom, workClass, _ -> startJob());
     this.unusedTokenCount = maxTokensInFlight;
   }
 
@@ -66,9 +64,7 @@ abstract class DueIndexService implements Leadership.Service {
 
   @Override
   public void poll() {
-    if (queue.refill(leadership.getTime())) {
-      leadership.getScheduler().offerFlow(flow);
-    }
+    queue.refill(leadership.getTime());
   }
 
   private boolean hasRoom(int group) {
@@ -108,6 +104,12 @@ abstract class DueIndexService implements Leadership.Service {
       }
       holdTokens(newGroup, commandCount + extraTokenCount);
       return true;
+    }
+
+    /** Counts the job like {@code itemCount} further ones, in the budget and while in flight. */
+    void chargeItems(int itemCount) {
+      queue.chargeItems(itemCount);
+      holdTokens(group, tokenCount + itemCount);
     }
 
     void complete(RunHandle run, boolean succeeded) {

@@ -1,12 +1,13 @@
 package dev.mailrun.server.partition;
 
-import static dev.mailrun.server.partition.SlotPositions.NEVER;
+import static dev.mailrun.server.partition.IndexCursor.NEVER;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.server.partition.DueIndexScan.SlotPosition;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,84 +25,52 @@ public final class DueQueue {
   /** Purges may be late, so their scans read further and wait for room instead of evicting. */
   private static final long RETENTION_LOOKAHEAD_MILLIS = 6_000;
 
-  /**
-   * The earliest unread entry of each slot. A scan sees only the store, so a new position counts
-   * once the next checkpoint has been stored.
-   */
-  private static final class Cursor {
-    final SlotPositions dirty;
-    final SlotPositions inCheckpoint;
-    final SlotPositions stored;
-
-    /** The rest of the current pass. It is read first, so that low slots cannot starve others. */
-    List<SlotPosition> unread = List.of();
-
-    /** Later entries are not this cursor's. */
-    long lastDueTime;
-
-    boolean scanInFlight;
-
-    Cursor(SlotRange slots) {
-      dirty = new SlotPositions(slots);
-      inCheckpoint = new SlotPositions(slots);
-      stored = new SlotPositions(slots);
-    }
-
-    void addRun(DueRun run) {
-      dirty.lowerPosition(run.slot(), run.dueTime(), null);
-      lastDueTime = Math.max(lastDueTime, run.dueTime());
-    }
-
-    /** Returns a lower bound of the due times that a new scan can read, or NEVER. */
-    long getScanTime() {
-      if (scanInFlight) {
-        return NEVER;
-      }
-      return unread.isEmpty() ? stored.getEarliestDueTime() : 0;
-    }
-
-    boolean isIdle() {
-      return !scanInFlight && getScanTime() == NEVER && dirty.isEmpty() && inCheckpoint.isEmpty();
-    }
-  }
-
   private final Leadership leadership;
   private final Table table;
   private final String workflow;
   private final IntPredicate groupFilter;
   private final int capacity;
   private final FairBuffer buffer = new FairBuffer();
-  private final Cursor upcoming;
-  private final Cursor backlog;
-  private long checkpointPhase;
+  private final IndexCursor upcoming;
+  private final IndexCursor backlog = new IndexCursor(List.of(), 0);
+  private final Scheduler.Flow flow;
 
   /** Creates a queue that starts by scanning every slot, and serves the groups that pass a test. */
-  public DueQueue(Leadership leadership, Table table, String workflow, IntPredicate groupFilter) {
+  public DueQueue(
+      Leadership leadership,
+      Table table,
+      String workflow,
+      IntPredicate groupFilter,
+      Scheduler.WorkClass workClass,
+      Predicate<DueQueue> startRun) {
     this.leadership = leadership;
     this.table = table;
     this.workflow = workflow;
     this.groupFilter = groupFilter;
+    flow = new Scheduler.Flow(workClass, () -> startRun.test(this));
     capacity = leadership.getContext().limits().queueCapacity();
-    SlotRange slots = leadership.getReplica().getSlots();
-    backlog = new Cursor(slots);
-    upcoming = new Cursor(slots);
-    upcoming.lastDueTime = NEVER;
-    upcoming.unread = DueIndexScan.listSlotStarts(slots);
+    upcoming =
+        new IndexCursor(DueIndexScan.listSlotStarts(leadership.getReplica().getSlots()), NEVER);
   }
 
   /** Adds an entry that the index has now, or will have after the next checkpoint. */
   public void addRun(DueRun run) {
-    followCheckpoints();
     if (run.readyTime() <= leadership.getTime() + LOOKAHEAD_MILLIS) {
       buffer.addRun(run);
-      buffer.evictRuns(capacity, backlog::addRun);
-      requestTurn();
+      evictRuns(capacity);
     } else {
-      if (upcoming.dirty.isEmpty()) {
-        requestTurn();
-      }
-      upcoming.addRun(run);
+      addPosition(upcoming, run.slot(), run.dueTime());
     }
+    requestTurn();
+  }
+
+  private void evictRuns(int maxSize) {
+    buffer.evictRuns(maxSize, run -> addPosition(backlog, run.slot(), run.dueTime()));
+  }
+
+  private void addPosition(IndexCursor cursor, int slot, long dueTime) {
+    cursor.addUnstoredPosition(
+        new SlotPosition(slot, dueTime, null), leadership.getNextCheckpoint());
   }
 
   public boolean hasDueRun(long now) {
@@ -117,14 +86,20 @@ public final class DueQueue {
     return run;
   }
 
+  /** Charges a run that was yielded like {@code itemCount} further ones. */
+  void chargeItems(int itemCount) {
+    leadership.getScheduler().chargeItems(flow, itemCount);
+  }
+
   /** Returns whether the queue has no entry, and needs no {@link #refill} until it gets one. */
   public boolean isIdle() {
     return buffer.getSize() == 0 && upcoming.isIdle() && backlog.isIdle();
   }
 
-  /** Starts scans and sets the alarm, once per turn. Returns whether a run is due. */
-  public boolean refill(long now) {
-    followCheckpoints();
+  /** Starts scans, sets the alarm, and offers the flow if a run is due, once per turn. */
+  public void refill(long now) {
+    upcoming.markStoredUpTo(leadership.getStoredCheckpoint());
+    backlog.markStoredUpTo(leadership.getStoredCheckpoint());
     boolean hasDueRun = hasDueRun(now);
     leadership.requestTurnAt(buffer.findNextReadyTime(now));
     long scanTime = upcoming.getScanTime();
@@ -138,16 +113,18 @@ public final class DueQueue {
     }
     boolean hasRoom = buffer.getSize() <= capacity / 2 || !hasDueRun;
     if (hasRoom && awaitTime(backlog.getScanTime(), now)) {
-      buffer.evictRuns(capacity / 2, backlog::addRun);
+      evictRuns(capacity / 2);
       startScan(backlog, 0, Math.min(now, backlog.lastDueTime));
     }
     // Without dirty state no checkpoint follows, and an empty queue must not wait for the next one.
-    if (leadership.getEngine().getDirtyBytes() == 0
-        ? !upcoming.dirty.isEmpty() || !backlog.dirty.isEmpty()
-        : !hasDueRun && !backlog.scanInFlight && backlog.dirty.getEarliestDueTime() <= now) {
+    boolean isClean = leadership.getEngine().getDirtyBytes() == 0;
+    if ((isClean && upcoming.awaitsCheckpoint(leadership.getNextCheckpoint()))
+        || ((isClean || !hasDueRun) && backlog.awaitsCheckpoint(leadership.getNextCheckpoint()))) {
       leadership.getReplica().requestCheckpoint();
     }
-    return hasDueRun;
+    if (hasDueRun) {
+      leadership.getScheduler().offerFlow(flow);
+    }
   }
 
   /** Returns whether {@code time} has been reached, and otherwise requests a turn at that time. */
@@ -158,55 +135,31 @@ public final class DueQueue {
     return time <= now;
   }
 
-  private void startScan(Cursor cursor, long minDueTime, long maxDueTime) {
-    List<SlotPosition> starts =
-        cursor.unread.isEmpty() ? cursor.stored.removeUpTo(maxDueTime) : cursor.unread;
-    cursor.scanInFlight = true;
+  private void startScan(IndexCursor cursor, long minDueTime, long maxDueTime) {
+    List<SlotPosition> starts = cursor.beginScan(maxDueTime);
     var scan = new DueIndexScan(table, workflow, starts, minDueTime, maxDueTime, capacity / 2);
-    leadership.getContext().scanStore(scan::execute, _ -> completeScan(cursor, scan));
+    leadership.getContext().scanStore(scan::execute, result -> endScan(cursor, scan, result));
   }
 
-  private void completeScan(Cursor cursor, DueIndexScan scan) {
-    followCheckpoints();
-    cursor.scanInFlight = false;
-    cursor.unread = scan.unread;
-    for (SlotPosition position : scan.laterPositions) {
-      if (position.dueTime() <= cursor.lastDueTime) {
-        cursor.stored.lowerPosition(position.slot(), position.dueTime(), position.key());
-      }
+  private void endScan(IndexCursor cursor, DueIndexScan scan, DueIndexScan.Result result) {
+    cursor.endScan(result);
+    for (SlotPosition position : result.earlierPositions) {
+      backlog.lastDueTime = Math.max(backlog.lastDueTime, scan.minDueTime());
+      backlog.addStoredPosition(position);
     }
-    for (SlotPosition position : scan.earlierPositions) {
-      backlog.stored.lowerPosition(position.slot(), position.dueTime(), position.key());
-      backlog.lastDueTime = Math.max(backlog.lastDueTime, scan.minDueTime);
+    result.runs.forEach(buffer::addRun);
+    evictRuns(capacity);
+    if (!result.unread.isEmpty() && table != Table.RETENTION) {
+      leadership.getScheduler().reportBacklog();
     }
-    scan.runs.forEach(buffer::addRun);
-    buffer.evictRuns(capacity, backlog::addRun);
     requestTurn();
   }
 
   /** Yields every entry of the index again, after the next checkpoint. */
   void rescanIndex() {
-    followCheckpoints();
-    for (SlotPosition start : DueIndexScan.listSlotStarts(leadership.getReplica().getSlots())) {
-      upcoming.dirty.lowerPosition(start.slot(), 0, null);
-    }
+    SlotRange slots = leadership.getReplica().getSlots();
+    DueIndexScan.listSlotStarts(slots).forEach(start -> addPosition(upcoming, start.slot(), 0));
     leadership.getReplica().requestCheckpoint();
-  }
-
-  /** Must precede every change of a dirty position, which an earlier checkpoint does not cover. */
-  private void followCheckpoints() {
-    long currentPhase = leadership.getCheckpointPhase();
-    // Any three consecutive steps include a whole checkpoint.
-    for (long phase = Math.max(checkpointPhase, currentPhase - 3); phase < currentPhase; phase++) {
-      for (Cursor cursor : List.of(upcoming, backlog)) {
-        if (phase % 2 == 0) {
-          cursor.dirty.moveAllTo(cursor.inCheckpoint);
-        } else {
-          cursor.inCheckpoint.moveAllTo(cursor.stored);
-        }
-      }
-    }
-    checkpointPhase = currentPhase;
   }
 
   private void requestTurn() {

@@ -7,7 +7,6 @@ import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership {
   private final PartitionContext context;
   private final RunLoader loader;
+  private final RunLoader itemLoader;
   private final Scheduler scheduler;
   private final Replica replica;
   private final PartitionEngine engine;
@@ -31,7 +31,8 @@ public final class Leadership {
   private final PartitionReader reader;
   private final List<Service> services = new ArrayList<>();
   private boolean active = true;
-  private long checkpointPhase;
+  private long startedCheckpoint;
+  private long storedCheckpoint;
   private long checkpointStartNanos;
 
   /** Work that a leader derives from the due indexes. */
@@ -54,17 +55,20 @@ public final class Leadership {
   Leadership(
       PartitionContext context,
       RunLoader loader,
+      RunLoader itemLoader,
       Scheduler scheduler,
       Replica replica,
       PartitionEngine engine,
-      long term) {
+      long term,
+      BatchTimer batchTimer) {
     this.context = context;
     this.loader = loader;
+    this.itemLoader = itemLoader;
     this.scheduler = scheduler;
     this.replica = replica;
     this.engine = engine;
     this.term = term;
-    this.proposer = new Proposer(context, replica, engine);
+    this.proposer = new Proposer(context, loader, replica, engine, batchTimer);
     this.reader = new PartitionReader(replica, engine, this::isActive);
   }
 
@@ -138,16 +142,27 @@ public final class Leadership {
     }
   }
 
+  /** Proposes this partition's commands without a linger. */
+  public void expediteProposal() {
+    context.turns().requestAwaitedTurn(this::proposeIfActive);
+  }
+
+  private void proposeIfActive() {
+    if (active) {
+      proposer.proposeQueued();
+    }
+  }
+
   /**
    * Pins and loads a run, then calls {@code callback}, which must unpin it. The leadership may have
    * ended by then.
    */
   public void loadRun(String runId, Consumer<RunHandle> callback) {
     RunHandle run = engine.pinRun(runId);
+    loader.prefetch(run);
     if (run.isLoaded()) {
       callback.accept(run);
     } else {
-      loader.prefetch(run);
       loader.afterLoads(() -> callback.accept(run));
       loader.requestLoads();
     }
@@ -182,9 +197,9 @@ public final class Leadership {
   }
 
   private void startRead(ItemRead read, Runnable callback) {
-    loader.prefetchItems(read);
-    loader.afterLoads(callback);
-    loader.requestLoads();
+    itemLoader.prefetchItems(read);
+    itemLoader.afterLoads(callback);
+    itemLoader.requestLoads();
   }
 
   /** Returns false while tasks wait for the read budget. A turn follows when that ends. */
@@ -205,18 +220,9 @@ public final class Leadership {
       long nowNanos = context.loop().getNanoTime();
       scheduler
           .getBudget()
-          .recordEntry(countLiveCommands(proposal.batch()), proposal.proposedNanos(), nowNanos);
+          .recordEntry(proposal.commands.getLiveCount(), proposal.proposedNanos, nowNanos);
     }
     return proposal;
-  }
-
-  private static int countLiveCommands(CommandBatch batch) {
-    int liveCount = 0;
-    for (int position = 0; position < batch.getCommandsCount(); position++) {
-      Command command = batch.getCommands(position);
-      liveCount += command.hasSend() || command.hasStart() ? 1 : 0;
-    }
-    return liveCount;
   }
 
   void handleEffects(RunHandle run, CommandEffects effects, long expiredDeadline) {
@@ -240,7 +246,7 @@ public final class Leadership {
   }
 
   void poll() {
-    if (checkpointPhase % 2 == 1) {
+    if (storedCheckpoint < startedCheckpoint) {
       long elapsedNanos = context.loop().getNanoTime() - checkpointStartNanos;
       scheduler.getBudget().recordCheckpointInFlight(elapsedNanos);
     }
@@ -249,20 +255,23 @@ public final class Leadership {
     }
   }
 
-  /** Counts the starts and ends of checkpoints, so it is odd while one is in flight. */
-  long getCheckpointPhase() {
-    return checkpointPhase;
+  /** Returns the number of the checkpoint that will contain a change that is made now. */
+  long getNextCheckpoint() {
+    return startedCheckpoint + 1;
+  }
+
+  long getStoredCheckpoint() {
+    return storedCheckpoint;
   }
 
   void onCheckpointStart() {
-    checkpointPhase |= 1;
+    startedCheckpoint++;
     checkpointStartNanos = context.loop().getNanoTime();
     reader.onCheckpointStart();
   }
 
   void onCheckpointStored() {
-    // The first checkpoint to be stored may have started before this term.
-    checkpointPhase += checkpointPhase % 2;
+    storedCheckpoint = startedCheckpoint;
     reader.onCheckpointStored();
     context.turns().requestTurn();
   }

@@ -1,10 +1,13 @@
 package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Cluster time as sampled once per turn, and an alarm that starts a turn when work falls due. */
@@ -16,17 +19,21 @@ public final class NodeTime {
 
   private final EventLoop loop;
   private final TurnScheduler turns;
+  private final LongSupplier monotonicNanos;
+  private long sampleNanos;
   private ClusterClock.@Nullable Interval interval;
   private long earliest;
   private EventLoop.@Nullable ScheduledTask alarm;
   private long alarmNanos;
 
-  public NodeTime(EventLoop loop, TurnScheduler turns) {
+  public NodeTime(EventLoop loop, TurnScheduler turns, LongSupplier monotonicNanos) {
     this.loop = loop;
     this.turns = turns;
+    this.monotonicNanos = monotonicNanos;
   }
 
   void sample(ClusterClock clock) {
+    sampleNanos = readMonotonicNanos();
     interval = clock.getInterval();
     if (interval != null) {
       earliest =
@@ -55,6 +62,17 @@ public final class NodeTime {
     return interval == null
         ? 0
         : Math.max(interval.latest() + interval.possibleLagMillis() - getLatest(), 0);
+  }
+
+  /** Reads the clock that cluster time is held on. Unlike the loop's, NTP does not slew it. */
+  long readMonotonicNanos() {
+    return monotonicNanos.getAsLong();
+  }
+
+  /** Returns a lower bound on the time from a {@link #readMonotonicNanos} to this turn's sample. */
+  long getMillisSince(long startNanos) {
+    long elapsedNanos = Math.max(sampleNanos - startNanos, 0);
+    return NANOSECONDS.toMillis(elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos));
   }
 
   /** Ensures that a turn starts no later than about {@code clusterTime}. */

@@ -1,7 +1,6 @@
 package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.mailrun.engine.CommandEffects;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
@@ -11,8 +10,6 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +36,8 @@ public final class Partition implements StateMachine.Reloadable {
   private final Listener listener;
   private final Replica replica;
   private final RunLoader loader;
+  private final RunLoader itemLoader;
+  private final BatchTimer batchTimer;
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
   private PartitionEngine engine;
   private long cacheBytes;
@@ -49,6 +48,7 @@ public final class Partition implements StateMachine.Reloadable {
   Partition(
       PartitionContext context,
       RunLoader loader,
+      RunLoader itemLoader,
       Scheduler scheduler,
       Listener listener,
       Replica replica,
@@ -58,12 +58,14 @@ public final class Partition implements StateMachine.Reloadable {
     this.listener = listener;
     this.replica = replica;
     this.loader = loader;
+    this.itemLoader = itemLoader;
+    this.batchTimer = new BatchTimer(context.time());
     reload(metadata);
   }
 
   @Override
   public void reload(ByteString metadata) {
-    discardAnnouncedEntries();
+    onTruncate(0);
     engine =
         new PartitionEngine(
             replica.getSlots(), metadata, context.store(), cacheBytes, context.limits().inline());
@@ -92,20 +94,32 @@ public final class Partition implements StateMachine.Reloadable {
   }
 
   @Override
-  public void onAppend(long index, long term, ByteString data) {
-    while (!announced.isEmpty() && announced.getLast().index >= index) {
+  public void onCommandLogged() {
+    batchTimer.onBatchLogged();
+  }
+
+  @Override
+  public void onTruncate(long fromIndex) {
+    while (!announced.isEmpty() && announced.getLast().index >= fromIndex) {
       announced.removeLast().discard();
     }
-    CommandBatch batch =
+  }
+
+  @Override
+  public void onAppend(long index, long term, ByteString data) {
+    Proposer.Proposal proposal =
         leadership != null && leadership.getTerm() == term
-            ? leadership.getProposer().findBatch(index)
+            ? leadership.getProposer().announceProposal(index)
             : null;
-    if (batch == null) {
-      batch = parseBatch(data);
+    AnnouncedEntry entry;
+    if (proposal == null) {
+      entry = parseEntry(index, data);
     } else {
-      listener.onCommandsProposed(batch.getCommandsCount());
+      listener.onCommandsProposed(proposal.commands.getCount());
+      entry =
+          new AnnouncedEntry(
+              index, proposal.header, proposal.commands, engine, loader, context.readBudget());
     }
-    var entry = new AnnouncedEntry(index, batch, engine, loader, context.readBudget());
     entry.startLoading();
     announced.add(entry);
     loader.requestLoads();
@@ -113,10 +127,6 @@ public final class Partition implements StateMachine.Reloadable {
 
   @Override
   public boolean apply(long index, long term, ByteString data) {
-    // An entry that Raft replaced with one of its own is never announced again.
-    while (announced.getFirst().index < index) {
-      announced.removeFirst().discard();
-    }
     AnnouncedEntry entry = announced.getFirst();
     if (entry.index != index) {
       throw new IllegalStateException(
@@ -138,14 +148,15 @@ public final class Partition implements StateMachine.Reloadable {
   }
 
   private void applyCommands(AnnouncedEntry entry) {
-    int entrySize = entry.batch.getCommandsCount();
+    int entrySize = entry.commands.getCount();
     commandCount += entrySize;
     listener.onCommandsApplied(entrySize);
-    engine.beginBatch(entry.batch);
+    engine.beginBatch(entry.header);
     Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
     for (int position = 0; position < entrySize; position++) {
-      RunHandle run = entry.getRun(position);
-      Command command = entry.batch.getCommands(position);
+      entry.commands.prefetchMemory(position);
+      RunHandle run = entry.commands.getRun(position);
+      Command command = entry.commands.parseCommand(position);
       long expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
       ItemPrefetch prefetch = entry.getItemPrefetch(position);
       CommandEffects effects =
@@ -156,7 +167,7 @@ public final class Partition implements StateMachine.Reloadable {
         leadership.handleEffects(run, effects, expiredDeadline);
       }
       if (proposal != null) {
-        proposal.callbacks().get(position).accept(effects.result());
+        proposal.callbacks.get(position).accept(effects.result());
       }
       run.unpin();
     }
@@ -168,19 +179,18 @@ public final class Partition implements StateMachine.Reloadable {
     }
   }
 
-  private static CommandBatch parseBatch(ByteString data) {
-    try {
-      CodedInputStream input = data.newCodedInput();
-      input.enableAliasing(true);
-      return CommandBatch.parseFrom(input);
-    } catch (IOException e) {
-      throw new UncheckedIOException("A log entry is not a CommandBatch", e);
-    }
+  private AnnouncedEntry parseEntry(long index, ByteString data) {
+    CommandBatch batch = EntryCompression.parseEntry(data);
+    var commands = new EncodedCommands(engine, loader, data.size());
+    batch.getCommandsList().forEach(commands::addCommand);
+    CommandBatch header = batch.toBuilder().clearCommands().build();
+    return new AnnouncedEntry(index, header, commands, engine, loader, context.readBudget());
   }
 
   @Override
   public void onLeadershipStart(long term) {
-    leadership = new Leadership(context, loader, scheduler, replica, engine, term);
+    leadership =
+        new Leadership(context, loader, itemLoader, scheduler, replica, engine, term, batchTimer);
     listener.onLeadershipStart(leadership);
     leadership.announceUnstoredRuns();
   }
@@ -219,12 +229,7 @@ public final class Partition implements StateMachine.Reloadable {
   @Override
   public void close() {
     closed = true;
-    discardAnnouncedEntries();
+    onTruncate(0);
     listener.onClose(this);
-  }
-
-  private void discardAnnouncedEntries() {
-    announced.forEach(AnnouncedEntry::discard);
-    announced.clear();
   }
 }

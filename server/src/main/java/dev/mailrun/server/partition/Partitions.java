@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Partitions implements StateMachine.Factory {
   private final PartitionContext context;
   private final RunLoader loader;
+
+  /** Reads the items of tasks and deliveries, for which no command should wait. */
+  private final RunLoader itemLoader;
+
   private final Scheduler scheduler;
   private final long cacheBytes;
   private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
@@ -35,6 +39,7 @@ public final class Partitions implements StateMachine.Factory {
   public Partitions(PartitionContext context, long cacheBytes) {
     this.context = context;
     this.loader = new RunLoader(context);
+    this.itemLoader = new RunLoader(context);
     this.scheduler = new Scheduler(context);
     NodeMetrics metrics = context.metrics();
     metrics.addGauge(
@@ -49,6 +54,10 @@ public final class Partitions implements StateMachine.Factory {
         "mailrun.runs.pinned",
         "Runs in memory that are in use or not yet stored",
         () -> partitions.stream().mapToInt(Partition::getPinnedRunCount).sum());
+    metrics.addGauge(
+        "mailrun.unswept.slots",
+        "Led slots that may hold long runs in the format of 0.1.0",
+        () -> leaderships.stream().mapToInt(led -> led.getEngine().countUnsweptSlots()).sum());
     this.cacheBytes = cacheBytes;
   }
 
@@ -59,15 +68,24 @@ public final class Partitions implements StateMachine.Factory {
           leadership.addService(new TimerService(leadership));
           leadership.addService(new OutboxService(leadership, router));
           leadership.addService(new RetentionService(leadership));
+          leadership.addService(new FormatSweep(leadership));
         });
     context.turns().addStage(Phase.APPLY, () -> context.time().sample(clock));
     context.turns().addStage(Phase.PROPOSE, () -> pollLeaderships(clock));
     context.turns().addStage(Phase.SEND, loader::startRead);
+    context.turns().addStage(Phase.SEND, itemLoader::startRead);
   }
 
   /** Calls {@code listener} at the start of each leadership, so that it can add a service. */
   public void addLeadershipListener(Consumer<Leadership> listener) {
     leadershipListeners.add(listener);
+  }
+
+  /**
+   * Calls {@code listener} while the rate of turns limits that of timeouts, tasks or deliveries.
+   */
+  public void setBacklogListener(Runnable listener) {
+    scheduler.setBacklogListener(listener);
   }
 
   public @Nullable Partition findPartition(int slot) {
@@ -113,7 +131,8 @@ public final class Partitions implements StateMachine.Factory {
 
   @Override
   public StateMachine create(Replica replica, ByteString metadata) {
-    var partition = new Partition(context, loader, scheduler, new Registry(), replica, metadata);
+    var partition =
+        new Partition(context, loader, itemLoader, scheduler, new Registry(), replica, metadata);
     SlotRange slots = replica.getSlots();
     Arrays.fill(partitionsBySlot, slots.firstSlot(), slots.endSlot(), partition);
     partitions.add(partition);

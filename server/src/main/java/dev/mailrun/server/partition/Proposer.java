@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.CommandVersions;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer {
   private static final int MAX_BATCH_COMMANDS = 512;
+  private static final int MAX_PREALLOCATED_BYTES = 128 << 10;
   private static final long MAX_BLOCKED_NANOS = SECONDS.toNanos(1);
   private static final long BLOCKED_RETRY_MILLIS = 5;
   private static final long LAG_ENTRY_INTERVAL_MILLIS = 100;
@@ -37,24 +39,59 @@ final class Proposer {
           ResultCode.RESULT_CODE_UNAVAILABLE,
           "The command needs a newer state machine version; upgrade every node first");
 
-  /** A proposed entry, with one callback per command. */
-  record Proposal(
-      CommandBatch batch, List<Consumer<CommandResult>> callbacks, long proposedNanos) {}
+  /** A queued or proposed entry, with one callback per command. */
+  final class Proposal {
+    final EncodedCommands commands;
+    final List<Consumer<CommandResult>> callbacks = new ArrayList<>();
 
-  private record QueuedCommand(Command command, Consumer<CommandResult> callback) {}
+    /** The fields of the entry other than its commands. */
+    CommandBatch header = CommandBatch.getDefaultInstance();
+
+    long proposedNanos;
+
+    /** Whether the partition has taken over the pins of {@link #commands}. */
+    private boolean announced;
+
+    private Proposal(int expectedBytes) {
+      commands = new EncodedCommands(engine, loader, expectedBytes);
+    }
+
+    private boolean isFull() {
+      return commands.getCount() == MAX_BATCH_COMMANDS
+          || commands.getSizeBytes() >= Limits.PAGE_BYTES;
+    }
+
+    private void failCommands(CommandResult result) {
+      if (!announced) {
+        commands.unpinRuns();
+      }
+      callbacks.forEach(callback -> callback.accept(result));
+    }
+  }
 
   private final PartitionContext context;
   private final Replica replica;
   private final PartitionEngine engine;
-  private final ArrayDeque<QueuedCommand> queue = new ArrayDeque<>();
+  private final BatchTimer batchTimer;
+  private final RunLoader loader;
+  private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private final Map<Long, Proposal> proposalsByIndex = new LinkedHashMap<>();
   private final List<BuildRecord> queuedBuilds = new ArrayList<>();
   private long queuedSinceNanos;
+  private int lastBatchBytes;
+  private boolean lastBatchMayLag;
 
-  Proposer(PartitionContext context, Replica replica, PartitionEngine engine) {
+  Proposer(
+      PartitionContext context,
+      RunLoader loader,
+      Replica replica,
+      PartitionEngine engine,
+      BatchTimer batchTimer) {
     this.context = context;
+    this.loader = loader;
     this.replica = replica;
     this.engine = engine;
+    this.batchTimer = batchTimer;
   }
 
   void enqueue(Command command, Consumer<CommandResult> callback) {
@@ -66,7 +103,13 @@ final class Proposer {
       queuedSinceNanos = context.loop().getNanoTime();
       context.turns().requestTurn();
     }
-    queue.add(new QueuedCommand(command, callback));
+    if (queue.isEmpty() || queue.getLast().isFull()) {
+      queue.add(
+          new Proposal(Math.min(lastBatchBytes + lastBatchBytes / 4, MAX_PREALLOCATED_BYTES)));
+    }
+
+    queue.getLast().commands.addCommand(command);
+    queue.getLast().callbacks.add(callback);
   }
 
   void enqueueBuild(BuildRecord record) {
@@ -94,8 +137,8 @@ final class Proposer {
   }
 
   /**
-   * When a possible lag ends, the engine cannot tell the time since the previous entry from a
-   * catch-up, and adds it to timeouts. Entries without commands keep that time short.
+   * A restarted leader cannot tell the time since the previous entry from a catch-up, so the engine
+   * adds it to timeouts if a possible lag ends then. Entries without commands keep that time short.
    */
   private void proposeTimeIfLagPossible() {
     if (!engine.isLagPossible() && !isRewindDue()) {
@@ -141,34 +184,38 @@ final class Proposer {
     if (!policy.equals(engine.getPolicy())) {
       builder.setPolicy(policy);
     }
-    List<Consumer<CommandResult>> callbacks =
-        new ArrayList<>(Math.min(queue.size(), MAX_BATCH_COMMANDS));
-    int sizeBytes = 0;
-    for (QueuedCommand queued : queue) {
-      builder.addCommands(queued.command());
-      callbacks.add(queued.callback());
-      sizeBytes += queued.command().getSerializedSize();
-      if (callbacks.size() == MAX_BATCH_COMMANDS || sizeBytes >= Limits.PAGE_BYTES) {
-        break;
-      }
+    if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 2) {
+      batchTimer.setElapsedTime(builder);
     }
     CommandBatch batch = builder.addAllBuilds(queuedBuilds).build();
-    long index = replica.propose(batch.toByteString());
+    Proposal proposal = queue.isEmpty() ? new Proposal(0) : queue.getFirst();
+    byte[] data = proposal.commands.encodeEntry(batch);
+    long index =
+        replica.propose(
+            engine.getPolicy().getStateMachineVersion() >= 2
+                ? EntryCompression.compressEntry(data)
+                : UnsafeByteOperations.unsafeWrap(data));
     if (index == 0) {
       return false;
     }
+    lastBatchMayLag = batch.getPossibleLagMs() > 0;
     queuedBuilds.clear();
-    for (int count = 0; count < callbacks.size(); count++) {
-      queue.removeFirst();
-    }
-    proposalsByIndex.put(index, new Proposal(batch, callbacks, context.loop().getNanoTime()));
+    queue.pollFirst();
+    lastBatchBytes = proposal.commands.getSizeBytes();
+    proposal.header = batch;
+    proposal.proposedNanos = context.loop().getNanoTime();
+    proposalsByIndex.put(index, proposal);
     return true;
   }
 
-  /** Returns the batch that this leadership proposed at {@code index}, which saves parsing it. */
-  @Nullable CommandBatch findBatch(long index) {
+  /** Returns the proposal at {@code index} at most once. The caller takes over its pins. */
+  @Nullable Proposal announceProposal(long index) {
     Proposal proposal = proposalsByIndex.get(index);
-    return proposal == null ? null : proposal.batch();
+    if (proposal == null || proposal.announced) {
+      return null;
+    }
+    proposal.announced = true;
+    return proposal;
   }
 
   @Nullable Proposal takeProposal(long index) {
@@ -179,15 +226,16 @@ final class Proposer {
   void abort() {
     refuseQueued(NodeResults.NOT_LEADER);
     for (Proposal proposal : proposalsByIndex.values()) {
-      proposal.callbacks().forEach(callback -> callback.accept(NodeResults.UNKNOWN));
+      proposal.failCommands(NodeResults.UNKNOWN);
     }
     proposalsByIndex.clear();
   }
 
   private void refuseQueued(CommandResult refusal) {
-    for (int remaining = queue.size(); remaining > 0; remaining--) {
-      queue.removeFirst().callback().accept(refusal);
-    }
+    // A callback may enqueue another command.
+    List<Proposal> refused = List.copyOf(queue);
+    queue.clear();
+    refused.forEach(proposal -> proposal.failCommands(refusal));
     queuedSinceNanos = context.loop().getNanoTime();
   }
 }

@@ -6,7 +6,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Results;
 
-/** Deletes the data of closed runs after their retention. */
+/** Deletes the data of closed runs after their retention, and seals what open runs have spilled. */
 final class RetentionService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
 
@@ -16,6 +16,7 @@ final class RetentionService extends DueIndexService {
 
   @Override
   void handle(RunHandle run, Job job) {
+    job.chargeItems(leadership.getEngine().estimateSealingReadCount(run));
     leadership.submit(
         Command.newBuilder()
             .setRunId(run.getRunId())

@@ -17,18 +17,20 @@ public final class Scheduler {
   /** The kinds of work, in descending order of weight. */
   public enum WorkClass {
     /** The task of a run that a live command woke. It takes no token: admission limits it. */
-    LIVE_TASK(32),
-    /** Outweighs the commands that cause tasks, so that a run is still cached for its task. */
-    BACKLOG_TASK(8),
-    TIMEOUT(4),
-    DELIVERY(4),
+    LIVE_TASK(32, 0),
+    BACKLOG_TASK(8, 1),
+    /** Its second token is for the task, which starts at once unless others wait. */
+    TIMEOUT(4, 2),
+    DELIVERY(4, 1),
     /** Purges, and retries of parked runs. */
-    MAINTENANCE(1);
+    MAINTENANCE(1, 1);
 
     private final int weight;
+    private final int tokenCount;
 
-    WorkClass(int weight) {
+    WorkClass(int weight, int tokenCount) {
       this.weight = weight;
+      this.tokenCount = tokenCount;
     }
   }
 
@@ -48,6 +50,7 @@ public final class Scheduler {
   private final PartitionContext context;
   private final WorkBudget budget;
   private final PriorityQueue<Flow> readyFlows = new PriorityQueue<>(Scheduler::compareFlows);
+  private Runnable backlogListener = () -> {};
   private long virtualTime;
 
   Scheduler(PartitionContext context) {
@@ -64,10 +67,24 @@ public final class Scheduler {
     return budget;
   }
 
+  void setBacklogListener(Runnable listener) {
+    backlogListener = listener;
+  }
+
+  /** Reports a queue with more work than its buffer, which each turn refills only once. */
+  void reportBacklog() {
+    backlogListener.run();
+  }
+
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */
   public void offerFlow(Flow flow) {
     flow.virtualTime = Math.max(flow.virtualTime, virtualTime);
     readyFlows.add(flow);
+  }
+
+  /** Returns the second token of a timeout whose task has to wait, and will take its own. */
+  public void refundTaskToken() {
+    budget.takeTokens(-1);
   }
 
   /** Charges a background item for its size once that is known. Returns the number of tokens. */
@@ -77,19 +94,26 @@ public final class Scheduler {
     return tokenCount;
   }
 
+  /** Charges an item of {@code flow} like {@code itemCount} further ones, also in its share. */
+  void chargeItems(Flow flow, int itemCount) {
+    budget.takeTokens(itemCount * flow.workClass.tokenCount);
+    flow.virtualTime += (long) itemCount * WorkClass.LIVE_TASK.weight / flow.workClass.weight;
+  }
+
   /** Starts items of the offered flows until each is empty, blocked or out of tokens. */
   void serveFlows() {
     budget.refillTokens(context.loop().getNanoTime());
     boolean isThrottled = false;
     for (Flow flow = readyFlows.poll(); flow != null; flow = readyFlows.poll()) {
-      int tokenCount = flow.workClass == WorkClass.LIVE_TASK ? 0 : 1;
-      if (tokenCount > 0 && !budget.hasTokens()) {
+      long startTime = flow.virtualTime;
+      if (flow.workClass.tokenCount > 0 && !budget.hasTokens()) {
         isThrottled = true;
       } else if (flow.startItem.getAsBoolean()) {
-        budget.takeTokens(tokenCount);
         // Live tasks must not advance the clock past throttled flows, which would lose their order.
-        virtualTime = isThrottled ? virtualTime : flow.virtualTime;
-        flow.virtualTime = virtualTime + WorkClass.LIVE_TASK.weight / flow.workClass.weight;
+        virtualTime = isThrottled ? virtualTime : startTime;
+        // Keeps what startItem has charged.
+        flow.virtualTime += virtualTime - startTime;
+        chargeItems(flow, 1);
         readyFlows.add(flow);
       }
     }

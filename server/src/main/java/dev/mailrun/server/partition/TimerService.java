@@ -1,6 +1,5 @@
 package dev.mailrun.server.partition;
 
-import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -12,8 +11,8 @@ import java.util.TreeMap;
 
 /**
  * Records timeouts. The first entry stamped at or after a deadline decides every wait with that
- * deadline; the commands proposed here only write the outcomes, and so can be paced. Each workflow
- * is a group of the queue.
+ * deadline; the commands proposed here only write the outcomes, and so can be paced. The queue has
+ * a group for each workflow and magnitude of duration.
  *
  * <p>A held timeout is dropped from memory. The release of a run records its timeout itself, and
  * the release of the cluster starts a new scan of the index.
@@ -57,7 +56,7 @@ final class TimerService extends DueIndexService {
 
   @Override
   int getGroup(RunHandle run) {
-    return DueIndex.hashWorkflow(run.getWorkflow());
+    return run.getTimerGroup();
   }
 
   @Override

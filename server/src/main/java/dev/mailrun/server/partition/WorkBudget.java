@@ -23,7 +23,7 @@ final class WorkBudget {
   private static final double GROWTH_FACTOR = 1.04;
   private static final double SHRINK_FACTOR = 0.88;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(24);
-  private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(5);
+  private static final double TOLERANCE_NANOS = 4e6;
   private static final long MAX_CHECKPOINT_NANOS = MILLISECONDS.toNanos(100);
   private static final long BASELINE_TIME_CONSTANT_NANOS = SECONDS.toNanos(2);
 
@@ -93,7 +93,7 @@ final class WorkBudget {
     double delayNanos = latencyNanos - baselineNanos;
     double minRate =
         Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos);
-    if (wasCheckpointSlow || delayNanos > MAX_QUEUE_DELAY_NANOS) {
+    if (wasCheckpointSlow || delayNanos > TOLERANCE_NANOS) {
       rate *= SHRINK_FACTOR;
     } else if (wasExhausted) {
       rate *= GROWTH_FACTOR;
@@ -102,8 +102,9 @@ final class WorkBudget {
     }
     rate = Math.max(rate, minRate);
     // A backlog must not raise its own baseline, except slowly once it cannot yield any further.
+    // Nor may jitter lower it meanwhile.
     if (wasExhausted) {
-      delayNanos = Math.min(delayNanos, rate > minRate ? 0 : (double) MAX_QUEUE_DELAY_NANOS);
+      delayNanos = Math.min(delayNanos + TOLERANCE_NANOS, rate > minRate ? 0 : 2 * TOLERANCE_NANOS);
     }
     baselineNanos += delayNanos * Math.min(1, elapsedNanos / BASELINE_TIME_CONSTANT_NANOS);
   }

@@ -50,9 +50,9 @@ public final class AdmissionControl {
    *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
    */
   @Nullable CommandResult admitCommand(Command command, int delayedRunCount) {
-    if (commandCount + delayedRunCount >= commandLimit.getLimit()
+    if (!commandLimit.admitCommand(commandCount + delayedRunCount)
         || commandBytes >= MAX_COMMAND_BYTES) {
-      commandLimit.recordRefusal();
+
       return NodeResults.OVERLOADED;
     }
     commandCount++;
@@ -60,10 +60,10 @@ public final class AdmissionControl {
     return null;
   }
 
-  void releaseCommand(Command command) {
+  void releaseCommand(int sizeBytes) {
     commandLimit.recordAnswer();
     commandCount--;
-    commandBytes -= command.getSerializedSize();
+    commandBytes -= sizeBytes;
   }
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */

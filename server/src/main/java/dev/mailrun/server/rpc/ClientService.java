@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class ClientService {
   private final ClientReachability reachability = new ClientReachability();
   private final RequestRelay.Budget relayBudget = new RequestRelay.Budget();
   private NodeConnection.@Nullable Context relayContext;
+  private Consumer<Boolean> requestListener = _ -> {};
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
 
@@ -68,6 +70,15 @@ public final class ClientService {
   public void enableRelaying(Network network) {
     relayContext =
         new NodeConnection.Context(context.loop(), network, FrameBatcher.attachTo(context.turns()));
+  }
+
+  /** Calls {@code listener} with {@code ClientFrame.deferrable} of each client's requests. */
+  public void setRequestListener(Consumer<Boolean> listener) {
+    requestListener = listener;
+  }
+
+  void onClientRequests(boolean deferrable) {
+    requestListener.accept(deferrable);
   }
 
   public ClientReachability getReachability() {

@@ -7,7 +7,6 @@ import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
-import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -42,8 +41,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private @Nullable RequestRelay relay;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
   private Set<Right> rights = Set.of();
-  private NodeFrame.@Nullable Builder output;
-  private int outputBytes;
+  private @Nullable FrameOutput output;
   private long lastFrameNanos;
   private OptionalLong lastSentNanos = OptionalLong.empty();
   private boolean closed;
@@ -116,7 +114,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (frame.hasKnownMapVersion()) {
       ClusterMap map = service.getMap();
       if (map != null && map.getVersion() > frame.getKnownMapVersion()) {
-        getOutput().setClusterMap(map);
+        getOutput().header.setClusterMap(map);
       }
     }
     if (frame.hasSentNanos()) {
@@ -126,6 +124,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       getOutput();
     }
 
+    if (worker == null && frame.getRequestsCount() > 0) {
+      service.onClientRequests(frame.getDeferrable());
+    }
     for (Request request : frame.getRequestsList()) {
       service.getRequestHandler().handle(this, request);
     }
@@ -155,7 +156,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
           Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "The node has not joined a cluster"));
     } else if (!hello.getClusterId().isEmpty()
         && !hello.getClusterId().equals(map.getClusterId())) {
-      getOutput().setOtherCluster(true);
+      getOutput().header.setOtherCluster(true);
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
@@ -206,7 +207,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void reject(CommandResult cause) {
-    getOutput().setRejection(cause);
+    getOutput().header.setRejection(cause);
     flush();
     close();
   }
@@ -266,8 +267,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   void respond(Response response) {
-    getOutput().addResponses(response);
-    countOutput(response.getSerializedSize());
+    getOutput().addResponse(response);
+    flushIfFull();
   }
 
   @Override
@@ -277,46 +278,45 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   @Override
   public void sendTask(Task task) {
-    getOutput().addTasks(task);
-    countOutput(task.getSerializedSize());
+    getOutput().addTask(task);
+    flushIfFull();
   }
 
   @Override
   public void sendTaskNotice(TaskNotice notice) {
-    getOutput().addTaskNotices(notice);
-    countOutput(notice.getSerializedSize());
+    getOutput().addTaskNotice(notice);
+    flushIfFull();
   }
 
   @Override
   public void sendAttachAddress(String clientAddress) {
-    getOutput().addAttachAddresses(clientAddress);
+    getOutput().header.addAttachAddresses(clientAddress);
   }
 
-  private NodeFrame.Builder getOutput() {
+  private FrameOutput getOutput() {
     if (output == null) {
-      output = NodeFrame.newBuilder();
+      output = new FrameOutput();
       service.scheduleFlush(this);
     }
     return output;
   }
 
-  private void countOutput(int sizeBytes) {
-    outputBytes += sizeBytes;
-    if (outputBytes >= Limits.PAGE_BYTES) {
+  private void flushIfFull() {
+    if (getOutput().isFull()) {
       flush();
     }
   }
 
   void flush() {
-    NodeFrame.Builder frame = output;
+    FrameOutput frame = output;
     output = null;
-    outputBytes = 0;
     if (frame != null && !closed && connection != null) {
       if (worker != null) {
-        frame.setWorkerCount(worker.getSmallestPoolSize());
-        lastSentNanos.ifPresent(frame::setAcknowledgedNanos);
+        frame.header.setWorkerCount(worker.getSmallestPoolSize());
+        lastSentNanos.ifPresent(frame.header::setAcknowledgedNanos);
       }
-      connection.send(frame.setNodeMillis(service.getNanoTime() / 1_000_000).build());
+      frame.header.setNodeMillis(service.getNanoTime() / 1_000_000);
+      connection.send(frame.buildFrame());
       if (!connection.isWritable()) {
         // A client that does not read its answers cannot make the node buffer more of them.
         connection.setReading(false);

@@ -3,25 +3,30 @@ package dev.mailrun.server.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * The number of commands that a node admits at once. The highest limit absorbs bursts and pauses.
- * Under lasting overload it would only be a standing queue, which delays every answer and the
- * decision of every timeout. The limit is then the most commands that the node answered in one
- * period of the overload, which is the queue that it can drain in a period.
- *
- * <p>A maximum cannot fall, so a low throughput never lowers the limit, which would lower the
- * throughput further. See journal/overload.md.
+ * The number of commands that a node admits at once: as many as it answers in a few periods, which
+ * absorbs bursts and pauses. Under lasting overload that would only be a standing queue, which
+ * delays every answer and lengthens garbage collections. The limit is then that of one period. See
+ * journal/overload.md.
  */
 final class CommandLimit {
-  private static final int MAX_SHRINK_FACTOR = 4;
-  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
-  private static final int BURST_PERIOD_COUNT = 10;
+  /**
+   * Keeps up the throughput when a slow disk or network makes commits take longer than a period.
+   */
+  static final int MIN_LIMIT = 1_024;
+
+  static final int BURST_FACTOR = 6;
+
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(50);
+
+  /** An overload begins once this many more periods had a standing queue than had none. */
+  private static final int BURST_PERIOD_COUNT = 20;
 
   private final int maxLimit;
   private long periodStartNanos;
-  private int overloadedPeriodCount;
-  private boolean hasRefused;
+  private int congestedPeriodCount;
+  private boolean isCongested;
   private int answerCount;
-  private int peakAnswerCount;
+  private int meanAnswerCount;
 
   CommandLimit(int maxLimit, long nowNanos) {
     this.maxLimit = maxLimit;
@@ -29,13 +34,18 @@ final class CommandLimit {
   }
 
   int getLimit() {
-    return overloadedPeriodCount <= BURST_PERIOD_COUNT
-        ? maxLimit
-        : Math.clamp(peakAnswerCount, Math.ceilDiv(maxLimit, MAX_SHRINK_FACTOR), maxLimit);
+    int factor = congestedPeriodCount > BURST_PERIOD_COUNT ? 1 : BURST_FACTOR;
+    return Math.min(factor * getOverloadLimit(), maxLimit);
   }
 
-  void recordRefusal() {
-    hasRefused = true;
+  private int getOverloadLimit() {
+    return Math.max(meanAnswerCount, MIN_LIMIT);
+  }
+
+  /** Returns whether a command is admitted behind {@code queuedCount} others. */
+  boolean admitCommand(int queuedCount) {
+    isCongested |= queuedCount >= getOverloadLimit();
+    return queuedCount < getLimit();
   }
 
   void recordAnswer() {
@@ -44,12 +54,11 @@ final class CommandLimit {
 
   void recordTurn(long nowNanos) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-      // A period without refusals is common in an overload, so only several of them end it.
-      overloadedPeriodCount =
-          Math.clamp(overloadedPeriodCount + (hasRefused ? 1L : -1L), 0, 2 * BURST_PERIOD_COUNT);
-      peakAnswerCount = overloadedPeriodCount == 0 ? 0 : Math.max(peakAnswerCount, answerCount);
+      congestedPeriodCount =
+          Math.clamp(congestedPeriodCount + (isCongested ? 1L : -1L), 0, 2 * BURST_PERIOD_COUNT);
+      meanAnswerCount += (answerCount - meanAnswerCount) / BURST_PERIOD_COUNT;
       periodStartNanos = nowNanos;
-      hasRefused = false;
+      isCongested = false;
       answerCount = 0;
     }
   }

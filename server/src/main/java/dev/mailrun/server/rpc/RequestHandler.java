@@ -77,7 +77,7 @@ public final class RequestHandler {
               handleCommand(session, request);
         };
     if (refusal != null) {
-      respond(session, request, refusal);
+      new Responder(session, request).accept(refusal);
     }
   }
 
@@ -86,7 +86,7 @@ public final class RequestHandler {
         request.getUnreachableNodeId() == 0
                 || (request.hasQuery() && CommandValidator.validate(request.getQuery()) != null)
             ? null
-            : findPartition(request);
+            : partitions.findPartition(computeSlot(request));
     return partition != null
         && partition.getReplica().getLeaderNodeId() == request.getUnreachableNodeId();
   }
@@ -97,8 +97,11 @@ public final class RequestHandler {
       return EXPIRED;
     }
     if (request.getFollowingSendsCount() == 0) {
-      return submitCommand(
-          session, request.getCommand(), result -> respond(session, request, result));
+      return submitCommand(session, request.getCommand(), new Responder(session, request));
+    }
+    if (SendGroup.isFullBatch(request)) {
+      context.turns().recordAwaitedTurn();
+      context.turns().expediteTurn();
     }
     SendGroup.submitSends(
         request,
@@ -110,7 +113,8 @@ public final class RequestHandler {
         },
         results ->
             session.respond(
-                createResponse(request, results.getFirst())
+                new Responder(session, request)
+                    .createResponse(results.getFirst())
                     .addAllFollowingResults(results.subList(1, results.size()))
                     .build()));
     return null;
@@ -127,6 +131,8 @@ public final class RequestHandler {
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
+    Command.KindCase kind = command.getKindCase();
+    int sizeBytes = command.getSerializedSize();
     long arrivalNanos = session.getLastFrameNanos();
     boolean addsData = command.hasSend() || command.hasStart() || command.hasRestore();
     refusal =
@@ -134,34 +140,34 @@ public final class RequestHandler {
             ? NodeResults.DISK_FULL
             : admission.admitCommand(command, dispatcher.getDelayedRunCount());
     if (refusal != null) {
-      recordSend(command, refusal, 0);
+      recordSend(kind, refusal, 0);
       return refusal;
     }
     boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
-      admission.releaseCommand(command);
+      admission.releaseCommand(sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;
     }
+    String stoppedRunId = command.hasCancel() || command.hasTerminate() ? command.getRunId() : null;
     leadership.submit(
         command,
         result -> {
           long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
-          admission.releaseCommand(command);
+          admission.releaseCommand(sizeBytes);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }
-          if ((command.hasCancel() || command.hasTerminate())
-              && result.getCode() == ResultCode.RESULT_CODE_OK) {
-            dispatcher.onStopRequested(leadership, command.getRunId());
+          if (stoppedRunId != null && result.getCode() == ResultCode.RESULT_CODE_OK) {
+            dispatcher.onStopRequested(leadership, stoppedRunId);
           }
-          recordSend(command, result, latencyNanos);
+          recordSend(kind, result, latencyNanos);
           callback.accept(result);
         });
     return null;
   }
 
-  private void recordSend(Command command, CommandResult result, long latencyNanos) {
-    if (command.hasSend()) {
+  private void recordSend(Command.KindCase kind, CommandResult result, long latencyNanos) {
+    if (kind == Command.KindCase.SEND) {
       context.metrics().recordSend(result.getCode(), latencyNanos);
     }
   }
@@ -172,6 +178,7 @@ public final class RequestHandler {
       return NodeResults.TASK_LOST;
     }
 
+    var responder = new Responder(session, request);
     outcomeLimiter.admitCommand(
         session,
         request.getCommand(),
@@ -180,7 +187,7 @@ public final class RequestHandler {
                 worker,
                 request,
                 result -> {
-                  respond(session, request, result);
+                  responder.accept(result);
                   onAnswered.run();
                 }));
     return null;
@@ -215,7 +222,7 @@ public final class RequestHandler {
     if (refusal != null) {
       return refusal;
     }
-    Partition partition = findPartition(request);
+    Partition partition = partitions.findPartition(computeSlot(request));
     Leadership leadership = partition == null ? null : partition.getLeadership();
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
@@ -229,9 +236,9 @@ public final class RequestHandler {
           session.endQuery(request.getId());
           admission.releaseRead(waitsForClose);
           if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
-            respond(session, request, NodeResults.NOT_LEADER);
+            new Responder(session, request).accept(NodeResults.NOT_LEADER);
           } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
-            respond(session, request, NodeResults.OVERLOADED);
+            new Responder(session, request).accept(NodeResults.OVERLOADED);
           } else {
             session.respond(
                 Response.newBuilder().setId(request.getId()).setQueryResult(result).build());
@@ -247,32 +254,43 @@ public final class RequestHandler {
         "The access token lacks the " + right.name().toLowerCase(Locale.ROOT) + " right");
   }
 
-  private @Nullable Partition findPartition(Request request) {
+  private static int computeSlot(Request request) {
     Query query = request.getQuery();
-    int slot =
-        switch (query.getKindCase()) {
-          case KIND_NOT_SET -> Slots.computeSlot(request.getCommand().getRunId());
-          case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
-          case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
-          case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY ->
-              Slots.computeSlot(query.getRunId());
-        };
-    return partitions.findPartition(slot);
+    return switch (query.getKindCase()) {
+      case KIND_NOT_SET -> Slots.computeSlot(request.getCommand().getRunId());
+      case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
+      case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
+      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY -> Slots.computeSlot(query.getRunId());
+    };
   }
 
-  private void respond(ClientSession session, Request request, CommandResult result) {
-    session.respond(createResponse(request, result).build());
-  }
+  /** Answers one request. It keeps no part of the request, which is garbage once it is encoded. */
+  private final class Responder implements Consumer<CommandResult> {
+    private final ClientSession session;
+    private final long requestId;
+    private final int slot;
 
-  private Response.Builder createResponse(Request request, CommandResult result) {
-    Response.Builder response = Response.newBuilder().setId(request.getId()).setResult(result);
-    if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER
-        || result.getCode() == ResultCode.RESULT_CODE_SLOT_MOVED) {
-      Partition partition = findPartition(request);
-      response
-          .setLeaderNodeId(partition == null ? 0 : partition.getReplica().getLeaderNodeId())
-          .setMapVersion(mapVersion.getAsLong());
+    Responder(ClientSession session, Request request) {
+      this.session = session;
+      this.requestId = request.getId();
+      this.slot = computeSlot(request);
     }
-    return response;
+
+    @Override
+    public void accept(CommandResult result) {
+      session.respond(createResponse(result).build());
+    }
+
+    Response.Builder createResponse(CommandResult result) {
+      Response.Builder response = Response.newBuilder().setId(requestId).setResult(result);
+      if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER
+          || result.getCode() == ResultCode.RESULT_CODE_SLOT_MOVED) {
+        Partition partition = partitions.findPartition(slot);
+        response
+            .setLeaderNodeId(partition == null ? 0 : partition.getReplica().getLeaderNodeId())
+            .setMapVersion(mapVersion.getAsLong());
+      }
+      return response;
+    }
   }
 }

@@ -15,6 +15,9 @@ import java.util.function.Consumer;
  * that is refused without reaching the log, so no send overtakes one that its client will repeat.
  */
 final class SendGroup {
+  private static final int FULL_BATCH_SENDS = 128;
+  private static final int FULL_BATCH_BYTES = 128 << 10;
+
   private final List<CommandResult> results = new ArrayList<>();
   private final Consumer<List<CommandResult>> callback;
   private int answeredCount;
@@ -22,6 +25,15 @@ final class SendGroup {
 
   private SendGroup(Consumer<List<CommandResult>> callback) {
     this.callback = callback;
+  }
+
+  /**
+   * Returns whether {@code request} justifies a turn of its own. Its client has one request in
+   * flight for the run, so a linger would limit the run to one request per period.
+   */
+  static boolean isFullBatch(Request request) {
+    return request.getFollowingSendsCount() >= FULL_BATCH_SENDS
+        || request.getSerializedSize() >= FULL_BATCH_BYTES;
   }
 
   /** Passes {@code callback} the results of a non-empty prefix of the request's sends. */

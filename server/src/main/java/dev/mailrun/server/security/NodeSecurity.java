@@ -2,8 +2,10 @@ package dev.mailrun.server.security;
 
 import dev.mailrun.server.rpc.Authorizer;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,7 +57,12 @@ public record NodeSecurity(
     String nodeToken =
         Files.readString(requireFile(directory, CredentialsDirectory.NODE_TOKEN)).strip();
     return new NodeSecurity(
-        SslContextBuilder.forServer(key, certificate).protocols(TLS_VERSIONS).build(),
+        SslContextBuilder.forServer(key, certificate)
+            .protocols(TLS_VERSIONS)
+            // The default engines have finalizers, which lengthen the collections of short
+            // connections.
+            .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : null)
+            .build(),
         SslContextBuilder.forServer(key, certificate)
             .protocols(TLS_VERSIONS)
             .trustManager(authority)

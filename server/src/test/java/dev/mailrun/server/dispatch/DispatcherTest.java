@@ -2,6 +2,7 @@ package dev.mailrun.server.dispatch;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.server.partition.TestCommands.createCommit;
 import static dev.mailrun.server.partition.TestCommands.createCompletion;
 import static dev.mailrun.server.partition.TestCommands.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,14 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
@@ -24,6 +27,8 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
+import dev.mailrun.transport.TurnScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,7 +36,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DispatcherTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -57,6 +62,31 @@ class DispatcherTest {
     assertThat(runIds).hasSize(runCount).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 4", "20, 0"})
+  void onlyCommitsOfAFastHandlerAreExpedited(int stepMillis, int expectedExpeditedCount) {
+    harness.submit(createStart("run"));
+    var worker = new TestWorker(harness, "build", 1);
+    Task.Builder task = worker.takeTasksAfter(50).getFirst().toBuilder();
+    var step =
+        HistoryEntry.newBuilder()
+            .setStep(
+                StepEntry.newBuilder().setName("step").setResult(Payload.getDefaultInstance()));
+
+    for (int position = 0; position < TurnScheduler.MAX_LINGERING_COMMITS + 4; position++) {
+      harness.advanceMillis(stepMillis);
+      var result =
+          worker.commit(
+              createCommit(
+                  task.setHistoryLength(position).build(),
+                  CommitTask.newBuilder().addEntries(step)));
+      harness.advanceMillis(5);
+      assertThat(result.get().getTaskContinues()).isTrue();
+    }
+
+    assertThat(harness.turns.pollAwaitedTurnCount()).isEqualTo(expectedExpeditedCount);
+  }
+
   @Test
   void revocationThatCrossedATaskCountsAgainstLaterCredits() {
     harness.submit(createStart("first"));
@@ -73,6 +103,19 @@ class DispatcherTest {
   }
 
   @Test
+  void taskThatWaitedForTheLogReturnsItsCreditWhenTheTermEnds() {
+    harness.submit(createStart("run"));
+    harness.advanceMillis(50);
+    harness.setCommitDelayMillis(500);
+    var worker = new TestWorker(harness, "build", 1);
+    assertThat(worker.takeTasksAfter(100)).isEmpty();
+
+    harness.reelect();
+
+    assertThat(worker.takeTasksAfter(1_000)).hasSize(1);
+  }
+
+  @Test
   void taskOfAnEarlierTermCannotCommit() {
     harness.submit(createStart("run"));
     var worker = new TestWorker(harness, "build", 10);
@@ -86,6 +129,19 @@ class DispatcherTest {
 
     assertThat(staleResult.get().getCode()).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
     assertThat(currentResult.get().getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void commitThatCrossesASplitDoesNotLoseItsTask() {
+    harness.submit(createStart("run"));
+    var worker = new TestWorker(harness, "build", 10);
+    Task task = worker.takeTasksAfter(50).getFirst();
+
+    harness.restartLeadership();
+
+    assertThat(worker.commit(createCompletion(task)).get().getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
+    assertThat(reclaim(worker, task).hasTaskToken()).isTrue();
   }
 
   @Test
@@ -153,23 +209,70 @@ class DispatcherTest {
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void holdEndsOnceTheWorkersHaveReported(boolean workersAttachEverywhere) {
-    var worker = new TestWorker(harness, "build", 0);
+  @Test
+  void holdEndsOnceEveryHolderHasReported() {
     harness.submit(createStart("run"));
-    harness.advanceMillis(2_000);
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+    var other = new TestWorker(harness, "build", 1);
     harness.reelect();
 
-    var report =
-        ReclaimReport.newBuilder()
-            .setToken(worker.notices.getLast().getToken())
-            .setWorkersAttachEverywhere(workersAttachEverywhere);
-    worker.sendFrame(ClientFrame.newBuilder().setCredits(1).addReclaimReports(report));
+    reportReclaimed(holder);
 
-    assertThat(worker.takeTasksAfter(100)).hasSize(workersAttachEverywhere ? 1 : 0);
-    assertThat(worker.takeTasksAfter(ReclaimWindow.CONNECT_MILLIS))
-        .hasSize(workersAttachEverywhere ? 0 : 1);
+    assertThat(other.takeTasksAfter(50)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1900", "3000, 500"})
+  void holdLastsWhileAHolderCanBeConnecting(long uptimeMillis, long connectMillis) {
+    harness.submit(createStart("other"));
+    var other = new TestWorker(harness, "build", 1);
+    other.commit(createCompletion(other.takeTasksAfter(50).getFirst()));
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50 + uptimeMillis)).hasSize(1);
+
+    harness.dispatcher.detach(holder.session);
+    harness.reelect();
+    other.addCredits(1);
+    reportReclaimed(other);
+
+    assertThat(other.takeTasksAfter(connectMillis)).isEmpty();
+    assertThat(other.takeTasksAfter(150)).hasSize(1);
+  }
+
+  @Test
+  void reportsOfAllListedHoldersDoNotEndTheHoldForAnUnlistedOne() {
+    List<TestWorker> holders = new ArrayList<>();
+    while (holders.size() <= BuildTracker.MAX_LISTED_HOLDERS) {
+      harness.submit(createStart("run-" + holders.size()));
+      holders.add(new TestWorker(harness, "build", 1));
+      assertThat(holders.getLast().takeTasksAfter(100)).hasSize(1);
+    }
+    harness.dispatcher.detach(holders.removeLast().session);
+    harness.reelect();
+    var other = new TestWorker(harness, "build", 1);
+
+    holders.forEach(DispatcherTest::reportReclaimed);
+    reportReclaimed(other);
+
+    assertThat(other.takeTasksAfter(ReclaimWindow.CONNECT_MILLIS - 50)).isEmpty();
+    assertThat(other.takeTasksAfter(100)).hasSize(1);
+  }
+
+  @Test
+  void workerThatLeftAnEarlierLeaderIsNotAwaited() {
+    harness.submit(createStart("run"));
+    var former = new TestWorker(harness, "build", 1);
+    assertThat(former.takeTasksAfter(50)).hasSize(1);
+    var other = new TestWorker(harness, "build", 0);
+    harness.dispatcher.detach(former.session);
+    runTurns(11_000);
+
+    harness.reelect();
+    other.addCredits(1);
+
+    assertThat(other.takeTasksAfter(50)).hasSize(1);
   }
 
   @Test
@@ -191,13 +294,50 @@ class DispatcherTest {
       start.getStartBuilder().setInput(input);
       harness.submit(start.build());
     }
+    TestWorker previous = attachProtocol1Worker("previous");
+    assertThat(previous.takeTasksAfter(1_000)).hasSize(16);
+
     var current = new TestWorker(harness, TestWorker.createHello("current"), 1_000);
     current.sendFrame(ClientFrame.newBuilder().setCreditBytes(3 << 20));
-    var previous =
-        new TestWorker(harness, TestWorker.createHello("previous").clearProtocolVersion(), 1_000);
-
     assertThat(current.takeTasksAfter(1_000)).hasSize(3);
-    assertThat(previous.takeTasksAfter(0)).hasSize(16);
+    assertThat(previous.takeTasksAfter(0)).isEmpty();
+  }
+
+  /** A backup may hold the earlier run, and a new worker would give it other keys there. */
+  @Test
+  void returningWorkerOfProtocol1GetsOnlyRunsThatStartAfterItsReturn() {
+    var current = new TestWorker(harness, "current", 0);
+    harness.submit(createStart("earlier"));
+    harness.advanceMillis(50);
+
+    TestWorker previous = attachProtocol1Worker("previous");
+    assertThat(previous.takeTasksAfter(500)).isEmpty();
+    current.addCredits(1);
+    assertThat(current.takeTasksAfter(200)).map(Task::getRunId).containsExactly("earlier");
+
+    harness.submit(createStart("later"));
+    assertThat(previous.takeTasksAfter(50)).singleElement().matches(Task::getInheritsPositionKeys);
+  }
+
+  @Test
+  void positionKeysEndAfterAnUpgradeOfTheSdkThatKeepsTheBuildId() {
+    harness.submit(createStart("earlier"));
+    TestWorker previous = attachProtocol1Worker("build");
+    previous.commit(createCompletion(previous.takeTasksAfter(50).getFirst()));
+    var current = new TestWorker(harness, "build", 1);
+    harness.dispatcher.detach(previous.session);
+    runTurns(11_000);
+    harness.catchUpClusterTime(Duration.ofDays(2).toMillis());
+
+    harness.submit(createStart("later"));
+
+    assertThat(current.takeTasksAfter(50))
+        .map(Task::getInheritsPositionKeys)
+        .containsExactly(false);
+  }
+
+  private TestWorker attachProtocol1Worker(String buildId) {
+    return new TestWorker(harness, TestWorker.createHello(buildId).clearProtocolVersion(), 1_000);
   }
 
   @Test
@@ -213,9 +353,21 @@ class DispatcherTest {
     assertThat(first.takeTasksAfter(1_000)).map(Task::getRunId).containsExactly("unrelated");
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
     second.addCredits(1);
-    second.commit(createParking(second.takeTasksAfter(200).getFirst(), true));
+    long waitMillis = WorkerDiscovery.MIN_DISCOVERY_MILLIS;
+    second.commit(createParking(second.takeTasksAfter(waitMillis).getFirst(), true));
     harness.advanceMillis(50);
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+  }
+
+  @Test
+  void runWithAnUnknownVersionWaitsForABuildThatIsStillConnecting() {
+    harness.submit(createStart("run"));
+    var old = new TestWorker(harness, "old", 10);
+    old.commit(createParking(old.takeTasksAfter(50).getFirst(), true));
+
+    assertThat(old.takeTasksAfter(2_000)).isEmpty();
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+    assertThat(new TestWorker(harness, "canary", 1).takeTasksAfter(200)).hasSize(1);
   }
 
   @Test
@@ -238,6 +390,17 @@ class DispatcherTest {
     harness.submit(createStart("run"));
 
     crashWorkers(20, false);
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
+  void deathsAtUnrelatedTimesDoNotParkARunThatExecutesAlone() {
+    harness.submit(createStart("run"));
+
+    for (int count = 0; count < 20; count++) {
+      crashWorker(true, count % 2 == 0 ? 100 : 900);
+    }
 
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
   }
@@ -330,6 +493,11 @@ class DispatcherTest {
     return workerIndexes;
   }
 
+  private static void reportReclaimed(TestWorker worker) {
+    worker.sendFrame(
+        ClientFrame.newBuilder().addReclaimReports(worker.notices.getLast().getToken()));
+  }
+
   private Response reclaim(TestWorker worker, Task task) {
     var reclaim =
         ReclaimTask.newBuilder()
@@ -366,14 +534,19 @@ class DispatcherTest {
 
   private void crashWorkers(int crashCount, boolean alone) {
     for (int crash = 0; crash < crashCount; crash++) {
-      var worker = new TestWorker(harness, "build", 10);
-      for (Task task : worker.takeTasksAfter(5_000)) {
-        var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(alone);
-        worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
-      }
-      harness.dispatcher.detach(worker.session);
+      crashWorker(alone, 0);
     }
     harness.advanceMillis(1_000);
+  }
+
+  private void crashWorker(boolean alone, long survivalMillis) {
+    var worker = new TestWorker(harness, "build", 10);
+    for (Task task : worker.takeTasksAfter(5_000)) {
+      var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(alone);
+      worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+    }
+    harness.advanceMillis(survivalMillis);
+    harness.dispatcher.detach(worker.session);
   }
 
   private RunStatus getStatus() {

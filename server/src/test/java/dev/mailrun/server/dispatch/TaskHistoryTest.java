@@ -35,7 +35,10 @@ class TaskHistoryTest {
     cancelRun("cached");
 
     assertThat(worker.takeTasksAfter(50))
-        .extracting(Task::getRunId, Task::getFirstPosition, task -> task.getHistory(0).hasBlock())
+        .extracting(
+            Task::getRunId,
+            Task::getFirstPosition,
+            task -> task.getHistory(0).getBlock().hasLz4Content())
         .containsExactly(tuple("evicted", 0, true), tuple("cached", STEP_COUNT, false));
   }
 

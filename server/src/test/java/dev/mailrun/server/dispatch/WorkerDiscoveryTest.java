@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.Task;
@@ -26,6 +27,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Discovery on virtual time, among nodes that always have a run that waits for a worker. */
@@ -96,7 +99,17 @@ class WorkerDiscoveryTest {
     boolean killed;
 
     FakeWorker(String workerId) {
-      hello = WorkerHello.newBuilder().setWorkerId(workerId).addWorkflows(WORKFLOW).build();
+      this(workerId, "old");
+    }
+
+    FakeWorker(String workerId, String buildId) {
+      hello =
+          WorkerHello.newBuilder()
+              .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
+              .setBuildId(buildId)
+              .setWorkerId(workerId)
+              .addWorkflows(WORKFLOW)
+              .build();
       while (sessions.size() < SUBSET_SIZE) {
         attachTo(nodes.get(random.nextInt(nodes.size())));
       }
@@ -184,6 +197,22 @@ class WorkerDiscoveryTest {
       assertThat(measureAttachmentMillis()).isBetween(1L, 1_000L);
       workers.add(new FakeWorker("replacement-" + killCount));
     }
+  }
+
+  @Test
+  void everyNodeFindsTheOnlyCanaryWithinItsDiscoveryTime() {
+    startNodes(100);
+    IntStream.range(0, 100).forEach(index -> new FakeWorker("worker-" + index));
+    loop.advance(SECONDS.toNanos(5));
+    var canary = new FakeWorker("canary", "new");
+
+    loop.advance(MILLISECONDS.toNanos(nodes.getFirst().pool.remoteBuilds.getDiscoveryMillis()));
+    assertThat(nodes)
+        .filteredOn(node -> node.pool.remoteBuilds.requestOtherBuilds(Set.of("old")))
+        .hasSize(nodes.size() - SUBSET_SIZE);
+    loop.advance(SECONDS.toNanos(1));
+
+    assertThat(canary.sessions).hasSameSizeAs(nodes);
   }
 
   @Test

@@ -234,6 +234,24 @@ class HttpConnectionTest {
   }
 
   @Test
+  void connectionsAboveTheLimitCauseNoRefusalOnceTheStallHasEnded() throws Exception {
+    var settings = new HttpSettings(1, 16 << 20, LONG, LONG, LONG, Set.of());
+    try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
+      harness.holdCommands = true;
+      RawClient first = harness.connect().writeRequest(SEND, "");
+      Runnable answer = harness.takeHeldCommand();
+      RawClient second = harness.connect();
+      harness.waitForGauge("mailrun.http.connections", count -> count == 2);
+      harness.holdCommands = false;
+      answer.run();
+      RawClient.Reply firstReply = first.readReply();
+
+      assertThat(second.writeRequest(SEND, "").readReply().status()).isEqualTo(202);
+      assertThat(firstReply.headers()).containsEntry("connection", "close");
+    }
+  }
+
+  @Test
   void theBodyOfAnAbandonedRequestStaysReservedUntilTheClusterAnswers() throws Exception {
     try (var harness = new HttpHarness()) {
       harness.holdCommands = true;

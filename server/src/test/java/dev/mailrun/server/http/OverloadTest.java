@@ -1,11 +1,17 @@
 package dev.mailrun.server.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.transport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadTest {
   private static final String REFUSED_SEND =
@@ -40,6 +46,54 @@ class OverloadTest {
 
     advisor.advanceTime(SECONDS.toNanos(RetryAdvisor.MAX_DELAY_SECONDS));
     assertThat(advisor.scheduleRetry()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedRefusalsRaiseTheRetryAfterHeader() throws Exception {
+    try (var harness = new HttpHarness()) {
+      int requestCount = 3_000;
+      RawClient client =
+          harness.connect().write(RawClient.formatRequest(REFUSED_SEND, "").repeat(requestCount));
+      var headers = new ArrayList<String>();
+      for (int count = 0; count < requestCount; count++) {
+        headers.add(client.readReply().headers().get("Retry-After"));
+      }
+
+      assertThat(headers).startsWith("1").contains("2");
+    }
+  }
+
+  @Test
+  void retryAfterFollowsARateThatHasJustRisen() {
+    var advisor = new RetryAdvisor(new SplittableRandom(1));
+    IntStream.range(0, 2_500).forEach(_ -> advisor.recordSuccess());
+    advisor.advanceTime(MILLISECONDS.toNanos(250));
+
+    assertThat(IntStream.generate(advisor::scheduleRetry).limit(10_000)).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4000", "20000, 10000"})
+  void refusalsArePacedByTheRateOfSuccesses(int successRate, int expectedRate) {
+    var loop = new ManualEventLoop();
+    var pacer = new RefusalPacer(loop, () -> successRate, 20_000);
+    var writeCount = new AtomicInteger();
+    IntStream.range(0, 20_000).forEach(_ -> pacer.submitWrite(writeCount::incrementAndGet));
+    assertThat(writeCount).hasValue(expectedRate / 100);
+
+    loop.advance(MILLISECONDS.toNanos(999));
+    assertThat(writeCount).hasValue(expectedRate);
+    loop.advance(SECONDS.toNanos(5));
+    assertThat(writeCount).hasValue(20_000);
+  }
+
+  @Test
+  void refusalsOfClosedConnectionsCannotAccumulate() {
+    var pacer = new RefusalPacer(new ManualEventLoop(), () -> 0, 100);
+    var writeCount = new AtomicInteger();
+    IntStream.range(0, 1_000).forEach(_ -> pacer.submitWrite(writeCount::incrementAndGet));
+
+    assertThat(writeCount).hasValue(900);
   }
 
   /** In this model a refusal costs a tenth of a success, so a constant delay never recovers. */

@@ -4,12 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.PartitionPolicy;
@@ -70,6 +68,7 @@ public final class LeaderHarness implements Replica {
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
   private long checkpointDelayNanos = MILLISECONDS.toNanos(20);
   private long possibleLagMillis;
+  private long catchUpMillis;
   private long lastIndex;
   private long term = 1;
   private boolean checkpointInFlight;
@@ -81,7 +80,7 @@ public final class LeaderHarness implements Replica {
             new PartitionContext(
                 loop,
                 turns,
-                new NodeTime(loop, turns),
+                new NodeTime(loop, turns, loop::getNanoTime),
                 store,
                 loop,
                 task -> scanExecutor.execute(task),
@@ -101,7 +100,7 @@ public final class LeaderHarness implements Replica {
   }
 
   public long getTime() {
-    return EPOCH_MILLIS + NANOSECONDS.toMillis(loop.getNanoTime());
+    return EPOCH_MILLIS + catchUpMillis + NANOSECONDS.toMillis(loop.getNanoTime());
   }
 
   public void advanceMillis(long millis) {
@@ -110,6 +109,10 @@ public final class LeaderHarness implements Replica {
 
   void setPossibleLagMillis(long millis) {
     possibleLagMillis = millis;
+  }
+
+  public void catchUpClusterTime(long millis) {
+    catchUpMillis += millis;
   }
 
   public void setCommitDelayMillis(long millis) {
@@ -141,7 +144,14 @@ public final class LeaderHarness implements Replica {
   public void reelect() {
     machine.onLeadershipEnd();
     unapplied.clear();
+    machine.onTruncate(0);
     machine.onLeadershipStart(++term);
+  }
+
+  /** Ends the leadership and starts another in the same term, as a split does. */
+  public void restartLeadership() {
+    machine.onLeadershipEnd();
+    machine.onLeadershipStart(term);
   }
 
   private Leadership getLeadership() {
@@ -155,7 +165,13 @@ public final class LeaderHarness implements Replica {
     }
     var entry = new LogEntry(++lastIndex, data, loop.getNanoTime() + commitDelayNanos);
     unapplied.add(entry);
-    loop.execute(() -> machine.onAppend(entry.index(), term, data));
+    machine.onCommandLogged();
+    loop.execute(
+        () -> {
+          if (unapplied.contains(entry)) {
+            machine.onAppend(entry.index(), term, data);
+          }
+        });
     loop.schedule(commitDelayNanos, this::resumeApply);
     return entry.index();
   }
@@ -168,11 +184,7 @@ public final class LeaderHarness implements Replica {
         return;
       }
       unapplied.removeFirst();
-      try {
-        appliedCommands.addAll(CommandBatch.parseFrom(entry.data()).getCommandsList());
-      } catch (InvalidProtocolBufferException e) {
-        throw new AssertionError(e);
-      }
+      appliedCommands.addAll(EntryCompression.parseEntry(entry.data()).getCommandsList());
     }
   }
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.Task;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OutboxServiceTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -34,6 +37,20 @@ class OutboxServiceTest {
     assertThat(harness.router.deliveredRunIds)
         .hasSize(3 + partitionCount * childCount)
         .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESULT_CODE_UNAUTHENTICATED", "RESULT_CODE_PERMISSION_DENIED"})
+  void deniedDeliveryIsRepeated(ResultCode denial) {
+    harness.router.unavailableAnswer = Results.create(denial, "");
+    harness.router.unavailablePartitions.add(1);
+    startChildren(1, 1, 0);
+    harness.advanceMillis(10_000);
+
+    harness.router.unavailablePartitions.clear();
+    harness.advanceMillis(10_000);
+
+    assertThat(harness.router.deliveredRunIds).containsExactly("1/0");
   }
 
   /** Starts {@code childCount} runs, and commits the start of one child in each. */

@@ -20,6 +20,8 @@ final class RecordingRouter implements CommandRouter {
   /** Deliveries to these partitions time out after 3 s. */
   final Set<Integer> unavailablePartitions = new HashSet<>();
 
+  CommandResult unavailableAnswer = NodeResults.UNAVAILABLE;
+
   private final EventLoop loop;
 
   RecordingRouter(EventLoop loop) {
@@ -29,7 +31,7 @@ final class RecordingRouter implements CommandRouter {
   @Override
   public void submit(Command command, Consumer<CommandResult> callback) {
     if (unavailablePartitions.contains(getPartitionIndex(command.getRunId()))) {
-      loop.schedule(MILLISECONDS.toNanos(3_000), () -> callback.accept(NodeResults.UNAVAILABLE));
+      loop.schedule(MILLISECONDS.toNanos(3_000), () -> callback.accept(unavailableAnswer));
     } else {
       deliveredRunIds.add(command.getRunId());
       loop.schedule(

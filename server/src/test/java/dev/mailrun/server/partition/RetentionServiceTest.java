@@ -2,7 +2,11 @@ package dev.mailrun.server.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Task;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -36,5 +40,41 @@ class RetentionServiceTest {
     assertThat(harness.appliedCommands.stream().filter(Command::hasPurge).count())
         .isEqualTo(runCount);
     assertThat(scanCount.get()).isLessThan(runCount / 500);
+  }
+
+  /** Each run needs one purge of the sweep, and four that seal up to 256 spilled entries each. */
+  @Test
+  void conversionOfLongRunsIsPacedByTheirEntries() {
+    harness.policy = harness.policy.toBuilder().setStateMachineVersion(1).build();
+    var oldWorker =
+        new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), 1_000);
+    int runCount = 100;
+    for (int index = 0; index < runCount; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+      oldWorker.commit(createSteps(oldWorker.takeTasksAfter(50).getFirst(), 999));
+    }
+    harness.advanceMillis(1_000);
+
+    harness.policy = PartitionEngine.DEFAULT_POLICY;
+    harness.advanceMillis(750);
+    assertThat(countPurgesOfRuns()).isBetween(runCount + 1L, 2L * runCount);
+
+    harness.advanceMillis(10_000);
+    assertThat(countPurgesOfRuns()).isEqualTo(5L * runCount);
+  }
+
+  private static Request createSteps(Task task, int stepCount) {
+    var commit = CommitTask.newBuilder();
+    for (int index = 0; index < stepCount; index++) {
+      commit.addEntriesBuilder().getStepBuilder().setName("step").getResultBuilder();
+    }
+    commit.addEntriesBuilder().getWaitBuilder().addNames("event");
+    return TestCommands.createCommit(task, commit);
+  }
+
+  private long countPurgesOfRuns() {
+    return harness.appliedCommands.stream()
+        .filter(command -> command.hasPurge() && command.getRunId().startsWith("run-"))
+        .count();
   }
 }

@@ -37,7 +37,7 @@ class StormTest {
       harness.reelect();
     }
 
-    List<Task> tasks = worker.takeTasksAfter(30);
+    List<Task> tasks = worker.takeTasksAfter(20);
 
     assertThat(tasks).filteredOn(task -> !task.getRunId().startsWith("run-")).hasSize(100);
     assertThat(tasks).hasSizeLessThan(STORM_SIZE / 4);
@@ -76,6 +76,18 @@ class StormTest {
           .containsExactly("other-" + index);
     }
     assertThat(countExpiries()).isBetween(1_000L, STORM_SIZE / 2L);
+  }
+
+  @Test
+  void shortWaitOvertakesAStormOfItsWorkflowWithTheSameDeadline() {
+    worker.openWaits(STORM_SIZE, deadline);
+    harness.advanceMillis(deadline - harness.getTime() - 1_000);
+    openWaits("short-", 20, deadline);
+
+    assertThat(worker.takeTasksAfter(deadline - harness.getTime() + 30))
+        .hasSizeLessThan(STORM_SIZE / 4)
+        .filteredOn(task -> task.getRunId().startsWith("short-"))
+        .hasSize(20);
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class TestCommands {
     return createCommit(task, CommitTask.newBuilder().setComplete(Payload.getDefaultInstance()));
   }
 
-  static Request createCommit(Task task, CommitTask.Builder commit) {
+  public static Request createCommit(Task task, CommitTask.Builder commit) {
     commit.setInstanceId(task.getInstanceId()).setPosition(task.getHistoryLength());
     return Request.newBuilder()
         .setTaskToken(task.getToken())

@@ -10,10 +10,13 @@ import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.dispatch.WorkerSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** An attached worker that collects its tasks. */
 public final class TestWorker implements WorkerSession.Link {
+  private static final AtomicLong LAST_INSTANCE_ID = new AtomicLong();
+
   public final WorkerSession session;
   private final LeaderHarness harness;
   private final List<Task> tasks = new ArrayList<>();
@@ -28,7 +31,9 @@ public final class TestWorker implements WorkerSession.Link {
   /** Attaches a worker that has granted no credits in bytes. */
   public TestWorker(LeaderHarness harness, WorkerHello.Builder hello, int credits) {
     this.harness = harness;
-    session = harness.dispatcher.attach(this, hello.build());
+    session =
+        harness.dispatcher.attach(
+            this, hello.setInstanceId(LAST_INSTANCE_ID.incrementAndGet()).build());
     addCredits(credits);
   }
 

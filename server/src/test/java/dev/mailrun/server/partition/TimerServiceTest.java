@@ -4,11 +4,14 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerServiceTest {
@@ -30,8 +33,21 @@ class TimerServiceTest {
 
     assertThat(tasks).extracting(Task::getRunId).hasSize(STORM_SIZE).doesNotHaveDuplicates();
     assertThat(tasks)
-        .allMatch(task -> task.getHistory(0).getWait().getResolution() == WAIT_RESOLUTION_TIMEOUT);
+        .map(task -> HistoryBlocks.expand(task.getHistoryList()).getFirst())
+        .allMatch(entry -> entry.getWait().getResolution() == WAIT_RESOLUTION_TIMEOUT);
     assertThat(harness.appliedCommands).filteredOn(Command::hasExpire).hasSize(STORM_SIZE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, STORM_SIZE})
+  void onlyAStormBeyondTheBufferIsReportedAsABacklog(int runCount) {
+    worker.openWaits(runCount, deadline);
+    var reported = new AtomicBoolean();
+    harness.partitions.setBacklogListener(() -> reported.set(true));
+
+    assertThat(worker.takeTasksAfter(20_000)).hasSize(runCount);
+
+    assertThat(reported.get()).isEqualTo(runCount == STORM_SIZE);
   }
 
   @Test
@@ -46,18 +62,43 @@ class TimerServiceTest {
     assertThat(worker.takeTasksAfter(50)).hasSize(1);
   }
 
-  @Test
-  void correctionOfWrongWallClocksBarelyDelaysTimeoutOfIdlePartition() {
+  /** The possible lag is only an upper bound, which need not shrink when time catches up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catchUpWithAnUnchangedPossibleLagKeepsDurationOfTimeout(boolean changesTerm) {
     harness.setPossibleLagMillis(3_600_000);
     harness.submit(TestCommands.createStart("run-0"));
     Task task = worker.takeTasksAfter(100).getFirst();
     worker.commit(TestCommands.createWait(task, WaitEntry.newBuilder().setTimeoutMs(60_000)));
     harness.advanceMillis(30_000);
 
-    harness.setPossibleLagMillis(0);
+    if (changesTerm) {
+      harness.reelect();
+    }
+    harness.catchUpClusterTime(20_000);
 
     assertThat(worker.takeTasksAfter(30_000)).isEmpty();
-    assertThat(worker.takeTasksAfter(400)).hasSize(1);
+    assertThat(worker.takeTasksAfter(70)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 10000", "69, 0", "20000, 10000"})
+  void endOfPossibleLagKeepsDurationOfTimeout(long catchUpMillis, long outageMillis) {
+    harness.setPossibleLagMillis(3_600_000);
+    harness.submit(TestCommands.createStart("run-0"));
+    Task task = worker.takeTasksAfter(100).getFirst();
+    worker.commit(TestCommands.createWait(task, WaitEntry.newBuilder().setTimeoutMs(60_000)));
+    harness.advanceMillis(30_000 - outageMillis);
+    harness.refusesProposals = true;
+    harness.advanceMillis(outageMillis);
+    harness.reelect();
+
+    harness.catchUpClusterTime(catchUpMillis);
+    harness.setPossibleLagMillis(0);
+    harness.refusesProposals = false;
+
+    assertThat(worker.takeTasksAfter(30_000)).isEmpty();
+    assertThat(worker.takeTasksAfter(70)).hasSize(1);
   }
 
   @Test

@@ -56,12 +56,22 @@ class WorkBudgetTest {
     assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
   }
 
+  @Test
+  void jitterOfTheNetworkDoesNotThrottleABacklog() {
+    // The latency is 6 or 12 ms, and changes every 50 ms.
+    DoubleUnaryOperator latencyMillis = _ -> nowNanos / 50_000_000 % 2 == 0 ? 6 : 12;
+    runTurns(20_000, latencyMillis);
+    hasBacklog = true;
+    runTurns(5_000, latencyMillis);
+    assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
+  }
+
   /** Applies one entry per turn, whose latency is a function of the budget's rate. */
   private void runTurns(long durationMillis, DoubleUnaryOperator latencyMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += TURN_MILLIS) {
       nowNanos += MILLISECONDS.toNanos(TURN_MILLIS);
       budget.refillTokens(nowNanos);
-      while (hasBacklog && budget.hasTokens()) {
+      for (int count = 0; count < 10_000 && hasBacklog && budget.hasTokens(); count++) {
         budget.takeTokens(1);
       }
       long latencyNanos = (long) (latencyMillis.applyAsDouble(budget.getRate()) * 1e6);

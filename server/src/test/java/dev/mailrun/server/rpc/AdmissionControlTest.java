@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import org.junit.jupiter.api.Test;
@@ -17,14 +16,14 @@ class AdmissionControlTest {
 
   @Test
   void delayedRunsAndCommandsShareOneLimit() {
-    int delayedRunCount = NodeLimits.DEFAULT.maxCommandCount() - 1;
+    int delayedRunCount = CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT - 1;
 
     assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
     assertThat(admission.admitCommand(send, delayedRunCount))
         .extracting(CommandResult::getCode)
         .isEqualTo(RESULT_CODE_OVERLOADED);
 
-    admission.releaseCommand(send);
+    admission.releaseCommand(send.getSerializedSize());
     assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
   }
 }

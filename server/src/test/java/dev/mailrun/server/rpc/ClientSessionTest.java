@@ -2,7 +2,9 @@ package dev.mailrun.server.rpc;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -23,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientSessionTest {
@@ -68,6 +71,28 @@ class ClientSessionTest {
     assertThat(harness.appliedCommands.getLast()).isEqualTo(send.build());
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 0, false", "200, 0, true", "10, 20000, true"})
+  void onlyALargeGroupOfSendsSkipsTheLinger(
+      int followingCount, int payloadBytes, boolean expectsProposal) throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    harness.advanceMillis(50);
+    harness.turns.setLingerNanos(SECONDS.toNanos(1));
+    Command first = TestCommands.createSend("run");
+    var request = Request.newBuilder().setCommand(first);
+    for (int index = 0; index < followingCount; index++) {
+      var send = first.getSend().toBuilder().setReferenceId("following-" + index);
+      send.getPayloadBuilder().setData(ByteString.copyFrom(new byte[payloadBytes]));
+      request.addFollowingSends(send);
+    }
+
+    session.onFrame(
+        connection, ClientFrame.newBuilder().addRequests(request).build().toByteArray());
+    harness.advanceMillis(50);
+
+    assertThat(harness.appliedCommands.contains(first)).isEqualTo(expectsProposal);
+  }
+
   @Test
   void workerWithNamesAtTheByteLimitAttaches() throws Exception {
     sendWorkerHello(LONGEST_NAME, LONGEST_NAME);
@@ -102,7 +127,7 @@ class ClientSessionTest {
 
     @Override
     public void send(MessageLite frame) {
-      frames.add((NodeFrame) frame);
+      frames.add(assertDoesNotThrow(() -> NodeFrame.parseFrom(frame.toByteString())));
     }
   }
 }

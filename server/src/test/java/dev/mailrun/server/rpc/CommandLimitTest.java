@@ -5,48 +5,71 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
+/** Tests the limit in front of a queue, with turns of 10 ms. */
 class CommandLimitTest {
-  private static final int TURN_MILLIS = 10;
-  private static final int MAX_LIMIT = 4_096;
+  private static final int MAX_LIMIT = 16_384;
 
   private final CommandLimit limit = new CommandLimit(MAX_LIMIT, 0);
   private long nowMillis;
+  private int queuedCount;
+  private int refusalCount;
 
   @Test
-  void lastingOverloadShrinksTheLimitToTheAnswersOfOnePeriodUntilItEnds() {
-    runTurns(3_000, 160, true);
-    assertThat(limit.getLimit()).isEqualTo(1_600);
+  void lastingOverloadKeepsTheQueueOfOnePeriodUntilItEnds() {
+    runTurns(6_000, 330, 300);
+    assertThat(limit.getLimit()).isBetween(1_450, 1_500);
 
-    runTurns(1_000, 160, false);
+    runTurns(2_000, 100, 300);
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT);
+  }
+
+  /** Clients refuse the excess themselves, so the node may see no refusal in an overload. */
+  @Test
+  void standingQueueShrinksWithoutRefusals() {
+    runTurns(5_000, 150, 150);
+    runTurns(200, 150, 0);
+    runTurns(2_000, 150, 150);
+
+    assertThat(queuedCount).isLessThanOrEqualTo(CommandLimit.MIN_LIMIT);
+  }
+
+  @Test
+  void pauseOfABusyNodeCausesNoRefusal() {
+    runTurns(5_000, 350, 500);
+    runTurns(200, 350, 0);
+    runTurns(2_000, 350, 500);
+
+    assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void limitLeavesItsFloorWhileTheOverloadLasts() {
+    runTurns(5_000, 2_000, 0);
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MIN_LIMIT);
+
+    runTurns(5_000, 2_000, 300);
+    assertThat(limit.getLimit()).isBetween(1_450, 1_500);
+  }
+
+  @Test
+  void fastNodeStaysWithinTheMaximum() {
+    runTurns(5_000, 2_000, 2_000);
+
     assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
   }
 
-  @Test
-  void fallingThroughputDoesNotLowerTheLimit() {
-    runTurns(2_000, 160, true);
-    runTurns(60_000, 20, true);
-    assertThat(limit.getLimit()).isEqualTo(1_600);
-  }
-
-  @Test
-  void shortBurstKeepsTheLimit() {
-    runTurns(1_000, 20, true);
-    assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
-  }
-
-  @Test
-  void stalledNodeKeepsAQuarterOfTheLimit() {
-    runTurns(5_000, 0, true);
-    assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT / 4);
-  }
-
-  private void runTurns(int durationMillis, int answersPerTurn, boolean refuses) {
+  private void runTurns(int durationMillis, int arrivalsPerTurn, int maxAnswersPerTurn) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
-      nowMillis += TURN_MILLIS;
-      if (refuses) {
-        limit.recordRefusal();
+      nowMillis += 10;
+      for (int count = 0; count < arrivalsPerTurn; count++) {
+        if (limit.admitCommand(queuedCount)) {
+          queuedCount++;
+        } else {
+          refusalCount++;
+        }
       }
-      for (int count = 0; count < answersPerTurn; count++) {
+      for (int count = 0; count < maxAnswersPerTurn && queuedCount > 0; count++) {
+        queuedCount--;
         limit.recordAnswer();
       }
       limit.recordTurn(MILLISECONDS.toNanos(nowMillis));

@@ -38,11 +38,4 @@ public final class Ledger {
 
   /** Receives the ID of a run whose handler is about to close it. */
   Consumer<String> closeListener = _ -> {};
-
-  long paddingBytes;
-
-  /** Returns the total size of the padding that makes some payments as large as a page. */
-  public long getPaddingBytes() {
-    return paddingBytes;
-  }
 }

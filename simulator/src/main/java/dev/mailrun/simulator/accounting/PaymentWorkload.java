@@ -128,7 +128,6 @@ public final class PaymentWorkload {
 
   private void sendPayment(String runId, String referenceId, int paddingBytes) {
     long paymentId = ++paymentCount;
-    ledger.paddingBytes += paddingBytes;
     String json = (random.nextInt(8) == 0 ? "{\"id\":[%d]}" : "{\"id\":%d}").formatted(paymentId);
     requests.submit(
         runId,

@@ -25,25 +25,17 @@ public final class IdleCheck {
           "mailrun.runs.pinned",
           "mailrun.tasks.assigned");
 
-  /** Beyond the spare ones: partly released, partly written, being filled, and the metadata. */
-  private static final int EXTRA_SEGMENT_COUNT = 4;
-
   private IdleCheck() {}
 
-  /**
-   * Describes everything that keeps {@code nodes} from being idle at {@code nowMillis}.
-   *
-   * @param oversizedBytes the size of the payloads that exceed a segment, which grows to hold them
-   */
-  public static List<String> listFindings(
-      List<SimulatedNode> nodes, long nowMillis, long oversizedBytes) {
+  /** Describes everything that keeps {@code nodes} from being idle at {@code nowMillis}. */
+  public static List<String> listFindings(List<SimulatedNode> nodes, long nowMillis) {
     List<String> findings = new ArrayList<>();
     List<Integer> runningNodeIds =
         nodes.stream().filter(SimulatedNode::isInMap).map(SimulatedNode::getLastNodeId).toList();
     for (SimulatedNode node : nodes) {
       if (node.isInMap()) {
         checkGauges(node, findings);
-        checkLogSize(node, runningNodeIds, oversizedBytes, findings);
+        checkLogSize(node, runningNodeIds, findings);
         checkKeys(node, nowMillis, findings);
       }
     }
@@ -59,31 +51,27 @@ public final class IdleCheck {
   }
 
   private static void checkLogSize(
-      SimulatedNode node,
-      List<Integer> runningNodeIds,
-      long oversizedBytes,
-      List<String> findings) {
+      SimulatedNode node, List<Integer> runningNodeIds, List<String> findings) {
     ReplicationSettings.Log log = node.getConfig().replication().log();
-    long segmentCount = (long) log.files().maxSpareSegments() + EXTRA_SEGMENT_COUNT;
     // A leader keeps more for a voter that may return.
     boolean hasAbsentVoter =
         node.listReplicas().stream()
             .flatMap(replica -> replica.followers().stream())
             .anyMatch(follower -> !runningNodeIds.contains(follower.nodeId()));
     long retainedBytes = hasAbsentVoter ? log.maxRetainedBytes() : log.retainedBytes();
-    // One large batch can outgrow a segment, which stays until its last byte may be released.
-    long oldestExcessBytes =
-        Math.max(node.getStorage().getOldestWalSegmentBytes() - log.files().segmentBytes(), 0);
-    long maxBytes =
-        oldestExcessBytes
-            + node.getStorage().getUnusedWalBytes()
-            + retainedBytes
-            + log.flushIntervalBytes()
-            + segmentCount * log.files().segmentBytes()
-            + oversizedBytes;
-    long usedBytes = node.getStorage().getUsedBytes() - node.getStorage().getRecordLogBytes();
-    if (usedBytes > maxBytes) {
-      findings.add(node + " has " + usedBytes + " bytes of files; expected at most " + maxBytes);
+    long segmentBytes = log.files().segmentBytes();
+    List<Long> positions = node.getStorage().listSegmentPositions();
+    // One batch can outgrow the oldest segment, which stays until its last byte may be released.
+    long startPosition =
+        Math.max(positions.getFirst(), positions.size() < 2 ? 0 : positions.get(1) - segmentBytes);
+    long sealedBytes = positions.getLast() - startPosition;
+    if (sealedBytes > retainedBytes + log.flushIntervalBytes() + segmentBytes) {
+      findings.add(node + " has " + sealedBytes + " log bytes in sealed segments");
+    }
+    // Beyond the ready spare segments: one that was being filled, and the metadata.
+    long otherBytes = node.getStorage().getSpareAndMetadataBytes();
+    if (otherBytes > (log.files().maxSpareSegments() + 2) * segmentBytes) {
+      findings.add(node + " has " + otherBytes + " bytes of spare segments and metadata");
     }
   }
 

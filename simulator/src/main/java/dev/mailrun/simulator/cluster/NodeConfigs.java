@@ -76,8 +76,7 @@ final class NodeConfigs {
             Math.min(maxBytes, apply.maxBacklogBytes()),
             apply.announceBytes(),
             apply.checkpointInterval(),
-            apply.checkpointBytes(),
-            apply.historyBytes()),
+            apply.checkpointBytes()),
         settings.snapshots());
   }
 

@@ -50,34 +50,22 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
     return listFiles().stream().mapToLong(this::getSize).sum();
   }
 
-  /** Returns the preallocated space that sealed segments left because a batch did not fit. */
-  long getUnusedWalBytes() {
-    List<String> paths =
-        listFiles().stream().filter(path -> path.endsWith(".wal")).sorted().toList();
-    long unusedBytes = 0;
-    for (int index = 0; index + 1 < paths.size(); index++) {
-      long recordBytes =
-          parseBasePosition(paths.get(index + 1)) - parseBasePosition(paths.get(index));
-      unusedBytes += Math.max(getSize(paths.get(index)) - recordBytes, 0);
-    }
-    return unusedBytes;
-  }
-
-  private static long parseBasePosition(String path) {
-    return HexFormat.fromHexDigitsToLong(path, path.indexOf('/') + 1, path.indexOf('.'));
-  }
-
-  long getOldestWalSegmentBytes() {
+  /** Returns the log position at which each segment starts, in ascending order. */
+  List<Long> listSegmentPositions() {
     return listFiles().stream()
-        .filter(path -> path.endsWith(".wal"))
-        .min(String::compareTo)
-        .map(this::getSize)
-        .orElse(0L);
+        .filter(NodeStorage::isSegment)
+        .map(path -> HexFormat.fromHexDigitsToLong(path, path.indexOf('/') + 1, path.indexOf('.')))
+        .sorted()
+        .toList();
   }
 
-  long getRecordLogBytes() {
+  private static boolean isSegment(String path) {
+    return path.endsWith(".wal");
+  }
+
+  long getSpareAndMetadataBytes() {
     return listFiles().stream()
-        .filter(path -> path.startsWith(RecordLogStore.DIRECTORY))
+        .filter(path -> !isSegment(path) && !path.startsWith(RecordLogStore.DIRECTORY))
         .mapToLong(this::getSize)
         .sum();
   }

@@ -68,11 +68,11 @@ public final class SimulatedCluster {
       workers.add(new SimulatedWorker(network.addMachine("worker" + i), seeds, hosted));
     }
     for (int i = 1; i <= CLIENT_COUNT; i++) {
-      clients.add(createClient(network.addMachine("client" + i), seeds));
+      clients.add(createClient(network.addMachine("client" + i), seeds, i == 1));
     }
   }
 
-  private static Gateway createClient(Machine machine, List<String> seeds) {
+  private static Gateway createClient(Machine machine, List<String> seeds, boolean isDeferrable) {
     SimulatedProcess loop =
         machine.startProcess(
             failure -> {
@@ -80,7 +80,8 @@ public final class SimulatedCluster {
             });
     var client =
         new ClusterClient(
-            new NodeConnection.Context(loop, loop, FrameBatcher.createAdaptive(loop)),
+            new NodeConnection.Context(
+                loop, loop, FrameBatcher.createAdaptive(loop, () -> isDeferrable)),
             loop.createRandom(),
             new ClusterClient.Settings(seeds, ""));
     return task -> loop.execute(() -> task.accept(client));

@@ -9,6 +9,7 @@ import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeEnvironment;
+import dev.mailrun.server.SystemMonotonicClock;
 import dev.mailrun.server.rpc.Authorizer;
 import dev.mailrun.server.rpc.Right;
 import dev.mailrun.simulator.history.Violation;
@@ -134,7 +135,7 @@ public final class SimulatedNode {
   }
 
   /** Returns a gauge of the running process. */
-  long readGauge(String name) {
+  public long readGauge(String name) {
 
     return (long) meters.get(name).gauge().value();
   }
@@ -156,7 +157,7 @@ public final class SimulatedNode {
   }
 
   /** Returns the store of the running or the last process. */
-  KeyValueReader getStore() {
+  public KeyValueReader getStore() {
     return store;
   }
 
@@ -241,7 +242,10 @@ public final class SimulatedNode {
     var environment =
         new NodeEnvironment(
             loop,
-            new MachineClocks(machine.getClock()::getWallMillis, loop::getNanoTime),
+            new MachineClocks(
+                machine.getClock()::getWallMillis,
+                new SystemMonotonicClock(machine.getClock()::readLinuxClock),
+                machine.getClock().getBootId()),
             loop.createRandom(),
             new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
             new NodeEnvironment.Storage(
@@ -342,6 +346,9 @@ public final class SimulatedNode {
       } else {
         process.kill();
       }
+    }
+    if (powerLost) {
+      machine.getClock().resetMonotonicClock();
     }
     lastNodeId = getLastNodeId();
     earlierCommandCount = getProposedCommandCount();

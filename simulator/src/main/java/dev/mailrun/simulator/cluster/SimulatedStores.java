@@ -1,12 +1,14 @@
 package dev.mailrun.simulator.cluster;
 
-import dev.mailrun.engine.EncodedRuns;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.IndexRowRules;
 import dev.mailrun.storage.RecordLogSettings;
 import dev.mailrun.storage.RecordLogStore;
 import dev.mailrun.storage.StateStore;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,28 +21,35 @@ final class SimulatedStores {
   static StateStore openStore(NodeStorage storage, RandomGenerator random) {
     var settings =
         new RecordLogSettings(
-            /* enabled= */ random.nextInt(4) > 0,
+
             /* segmentBytes= */ 512 << random.nextInt(6),
             /* maxSegmentCount= */ random.nextInt(8) == 0 ? 4 : Integer.MAX_VALUE,
-            /* maxRecordCount= */ random.nextInt(4) == 0 ? 4 : Integer.MAX_VALUE);
+            /* maxIndexBytes= */ random.nextInt(3) == 0
+                ? 256 << random.nextInt(4)
+                : Integer.MAX_VALUE,
+            /* minItemBytes= */ 1 << random.nextInt(10));
     StateStore store =
-        RecordLogStore.open(
-            storage.store(),
-            storage.disk(),
-            settings,
-            EncodedRuns::isOpen,
-            () -> random.nextInt(10) == 0,
-            random);
+        new RecordLogStore(
+            storage.store(), storage.disk(), settings, () -> random.nextInt(10) == 0, random) {
+          @Override
+          public void write(WriteBatch batch) {
+            IndexRowRules.checkBatch(this, batch);
+            super.write(batch);
+          }
+        };
+
     verifyRecords(store);
     return store;
   }
 
   /** A later discovery of a damaged record would be a data loss that no fault has budgeted. */
   private static void verifyRecords(StateStore store) {
-    try (KeyValueReader.Cursor cursor =
-        store.openCursor(Table.RUNS, Slots.encodeKeyPrefix(Slots.COUNT))) {
-      for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
-        cursor.getValue();
+    for (Table table : List.of(Table.RUNS, Table.OVERFLOW, Table.PAYLOADS)) {
+      try (KeyValueReader.Cursor cursor =
+          store.openCursor(table, Slots.encodeKeyPrefix(Slots.COUNT))) {
+        for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+          cursor.getValue();
+        }
       }
     }
   }

@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedWorker {
   private final Machine machine;
   private final List<Runnable> blockedHandlers = new ArrayList<>();
-  private WorkerSettings settings;
+  private final List<String> seeds;
+  private String buildId = "build-1";
+  private int maxConcurrentTasks = WorkerSettings.DEFAULT_MAX_CONCURRENT_TASKS;
   private List<WorkflowDefinition<?>> workflows;
   private @Nullable SimulatedProcess process;
   private int blockCount;
 
   SimulatedWorker(Machine machine, List<String> seeds, List<WorkflowDefinition<?>> workflows) {
     this.machine = machine;
-    this.settings = WorkerSettings.of(seeds, machine.toString(), "build-1");
+    this.seeds = seeds;
     this.workflows = workflows;
   }
 
@@ -55,6 +57,16 @@ public final class SimulatedWorker {
             () -> 0,
             machine.getClock()::getWallMillis,
             random.split());
+    var defaults = WorkerSettings.of(seeds, machine.toString(), buildId);
+    var settings =
+        new WorkerSettings(
+            seeds,
+            defaults.accessToken(),
+            defaults.workerId(),
+            buildId,
+            maxConcurrentTasks,
+            defaults.maxTaskBytes(),
+            defaults.maxCachedHandlers());
     var worker = new WorkerCore(loop, loop, environment, settings, workflows);
     loop.execute(() -> worker.start(() -> {}));
   }
@@ -80,10 +92,15 @@ public final class SimulatedWorker {
     }
   }
 
+  /** Takes effect at the next start. */
+  public void setMaxConcurrentTasks(int maxConcurrentTasks) {
+    this.maxConcurrentTasks = maxConcurrentTasks;
+  }
+
   /** Kills the worker, and starts it with other code. */
   public void deploy(String buildId, List<WorkflowDefinition<?>> newWorkflows) {
     kill();
-    settings = WorkerSettings.of(settings.seedAddresses(), settings.workerId(), buildId);
+    this.buildId = buildId;
     workflows = newWorkflows;
     start();
   }

@@ -14,11 +14,15 @@ import java.util.Map;
 /**
  * Allows wrong wall clocks on a minority of the nodes, and any number of suspensions. It also
  * bounds the lag of cluster time, which is zero unless nodes cannot tell a suspension from a step
- * of their wall clocks. That needs a clock fault on another node at the same time, or a peer that
- * restarts before the suspended node has the right time again.
+ * of their wall clocks. That needs a clock fault on another node at the same time, or a wrong wall
+ * clock on the suspended node and a peer that has restarted since. Beside a long suspension, a
+ * reboot is such a clock fault, because it resets the monotonic clock.
  */
 final class ClockBudget {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+  /** The largest step of a majority that may be followed at once, less the clocks' resolution. */
+  private static final Duration MAX_UNQUARANTINED_STEP = Duration.ofMillis(1_490);
 
   private record Suspension(SimulatedNode node, SimulatedProcess process, int peerStartCount) {}
 
@@ -57,7 +61,7 @@ final class ClockBudget {
     detectOverlap(node);
     Suspension suspension = new Suspension(node, process, countPeerStarts(node));
     unconfirmedSuspensions.put(node, suspension);
-    scheduler.schedule(POLL_INTERVAL, () -> detectPeerWithoutTime(node));
+    detectRebootedPeer(node, getSuspendedTime());
     if (!isWallCorrect(node)) {
       suspensionsWithWrongWall.add(suspension);
     }
@@ -74,13 +78,17 @@ final class ClockBudget {
 
   /** Returns zero, or after an overlap the time during which some machine was suspended. */
   Duration getMaxLag() {
-    long currentNanos = suspensionCount == 0 ? 0 : scheduler.getNowNanos() - suspensionStartNanos;
     boolean canLag =
         faultsOverlapped
             || suspensionsWithWrongWall.stream()
                 .anyMatch(
                     suspension -> countPeerStarts(suspension.node) > suspension.peerStartCount);
-    return Duration.ofNanos(canLag ? suspendedNanos + currentNanos : 0);
+    return canLag ? getSuspendedTime() : Duration.ZERO;
+  }
+
+  private Duration getSuspendedTime() {
+    long currentNanos = suspensionCount == 0 ? 0 : scheduler.getNowNanos() - suspensionStartNanos;
+    return Duration.ofNanos(suspendedNanos + currentNanos);
   }
 
   private void detectOverlap(SimulatedNode node) {
@@ -89,19 +97,24 @@ final class ClockBudget {
     }
   }
 
-  /** A restarted peer takes the time of the suspended node, as it does after a majority's step. */
-  private void detectPeerWithoutTime(SimulatedNode node) {
-    if (hasConfirmedTime(node)) {
-      return;
-    }
-    for (SimulatedNode other : cluster.getNodes()) {
-      faultsOverlapped |=
-          !other.equals(node)
-              && other.getStartCount() > 1
-              && other.getProcess() != null
-              && !other.isReady();
-    }
-    scheduler.schedule(POLL_INTERVAL, () -> detectPeerWithoutTime(node));
+  private void detectRebootedPeer(SimulatedNode node, Duration previouslySuspended) {
+    scheduler.schedule(
+        POLL_INTERVAL,
+        () -> {
+          if (!hasConfirmedTime(node)) {
+            faultsOverlapped |=
+                getSuspendedTime().minus(previouslySuspended).compareTo(MAX_UNQUARANTINED_STEP) > 0
+                    && cluster.getNodes().stream()
+                        .anyMatch(other -> !other.equals(node) && lacksTimeAfterReboot(other));
+            detectRebootedPeer(node, previouslySuspended);
+          }
+        });
+  }
+
+  private static boolean lacksTimeAfterReboot(SimulatedNode node) {
+    return node.getProcess() != null
+        && node.getMachine().getClock().hasRebooted()
+        && !node.isReady();
   }
 
   private int countPeerStarts(SimulatedNode node) {

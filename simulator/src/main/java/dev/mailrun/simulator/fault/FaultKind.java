@@ -13,6 +13,8 @@ public enum FaultKind {
   SUSPEND_MACHINE,
   /** Suspends all machines, or all but one. */
   SUSPEND_CLUSTER,
+  /** Suspends all machines in a way that {@code CLOCK_BOOTTIME} counts, so time must not lag. */
+  SLEEP_CLUSTER,
   ISOLATE_NODE,
   ONE_WAY_PARTITION,
   PARTIAL_PARTITION,
@@ -66,6 +68,7 @@ public enum FaultKind {
       case CLUSTER_POWER_LOSS,
           ZONE_POWER_LOSS,
           SUSPEND_CLUSTER,
+          SLEEP_CLUSTER,
           RANDOM_PARTITION,
           SLOW_NETWORK,
           SLOW_DISK,

@@ -113,6 +113,7 @@ final class Faults {
       case PAUSE_NODE -> pause(node.getProcess());
       case SUSPEND_MACHINE -> suspend(node);
       case SUSPEND_CLUSTER -> suspendCluster(node);
+      case SLEEP_CLUSTER -> sleepCluster();
       case ISOLATE_NODE -> network.partition(target, listNodeMachines());
       case ONE_WAY_PARTITION ->
           random.nextBoolean()
@@ -219,6 +220,21 @@ final class Faults {
       clockBudget.recordResumption();
       process.resume();
     };
+  }
+
+  private Runnable sleepCluster() {
+    List<Runnable> wakeActions = new ArrayList<>();
+    for (SimulatedNode node : listNodes()) {
+      SimulatedProcess process = node.getProcess();
+      MachineClock clock = node.getMachine().getClock();
+      if (process != null && !process.isPaused()) {
+        clock.beginSleep();
+        process.pause(true);
+        wakeActions.add(process::resume);
+        wakeActions.add(clock::endSleep);
+      }
+    }
+    return () -> wakeActions.forEach(Runnable::run);
   }
 
   private Runnable suspendCluster(SimulatedNode optionalNode) {

@@ -65,6 +65,7 @@ public final class HistoryChecker {
     }
     switch (record.operation) {
       case Operation.Step _ -> checkStep(run, record, value);
+      case Operation.ReadTime _ -> checkCurrentTime(run, record, value);
       case Operation.Send send when value > 0 -> {
         List<MailboxEvent> events = getFinalState(send.targetRunId()).events();
         run.check(
@@ -88,6 +89,19 @@ public final class HistoryChecker {
       }
       default -> {}
     }
+  }
+
+  private void checkCurrentTime(RunHistory run, OperationRecord record, long timeMillis) {
+    long startMillis = getFinalState(run.getRunId()).description().getStartedAt();
+    long observedMillis = record.observedNanos / 1_000_000;
+    run.check(
+        startMillis <= timeMillis && timeMillis <= observedMillis,
+        "P6",
+        "%s returned %d, outside [%d, %d]",
+        record,
+        timeMillis,
+        startMillis,
+        observedMillis);
   }
 
   private void checkStep(RunHistory run, OperationRecord record, long result) {

@@ -15,6 +15,9 @@ public sealed interface Operation {
   /** A step whose result differs in every execution. */
   record Step() implements Operation {}
 
+  /** Reads the current time. The next operation makes it durable, so it cannot follow a step. */
+  record ReadTime() implements Operation {}
+
   record Send(String targetRunId, String name) implements Operation {}
 
   record StartChild(String childRunId) implements Operation {}

@@ -87,8 +87,13 @@ public final class Machine {
   long enqueueFrame(int sizeBytes) {
     long nowNanos = network.scheduler.getNowNanos();
     linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + sizeBytes * 1_000_000_000L / bytesPerSecond;
+    return linkIdleNanos - nowNanos;
+  }
+
+  /** Returns for how long a frame waits for the retransmission of a lost packet, or 0. */
+  long drawLossDelayNanos() {
     boolean lost = packetLossProbability > 0 && random.nextDouble() < packetLossProbability;
-    return linkIdleNanos - nowNanos + (lost ? LOSS_RECOVERY_DELAY.drawNanos(random) : 0);
+    return lost ? LOSS_RECOVERY_DELAY.drawNanos(random) : 0;
   }
 
   /** Drops or repeats this share of the frames that the machine sends between peer ports. */

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.runtime;
 
+import dev.mailrun.server.SystemMonotonicClock;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -16,6 +17,10 @@ public final class MachineClock {
   private final long healthyErrorNanos;
   private final double monotonicDrift;
   private final long startNanos;
+  private final long bootReadingNanos;
+  private long bootId = 1;
+  private int sleepCount;
+  private long sleptNanos;
   private long monotonicOriginNanos;
   private long lastReadOffsetNanos;
   private long wallErrorNanos;
@@ -27,6 +32,7 @@ public final class MachineClock {
     healthyErrorNanos = random.nextLong(-MAX_HEALTHY_ERROR_NANOS, MAX_HEALTHY_ERROR_NANOS);
     monotonicDrift = random.nextDouble(-MAX_MONOTONIC_DRIFT, MAX_MONOTONIC_DRIFT);
     monotonicOriginNanos = random.nextLong(-(1L << 60), 1L << 60);
+    bootReadingNanos = monotonicOriginNanos;
     startNanos = scheduler.getNowNanos();
   }
 
@@ -46,6 +52,20 @@ public final class MachineClock {
     return monotonicOriginNanos + elapsedNanos + (long) ((double) elapsedNanos * monotonicDrift);
   }
 
+  /** Returns one of the monotonic clocks of Linux, of which one counts the machine's sleep. */
+  public long readLinuxClock(int clockId) {
+    return getMonotonicNanos() + (clockId == SystemMonotonicClock.CLOCK_BOOTTIME ? sleptNanos : 0);
+  }
+
+  /** Until {@link #endSleep}, the kernel counts suspensions, as it does a laptop's sleep. */
+  public void beginSleep() {
+    sleepCount++;
+  }
+
+  public void endSleep() {
+    sleepCount--;
+  }
+
   /** Returns a true duration in which the monotonic clock advances by at least {@code nanos}. */
   long toTrueNanos(long nanos) {
     return (long) ((double) nanos / (1 + monotonicDrift)) + 2;
@@ -61,7 +81,24 @@ public final class MachineClock {
         && Math.abs(stepNanos + durationNanos) < MIN_DETECTABLE_GAIN_NANOS) {
       return;
     }
-    monotonicOriginNanos -= durationNanos + (long) ((double) durationNanos * monotonicDrift) - 2;
+    long skippedNanos = durationNanos + (long) ((double) durationNanos * monotonicDrift) - 2;
+    monotonicOriginNanos -= skippedNanos;
+    sleptNanos += sleepCount > 0 ? skippedNanos : 0;
+  }
+
+  /** Sets the monotonic clock back to its first reading, as a reboot does. */
+  public void resetMonotonicClock() {
+    monotonicOriginNanos -= getMonotonicNanos() - bootReadingNanos;
+    sleptNanos = 0;
+    bootId++;
+  }
+
+  public boolean hasRebooted() {
+    return bootId > 1;
+  }
+
+  public long getBootId() {
+    return bootId;
   }
 
   /** Steps the wall clock to {@code error} from true time, plus {@code drift} seconds a second. */

@@ -46,6 +46,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable SimulatedConnection peer;
   private int outboundBytes;
   private int sentFrameCount;
+  private long retransmissionCount;
   private boolean transmitting;
   private boolean reading = true;
   private boolean closed;
@@ -104,6 +105,7 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
+    network.onFrameSent(message);
     byte[] bytes = message.toByteArray();
     network.scheduler.addToTraceHash(Arrays.hashCode(bytes));
     Machine machine = process.machine;
@@ -125,7 +127,9 @@ final class SimulatedConnection implements Connection {
       long arrivalNanos =
           network.drawArrivalNanos(process.machine)
               + process.machine.enqueueFrame(getSizeBytes(segment));
-      outbound.add(new QueuedSegment(arrivalNanos, segment));
+      long lossDelayNanos = process.machine.drawLossDelayNanos();
+      retransmissionCount += Long.signum(lossDelayNanos);
+      outbound.add(new QueuedSegment(arrivalNanos + lossDelayNanos, segment));
       outboundBytes += getSizeBytes(segment);
       startTransmission();
     }
@@ -206,6 +210,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean isWritable() {
     return !closed && outboundBytes <= HIGH_WATER_BYTES;
+  }
+
+  @Override
+  public long getRetransmissionCount() {
+    return retransmissionCount;
   }
 
   @Override

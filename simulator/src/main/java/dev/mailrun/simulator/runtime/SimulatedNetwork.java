@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.runtime;
 
+import com.google.protobuf.MessageLite;
 import dev.mailrun.transport.ConnectionHandler;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,21 @@ public final class SimulatedNetwork {
   private final Map<String, Machine> machinesByName = new HashMap<>();
   private final Map<String, Listener> listeners = new HashMap<>();
   private final List<SimulatedConnection> stalledConnections = new ArrayList<>();
+  private Consumer<MessageLite> frameListener = _ -> {};
 
   public SimulatedNetwork(Scheduler scheduler, SplittableRandom random, Latency baseLatency) {
     this.scheduler = scheduler;
     this.random = random;
     this.baseLatency = baseLatency;
+  }
+
+  /** Sets the listener that sees every frame when it is sent. */
+  public void setFrameListener(Consumer<MessageLite> listener) {
+    frameListener = listener;
+  }
+
+  void onFrameSent(MessageLite message) {
+    frameListener.accept(message);
   }
 
   public Machine addMachine(String name) {

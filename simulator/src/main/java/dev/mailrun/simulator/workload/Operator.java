@@ -8,10 +8,14 @@ import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RestoreAction;
+import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SetTimeoutHold;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
@@ -79,6 +83,28 @@ public final class Operator {
     cluster.waitUntil(
         "the operator's commands are answered", () -> results.size() == submitted.size(), TIMEOUT);
     return results;
+  }
+
+  /** Restores the {@code rows} of a backup that has {@code stateMachineVersion}. */
+  public void restoreRows(List<RunRow> rows, int stateMachineVersion) {
+    var step =
+        RestoreStep.newBuilder().setBackupId("backup").setStateMachineVersion(stateMachineVersion);
+    changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_BEGIN));
+    step.setAction(RestoreAction.RESTORE_ACTION_LOAD_ROW);
+    executeCommands(rows.stream().map(row -> createRestoreCommand(step, row)));
+    changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_FINISH));
+  }
+
+  private void changePartitions(RestoreStep.Builder step) {
+    for (int slot = 0; slot < Slots.COUNT; ) {
+      RunRow address = RunRow.newBuilder().setRunId(Slots.findRunId(slot)).build();
+      slot =
+          executeCommands(Stream.of(createRestoreCommand(step, address))).getFirst().getEndSlot();
+    }
+  }
+
+  private static Command createRestoreCommand(RestoreStep.Builder step, RunRow row) {
+    return Command.newBuilder().setRunId(row.getRunId()).setRestore(step.setRow(row)).build();
   }
 
   public RunDescription describeRun(String runId) {

@@ -75,7 +75,8 @@ public final class ScriptedWorkflow {
       try {
         Outcome outcome = executeOperation(index);
         confirmStepResult(index - 1);
-        if (run.getOperation(index) instanceof Operation.Step) {
+        Operation operation = run.getOperation(index);
+        if (operation instanceof Operation.Step || operation instanceof Operation.ReadTime) {
           unconfirmedStepResult = (Outcome.Value) outcome;
         } else {
           run.recordOutcome(index, outcome);
@@ -102,6 +103,7 @@ public final class ScriptedWorkflow {
     return switch (run.getOperation(index)) {
       case Operation.Wait wait -> executeWait(index, wait);
       case Operation.Step _ -> executeStep(index);
+      case Operation.ReadTime _ -> new Outcome.Value(context.currentTime().toEpochMilli());
       case Operation.Send send -> executeSend(send);
       case Operation.StartChild(String childRunId) -> {
         child = context.startChild(childRunId, NAME, new Input(childRunId, 0), Long.class);

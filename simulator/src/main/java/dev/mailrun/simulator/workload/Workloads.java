@@ -131,6 +131,9 @@ public final class Workloads {
     for (int i = 0; i < runCount; i++) {
       List<Operation> script = new ArrayList<>();
       int operationCount = random.nextInt(3, 12);
+      if (random.nextInt(4) == 0) {
+        script.add(new Operation.ReadTime());
+      }
       while (script.size() < operationCount) {
         script.add(drawOperation());
       }

@@ -63,6 +63,18 @@ class LeaderHandoverTest {
   }
 
   @Test
+  void leadersMoveAtMostOnceIfNoMajorityHasDiskSpace() {
+    var replicas = cluster.getNode(0).host.listReplicas();
+
+    cluster.nodes.forEach(node -> node.host.setDiskNearlyFull(node != cluster.getNode(0)));
+    cluster.runSeconds(30);
+
+    assertThat(replicas)
+        .isNotEmpty()
+        .allMatch(old -> cluster.getNode(0).host.getStatus(old.groupId()).term() <= old.term() + 1);
+  }
+
+  @Test
   void leadersStayIfNoNodeHasDiskSpace() {
     long leadershipCount = countLeaderships(faultyNode);
 

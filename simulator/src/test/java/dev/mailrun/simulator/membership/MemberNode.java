@@ -71,7 +71,10 @@ final class MemberNode {
             new TurnScheduler(process),
             process,
             process.createRandom(),
-            new MachineClocks(machine.getClock()::getWallMillis, process::getNanoTime),
+            new MachineClocks(
+                machine.getClock()::getWallMillis,
+                process::getNanoTime,
+                machine.getClock().getBootId()),
             DataDirectory.open(disk),
             createThread(),
             this::fail);

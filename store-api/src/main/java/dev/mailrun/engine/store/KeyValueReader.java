@@ -1,5 +1,6 @@
 package dev.mailrun.engine.store;
 
+import dev.mailrun.protocol.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,13 @@ public interface KeyValueReader {
     return values;
   }
 
-  /** Returns whether a {@link ValuePatch} costs the store less than the whole value. */
-  default boolean prefersPatches() {
-    return true;
-  }
-
   /** Opens an unpositioned cursor over a consistent view of the keys below {@code endKey}. */
   Cursor openCursor(Table table, byte[] endKey);
+
+  /** Scans the rows of {@code tables} in {@code slots}. The reader must be a snapshot. */
+  default RowScan scanRows(List<Table> tables, SlotRange slots) {
+    return new OrderedRowScan(this, tables, slots);
+  }
 
   /** A forward iterator for one thread. */
   interface Cursor extends AutoCloseable {

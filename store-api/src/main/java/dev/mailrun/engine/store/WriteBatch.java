@@ -28,6 +28,8 @@ public final class WriteBatch {
 
   private final List<Mutation> mutations = new ArrayList<>();
   private long sizeBytes;
+  private boolean compressionAllowed;
+  private boolean fromScan;
 
   public void put(Table table, byte[] key, byte[] value) {
     add(new Mutation(table, key, value, false));
@@ -46,6 +48,38 @@ public final class WriteBatch {
     byte[] value = mutation.value();
     mutations.add(mutation);
     sizeBytes += mutation.key().length + (value == null ? 0 : value.length);
+  }
+
+  /** States that the rows are from a {@link RowScan}, so a run's index rows may arrive later. */
+  public WriteBatch markFromScan() {
+    fromScan = true;
+    return this;
+  }
+
+  public boolean isFromScan() {
+    return fromScan;
+  }
+
+  /** States that every replica can read what {@link #compressRecords} produces. */
+  public void allowCompression() {
+    compressionAllowed = true;
+  }
+
+  /** Applies {@link RecordCompression} to the puts of RUNS, if that is allowed. */
+  public void compressRecords() {
+    if (!compressionAllowed) {
+      return;
+    }
+
+    for (int index = 0; index < mutations.size(); index++) {
+      Mutation mutation = mutations.get(index);
+      byte[] record = mutation.value();
+      if (mutation.table() == Table.RUNS && record != null && !mutation.isPatch()) {
+        byte[] value = RecordCompression.compressRecord(record);
+        mutations.set(index, new Mutation(Table.RUNS, mutation.key(), value, false));
+        sizeBytes += value.length - record.length;
+      }
+    }
   }
 
   /** Orders the mutations by table and key. Those of one key keep their order. */

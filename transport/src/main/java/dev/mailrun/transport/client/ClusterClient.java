@@ -91,6 +91,7 @@ public final class ClusterClient {
   private static final int OVERLOAD_RETRY_COST = 10;
 
   private static final int MAX_RETRY_TOKENS = 1_000 * OVERLOAD_RETRY_COST;
+  private static final int FAILOVER_RETRY_TOKENS_PER_CALL = 8 * OVERLOAD_RETRY_COST;
 
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -98,6 +99,7 @@ public final class ClusterClient {
   private final Router router;
   private final TimerQueue timers;
   private final Set<Operation> pendingOperations = new LinkedHashSet<>();
+  private final SendFailures sendFailures;
   private final SendSequencer sequencer;
   private final Map<Integer, CommandWindow> windowsByPartitionIndex = new HashMap<>();
   private @Nullable Runnable onIdle;
@@ -108,29 +110,40 @@ public final class ClusterClient {
 
   /** {@code random} generates reference IDs, so its sequence must be unique to this client. */
   public ClusterClient(NodeConnection.Context context, RandomGenerator random, Settings settings) {
+    this(context, random, settings, new SendFailures());
+  }
+
+  /** Creates a client that records its failed sends in {@code sendFailures}, on its loop. */
+  public ClusterClient(
+      NodeConnection.Context context,
+      RandomGenerator random,
+      Settings settings,
+      SendFailures sendFailures) {
+    this.sendFailures = sendFailures;
     this.loop = context.loop();
     this.random = random;
     this.settings = settings;
     this.router = new Router(context, random, settings, this);
     this.timers = new TimerQueue(loop);
-    this.sequencer = new SendSequencer(loop, this::startCall);
+    this.sequencer = new SendSequencer(loop, sendFailures, this::startCall);
   }
 
   /** Submits a command. A send without a reference ID gets a random one. */
   public void submit(Command request, long timeoutNanos, Consumer<CommandResult> callback) {
+    submit(request, loop.getNanoTime(), timeoutNanos, callback);
+  }
+
+  /** Submits a command for a call that another thread made at {@code callNanos}. */
+  public void submit(
+      Command request, long callNanos, long timeoutNanos, Consumer<CommandResult> callback) {
     Command command = Idempotency.addRetryIdentity(request, random);
     int byteCount = command.getSerializedSize();
     boolean isOrdered = settings.ordersSends() && command.hasSend();
     int slot = Slots.computeSlot(command.getRunId());
     CommandWindow window = getWindow(slot);
     CommandResult refusal =
-        !closed && window.isFull(loop.getNanoTime())
-            ? LEADER_OVERLOADED
-            : admitCall(slot, byteCount, isOrdered ? sequencer.countSends(command.getRunId()) : 0);
+        isOrdered ? admitOrderedSend(command, slot, callNanos) : admitCommand(command, slot, 0);
     if (refusal != null) {
-      if (isOrdered && Results.isRetryable(refusal)) {
-        sequencer.recordFailure(command, refusal);
-      }
       loop.execute(() -> callback.accept(refusal));
       return;
     }
@@ -247,6 +260,23 @@ public final class ClusterClient {
     return operation;
   }
 
+  private @Nullable CommandResult admitOrderedSend(Command send, int slot, long callNanos) {
+    CommandResult refusal = sendFailures.checkSend(send, callNanos);
+    if (refusal == null) {
+      refusal = admitCommand(send, slot, sequencer.countSends(send.getRunId()));
+      if (refusal != null && Results.isRetryable(refusal)) {
+        sendFailures.recordFailure(send, refusal, loop.getNanoTime());
+      }
+    }
+    return refusal;
+  }
+
+  private @Nullable CommandResult admitCommand(Command command, int slot, int precedingSendCount) {
+    return !closed && getWindow(slot).isFull(loop.getNanoTime())
+        ? LEADER_OVERLOADED
+        : admitCall(slot, command.getSerializedSize(), precedingSendCount);
+  }
+
   /** Returns the refusal, or null after counting the call as pending. */
   private @Nullable CommandResult admitCall(int slot, int byteCount, int precedingSendCount) {
     if (closed) {
@@ -325,7 +355,7 @@ public final class ClusterClient {
           RESULT_CODE_UNAUTHENTICATED ->
           complete(operation, response);
       default -> {
-        retryTokens = Math.min(retryTokens + 1, MAX_RETRY_TOKENS);
+        retryTokens += retryTokens < MAX_RETRY_TOKENS ? 1 : 0;
         getWindow(operation.slot).recordAnswer();
         router.confirmLeader(operation);
         if (operation.call.isFinal(response, operation.inDoubt)) {
@@ -345,10 +375,17 @@ public final class ClusterClient {
         : response.getResult().getMessage();
   }
 
+  /** The calls that waited for a new leader are a burst that ends, so they earn retries. */
+  void handleLeaderChange() {
+    retryTokens = Math.max(retryTokens, pendingCount * FAILOVER_RETRY_TOKENS_PER_CALL);
+  }
+
   private void handleOverload(Operation operation, Response response) {
-    // Only a leader gives this answer. If it is a new one, the overload is a burst that ends.
+    // Only a leader gives this answer.
     router.recordLeader(operation);
-    if (router.isFailingOver()) {
+    if (retryTokens >= OVERLOAD_RETRY_COST
+        && (operation.attemptCount <= ATTEMPTS_WITHOUT_BACKOFF || router.isFailingOver())) {
+      retryTokens -= OVERLOAD_RETRY_COST;
       operation.lastFailure = getMessage(response);
       backOff(operation);
       return;
@@ -356,10 +393,7 @@ public final class ClusterClient {
     if (!(operation.call instanceof Call.OfQuery)) {
       getWindow(operation.slot).recordRefusal(loop.getNanoTime());
     }
-    if (retryTokens >= OVERLOAD_RETRY_COST && operation.attemptCount <= ATTEMPTS_WITHOUT_BACKOFF) {
-      retryTokens -= OVERLOAD_RETRY_COST;
-      backOff(operation);
-    } else if (operation.inDoubt) {
+    if (operation.inDoubt) {
       // The caller could only repeat the command, so giving up would not reduce the load.
       backOff(operation);
     } else {

@@ -6,14 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Limits one client's pending commands for one partition while its leader is overloaded, so that
  * the client refuses the excess and the leader does not have to parse it.
  *
- * <p>Each refusal by the leader shrinks the window by one command, and each other answer grows it
- * by an eighth, so the leader refuses about one attempt in nine at any offered load. The window has
- * no limit from one second after the leader's last refusal. See journal/overload.md.
+ * <p>Each refusal that the client does not retry shrinks the window by one command, and each other
+ * answer grows it by a half. So the leader refuses under half of the attempts at any offered load,
+ * and the window recovers from a pause of the leader in a few round trips. The window has no limit
+ * from one second after the leader's last refusal. See journal/overload.md.
  */
 final class CommandWindow {
   static final int MIN_LIMIT = 8;
 
-  private static final double GROWTH_PER_ANSWER = 0.125;
+  private static final double GROWTH_PER_ANSWER = 0.5;
   private static final long LIMIT_DURATION_NANOS = SECONDS.toNanos(1);
 
   private double limit = Double.POSITIVE_INFINITY;

@@ -7,6 +7,7 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** Flushes the {@link NodeConnection}s that have output, once in a turn. */
 public final class FrameBatcher {
@@ -16,6 +17,8 @@ public final class FrameBatcher {
 
   private final TurnScheduler turns;
   private final Queue<NodeConnection> dirtyConnections = new ArrayDeque<>();
+
+  private BooleanSupplier isDeferrable = () -> false;
 
   private FrameBatcher(TurnScheduler turns) {
     this.turns = turns;
@@ -28,21 +31,24 @@ public final class FrameBatcher {
     return batcher;
   }
 
-  /** Flushes once in each linger period of a node, and not in its partial turns. */
-  public static FrameBatcher createForwarding(TurnScheduler turns) {
-    var batcher = new FrameBatcher(turns);
-    turns.addStage(TurnScheduler.Phase.REPLICATE, batcher::flushConnections);
-    return batcher;
-  }
-
   /**
    * Flushes in turns of its own. A caller with one request at a time is never delayed. After a turn
    * with several requests the next turn lingers, for longer if more packets were needed.
    */
   public static FrameBatcher createAdaptive(EventLoop loop) {
+    return createAdaptive(loop, () -> false);
+  }
+
+  /** Does the same, and sets {@code ClientFrame.deferrable} while {@code isDeferrable} holds. */
+  public static FrameBatcher createAdaptive(EventLoop loop, BooleanSupplier isDeferrable) {
     var batcher = new FrameBatcher(new TurnScheduler(loop));
+    batcher.isDeferrable = isDeferrable;
     batcher.turns.addStage(TurnScheduler.Phase.SEND, batcher::flushAllAndAdaptLinger);
     return batcher;
+  }
+
+  boolean isDeferrable() {
+    return isDeferrable.getAsBoolean();
   }
 
   void requestFlush(NodeConnection connection) {

@@ -202,7 +202,7 @@ public final class NodeConnection {
       if (heartbeatsEnabled) {
         frame.setSentNanos(context.loop().getNanoTime());
       }
-      connection.send(frame.build());
+      connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
     }
     return requestCount;
   }

@@ -12,7 +12,6 @@ import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ final class Router implements NodeConnection.Listener {
   private final ClusterClient client;
   private final ConnectionPool pool;
   private final Set<Operation> operationsWithoutMap = new LinkedHashSet<>();
-  private final Set<String> seedsOfOtherCluster = new HashSet<>();
+  private final ClusterReplacementDetector replacementDetector;
   private final List<Consumer<RoutingTable>> mapListeners = new ArrayList<>();
 
   /** Parallel to the partition list of {@link #table}. */
@@ -57,6 +56,7 @@ final class Router implements NodeConnection.Listener {
     this.loop = context.loop();
     this.random = random;
     this.settings = settings;
+    this.replacementDetector = new ClusterReplacementDetector(settings.seedAddresses());
     this.client = client;
     this.failoverEndNanos = loop.getNanoTime();
     this.pool = new ConnectionPool(context, this::createHello, this);
@@ -108,6 +108,7 @@ final class Router implements NodeConnection.Listener {
     if (route != null && route.confirmedNodeId != operation.lastNodeId) {
       if (route.confirmedNodeId != 0) {
         failoverEndNanos = loop.getNanoTime() + FAILOVER_BACKLOG_NANOS;
+        client.handleLeaderChange();
       }
       route.confirmedNodeId = operation.lastNodeId;
     }
@@ -310,7 +311,6 @@ final class Router implements NodeConnection.Listener {
     }
     routes = List.of();
     table = null;
-    seedsOfOtherCluster.clear();
     pool.closeConnections();
     refreshMap();
   }
@@ -327,13 +327,11 @@ final class Router implements NodeConnection.Listener {
   public void onFrame(NodeConnection connection, NodeFrame frame) {
     if (connection.isReady()) {
       lastRejection = null;
-      seedsOfOtherCluster.remove(connection.getAddress());
+      replacementDetector.recordSameCluster(connection.getAddress());
     }
-    if (frame.getOtherCluster() && settings.seedAddresses().contains(connection.getAddress())) {
-      seedsOfOtherCluster.add(connection.getAddress());
-      if (seedsOfOtherCluster.size() > settings.seedAddresses().size() / 2) {
-        forgetCluster();
-      }
+    if (frame.getOtherCluster()
+        && replacementDetector.recordOtherCluster(connection.getAddress())) {
+      forgetCluster();
     }
     if (frame.hasClusterMap()) {
       updateMap(frame.getClusterMap());

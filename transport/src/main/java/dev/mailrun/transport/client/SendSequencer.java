@@ -1,7 +1,5 @@
 package dev.mailrun.transport.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
@@ -31,9 +29,6 @@ import java.util.function.Consumer;
 final class SendSequencer {
   private static final int MAX_GROUP_BYTES = 256 << 10;
 
-  /** A caller needs time to learn of a failure, and its sends until then are behind that one. */
-  private static final long FAILURE_NOTICE_NANOS = MILLISECONDS.toNanos(100);
-
   /** Starts the attempts of a call. It never completes the call in this frame. */
   interface CallStarter {
     void startCall(Call call, long deadlineNanos, boolean inDoubt);
@@ -61,15 +56,14 @@ final class SendSequencer {
     }
   }
 
-  private record Failure(String referenceId, CommandResult refusal, long timeNanos) {}
-
   private final EventLoop loop;
   private final CallStarter starter;
   private final Map<String, ArrayDeque<Send>> queuesByRunId = new HashMap<>();
-  private final Map<String, Failure> recentFailuresByRunId = new HashMap<>();
+  private final SendFailures failures;
 
-  SendSequencer(EventLoop loop, CallStarter starter) {
+  SendSequencer(EventLoop loop, SendFailures failures, CallStarter starter) {
     this.loop = loop;
+    this.failures = failures;
     this.starter = starter;
   }
 
@@ -79,35 +73,13 @@ final class SendSequencer {
   }
 
   void submit(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
-    String runId = command.getRunId();
-    Failure failure = recentFailuresByRunId.get(runId);
-    if (failure != null && !failure.referenceId().equals(command.getSend().getReferenceId())) {
-      loop.execute(() -> callback.accept(failure.refusal()));
-      return;
-    }
-    recentFailuresByRunId.remove(runId);
-    ArrayDeque<Send> queue = queuesByRunId.computeIfAbsent(runId, id -> new ArrayDeque<>(1));
+
+    ArrayDeque<Send> queue =
+        queuesByRunId.computeIfAbsent(command.getRunId(), id -> new ArrayDeque<>(1));
     queue.add(new Send(command, deadlineNanos, callback));
     if (queue.size() == 1) {
       startGroup(queue);
     }
-  }
-
-  /**
-   * Records that {@code send} failed retryably, and returns the refusal for the sends behind it.
-   */
-  CommandResult recordFailure(Command send, CommandResult result) {
-    boolean isKnown = result.getCode() != ResultCode.RESULT_CODE_UNKNOWN;
-    CommandResult refusal =
-        Results.create(
-            isKnown ? result.getCode() : ResultCode.RESULT_CODE_UNAVAILABLE,
-            "An earlier send to the run failed. " + result.getMessage());
-    var failure = new Failure(send.getSend().getReferenceId(), refusal, loop.getNanoTime());
-    String runId = send.getRunId();
-    if (recentFailuresByRunId.putIfAbsent(runId, failure) == null) {
-      loop.schedule(FAILURE_NOTICE_NANOS, () -> recentFailuresByRunId.remove(runId, failure));
-    }
-    return refusal;
   }
 
   private void startGroup(ArrayDeque<Send> queue) {
@@ -202,7 +174,8 @@ final class SendSequencer {
 
     private void failQueue(CommandResult result) {
       queuesByRunId.remove(first.command.getRunId());
-      CommandResult refusal = recordFailure(first.command, result);
+      failures.recordFailure(first.command, result, loop.getNanoTime());
+      CommandResult refusal = SendFailures.createRefusalBehind(result);
       queue.removeFirst().complete(result);
       queue.forEach(send -> send.complete(refusal));
     }

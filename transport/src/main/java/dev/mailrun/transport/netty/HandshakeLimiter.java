@@ -1,6 +1,7 @@
 package dev.mailrun.transport.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
@@ -20,9 +21,10 @@ import java.util.SequencedSet;
  * Limits the TLS handshakes of one listening port to a quarter of the loop's time, so that a burst
  * of connections cannot delay consensus traffic. It is confined to the loop.
  *
- * <p>The input of a handshake is queued and processed in short time slices. The newest input goes
- * first, because the clients of older input are the most likely to have timed out. Input is
- * discarded unprocessed if its connection closes first.
+ * <p>The input of a handshake is queued and processed in short time slices. A handshake that has
+ * begun goes first, because its client may have sent a request already. The newest input follows,
+ * because the clients of older input are the most likely to have timed out. Input is discarded
+ * unprocessed if its connection closes first.
  */
 public final class HandshakeLimiter {
   static final int MAX_WAITING_CONNECTIONS = 2_048;
@@ -34,25 +36,31 @@ public final class HandshakeLimiter {
   /** A slice that contains class loading or a process pause must not block later handshakes. */
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
+  /** Netty's handshake timeout of 10 s must not close a connection that has sent its request. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(8);
+
   private final EventLoop loop;
   private final long maxDelayNanos;
-  private final SequencedSet<InputQueue> waitingQueues = new LinkedHashSet<>();
+  private final int maxWaitingCount;
+  private final SequencedSet<InputQueue> newQueues = new LinkedHashSet<>();
+  private final SequencedSet<InputQueue> begunQueues = new LinkedHashSet<>();
   private long nextSliceNanos;
   private boolean sliceScheduled;
 
   public HandshakeLimiter(EventLoop loop) {
-    this(loop, MAX_DELAY_NANOS);
+    this(loop, MAX_DELAY_NANOS, MAX_WAITING_CONNECTIONS);
   }
 
-  private HandshakeLimiter(EventLoop loop, long maxDelayNanos) {
+  private HandshakeLimiter(EventLoop loop, long maxDelayNanos, int maxWaitingCount) {
     this.loop = loop;
     this.maxDelayNanos = maxDelayNanos;
+    this.maxWaitingCount = maxWaitingCount;
     this.nextSliceNanos = loop.getNanoTime();
   }
 
   /** Orders and bounds the handshakes of a loop that has no other work, without delaying them. */
-  public static HandshakeLimiter createForDedicatedLoop(EventLoop loop) {
-    return new HandshakeLimiter(loop, 0);
+  public static HandshakeLimiter createForDedicatedLoop(EventLoop loop, int maxWaitingCount) {
+    return new HandshakeLimiter(loop, 0, maxWaitingCount);
   }
 
   /** Adds server-side TLS to the empty pipeline of an accepted {@code channel}. */
@@ -65,8 +73,12 @@ public final class HandshakeLimiter {
     return new InputQueue(channel, handshake);
   }
 
+  private int countWaitingQueues() {
+    return newQueues.size() + begunQueues.size();
+  }
+
   private void scheduleSlice() {
-    if (!sliceScheduled && !waitingQueues.isEmpty()) {
+    if (!sliceScheduled && countWaitingQueues() > 0) {
       sliceScheduled = true;
       loop.schedule(Math.max(0, nextSliceNanos - loop.getNanoTime()), this::runSlice);
     }
@@ -75,8 +87,12 @@ public final class HandshakeLimiter {
   private void runSlice() {
     long startNanos = loop.getNanoTime();
     long durationNanos = 0;
-    while (durationNanos < SLICE_NANOS && !waitingQueues.isEmpty()) {
-      waitingQueues.removeLast().forwardInput();
+    while (durationNanos < SLICE_NANOS && countWaitingQueues() > 0) {
+      if (begunQueues.isEmpty()) {
+        newQueues.removeLast().beginHandshake();
+      } else {
+        begunQueues.removeFirst().forwardInput();
+      }
       durationNanos = loop.getNanoTime() - startNanos;
     }
     long delayNanos = Math.min(DELAY_PER_SLICE_DURATION * durationNanos, maxDelayNanos);
@@ -90,6 +106,8 @@ public final class HandshakeLimiter {
     private final Channel channel;
     private final Future<?> handshake;
     private final Queue<ByteBuf> buffers = new ArrayDeque<>();
+    private SequencedSet<InputQueue> waitingQueues = newQueues;
+    private final long openedNanos = loop.getNanoTime();
     private int byteCount;
 
     InputQueue(Channel channel, Future<?> handshake) {
@@ -105,8 +123,8 @@ public final class HandshakeLimiter {
       // Below the limit, reading continues in order to detect a close by the client.
       channel.config().setAutoRead(byteCount < MAX_QUEUED_BYTES);
       waitingQueues.addLast(this);
-      if (waitingQueues.size() > MAX_WAITING_CONNECTIONS) {
-        var unused = waitingQueues.removeFirst().channel.close();
+      if (countWaitingQueues() > maxWaitingCount) {
+        var unused = (newQueues.isEmpty() ? begunQueues : newQueues).removeFirst().channel.close();
       }
       scheduleSlice();
     }
@@ -120,6 +138,15 @@ public final class HandshakeLimiter {
       waitingQueues.remove(this);
       buffers.forEach(ByteBuf::release);
       buffers.clear();
+    }
+
+    void beginHandshake() {
+      waitingQueues = begunQueues;
+      if (loop.getNanoTime() - openedNanos > MAX_WAIT_NANOS) {
+        var unused = channel.close();
+      } else {
+        forwardInput();
+      }
     }
 
     void forwardInput() {

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
@@ -71,6 +72,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     return (open && channel != null)
         ? channel.isWritable()
         : earlyByteCount < HIGH_WATER_MARK_BYTES;
+  }
+
+  @Override
+  public long getRetransmissionCount() {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? socket.tcpInfo().totalRetrans()
+        : 0;
   }
 
   @Override

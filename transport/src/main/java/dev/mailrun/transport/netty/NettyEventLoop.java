@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.transport.EventLoop;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -19,8 +21,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
@@ -76,13 +81,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * many seconds.
    */
   public ServerBootstrap createServerBootstrap() {
-    return createServerBootstrap(this);
-  }
 
-  /** Does the same for connections that begin on {@code connectionLoop}. */
-  public ServerBootstrap createServerBootstrap(NettyEventLoop connectionLoop) {
     return new ServerBootstrap()
-        .group(loop, connectionLoop.loop)
+        .group(loop)
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .handler(new AcceptLimiter(maxConnectionsPerPort))
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -91,6 +92,26 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             new ServerChannelRecvByteBufAllocator()
                 .respectMaybeMoreData(false)
                 .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
+  }
+
+  /** Opens the listening socket of {@code bootstrap}. It may be called on any thread. */
+  public static Channel bindServer(ServerBootstrap bootstrap, InetSocketAddress address)
+      throws IOException {
+    // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
+    ChannelFuture result = bootstrap.register().awaitUninterruptibly();
+    if (result.isSuccess()) {
+      result = result.channel().bind(address).awaitUninterruptibly();
+    }
+    if (!result.isSuccess()) {
+      var unused = result.channel().close();
+      throw new IOException(
+          "Cannot listen on "
+              + NetUtil.toSocketAddressString(address)
+              + ": "
+              + result.cause().getMessage(),
+          result.cause());
+    }
+    return result.channel();
   }
 
   public boolean isCurrentThread() {

@@ -7,8 +7,8 @@ import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.Network;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.WriteBufferWaterMark;
@@ -151,21 +151,10 @@ public final class NettyNetwork implements Network {
     InetSocketAddress parsed = Addresses.parse(address);
     var localAddress =
         new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
-    // On the loop, register and bind complete at once, whereas ServerBootstrap.bind would not.
-    ChannelFuture result =
+    ServerBootstrap bootstrap =
         loop.createServerBootstrap()
-            .childHandler(createInitializer(channel -> acceptChannel(channel, handlerFactory)))
-            .register()
-            .awaitUninterruptibly();
-    if (result.isSuccess()) {
-      result = result.channel().bind(localAddress).awaitUninterruptibly();
-    }
-    if (!result.isSuccess()) {
-      result.channel().close();
-      throw new IOException(
-          "Cannot listen on " + address + ": " + result.cause().getMessage(), result.cause());
-    }
-    return result.channel()::close;
+            .childHandler(createInitializer(channel -> acceptChannel(channel, handlerFactory)));
+    return NettyEventLoop.bindServer(bootstrap, localAddress)::close;
   }
 
   private void acceptChannel(SocketChannel channel, Supplier<ConnectionHandler> handlerFactory) {

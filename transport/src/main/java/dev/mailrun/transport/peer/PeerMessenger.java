@@ -23,6 +23,11 @@ public interface PeerMessenger {
   /** Returns false while bulk data for the peer should be held back. */
   boolean isWritable(int nodeId);
 
+  /** Returns the number of packets retransmitted on the current connection with the peer. */
+  default long getRetransmissionCount(int nodeId) {
+    return 0;
+  }
+
   /** Receives the messages of one channel. */
   interface Receiver {
     void onMessage(int nodeId, ByteString message) throws InvalidProtocolBufferException;

@@ -289,6 +289,50 @@ class ClusterClientTest {
   }
 
   @Test
+  void refusesTheExcessOfASustainedOverloadWithoutForwardingIt() {
+    connect();
+    first.answerWith(RESULT_CODE_OVERLOADED);
+    submitSends(2_000);
+    cluster.advanceMillis(500);
+    first.requests.clear();
+    first.responder = request -> null;
+    submitSends(2_000);
+    cluster.advanceMillis(10);
+
+    assertThat(first.requests).hasSize(CommandWindow.MIN_LIMIT);
+    assertThat(client.isOverloaded("run")).isTrue();
+  }
+
+  @Test
+  void retriesTheBacklogThatANewLeaderRefuses() {
+    connect();
+    first.kill();
+    second.answerWith(RESULT_CODE_OVERLOADED);
+    submitSends(5_000);
+    cluster.advanceMillis(400);
+    second.answerWith(RESULT_CODE_ACCEPTED);
+    cluster.advanceMillis(500);
+
+    assertThat(results).hasSize(5_000).containsOnly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void changeOfLeaderDoesNotMultiplyASustainedOverload() {
+    connect();
+    first.redirectTo(2);
+    second.responder =
+        request ->
+            FakeCluster.answer(
+                second.requests.size() % 100 == 1 ? RESULT_CODE_ACCEPTED : RESULT_CODE_OVERLOADED);
+    for (int step = 0; step < 200; step++) {
+      submitSends(100);
+      cluster.advanceMillis(10);
+    }
+
+    assertThat(second.requests.size()).isLessThan(10_000);
+  }
+
+  @Test
   void refusesAtOnceAboveThePendingLimit() {
     connect();
     first.responder = request -> null;

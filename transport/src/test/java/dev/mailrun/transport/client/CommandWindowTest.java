@@ -12,11 +12,11 @@ class CommandWindowTest {
   private long nowNanos;
 
   @Test
-  void overloadedLeaderStaysBusyAndRefusesFewAttempts() {
+  void overloadedLeaderStaysBusyAndRefusesAtMostAThirdOfTheAttempts() {
     int leaderLimit = 500;
     runRoundTrip(leaderLimit);
     for (int round = 0; round < 100; round++) {
-      assertThat(runRoundTrip(leaderLimit)).isBetween(leaderLimit, leaderLimit * 6 / 5);
+      assertThat(runRoundTrip(leaderLimit)).isBetween(leaderLimit, leaderLimit * 3 / 2);
     }
   }
 
@@ -27,6 +27,16 @@ class CommandWindowTest {
 
     nowNanos += MILLISECONDS.toNanos(1_000);
     assertThat(runRoundTrip(OFFERED_COUNT)).isEqualTo(OFFERED_COUNT);
+  }
+
+  @Test
+  void windowRecoversFromAPauseOfTheLeader() {
+    runRoundTrip(0);
+    for (int round = 0; round < 11; round++) {
+      runRoundTrip(500);
+    }
+
+    assertThat(runRoundTrip(500)).isGreaterThanOrEqualTo(500);
   }
 
   /** Returns the number of commands that reached the leader. */

@@ -45,21 +45,8 @@ class FrameBatcherTest implements NodeConnection.Listener {
   }
 
   @Test
-  void forwardingLingersThroughPartialTurns() {
-    var connections = openConnections(FrameBatcher.createForwarding(turns), 12);
-
-    connections.forEach(NodeConnection::ping);
-    turns.requestPartialTurn();
-
-    cluster.advanceMillis(1);
-    assertThat(answeredConnections).isEmpty();
-    cluster.advanceMillis(LINGER_MILLIS - 1);
-    assertThat(answeredConnections).isEqualTo(connections);
-  }
-
-  @Test
-  void forwardingAddsNoDelayWithoutALinger() {
-    var connections = openConnections(FrameBatcher.createForwarding(turns), 12);
+  void addsNoDelayWithoutALinger() {
+    var connections = openConnections(FrameBatcher.attachTo(turns), 12);
     turns.setLingerNanos(0);
     connections.forEach(NodeConnection::ping);
     cluster.advanceMillis(1);

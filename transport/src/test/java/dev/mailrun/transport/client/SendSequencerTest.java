@@ -29,17 +29,20 @@ class SendSequencerTest {
   private final FakeCluster.Node leader = cluster.getNode(1);
   private final List<ResultCode> results = new ArrayList<>();
   private final List<Integer> acceptedIndexes = new ArrayList<>();
-  private final ClusterClient client =
-      new ClusterClient(
-          new NodeConnection.Context(
-              cluster.loop, cluster, FrameBatcher.createAdaptive(cluster.loop)),
-          new SplittableRandom(1),
-          new ClusterClient.Settings(List.of("node:1"), ""));
+  private ClusterClient client = createClient(new ClusterClient.Settings(List.of("node:1"), ""));
   private IntFunction<ResultCode> resultByIndex = index -> RESULT_CODE_ACCEPTED;
 
   @BeforeEach
   void installResponder() {
     leader.responder = this::answerGroup;
+  }
+
+  private ClusterClient createClient(ClusterClient.Settings settings) {
+    return new ClusterClient(
+        new NodeConnection.Context(
+            cluster.loop, cluster, FrameBatcher.createAdaptive(cluster.loop)),
+        new SplittableRandom(1),
+        settings);
   }
 
   private Response.Builder answerGroup(Request request) {
@@ -109,6 +112,23 @@ class SendSequencerTest {
     cluster.advanceMillis(10);
 
     assertThat(acceptedIndexes).containsExactly(9, 0, 1, 2);
+  }
+
+  @Test
+  void repetitionStartsAtAnEarlierSendThatFailedAfterALaterOne() {
+    // This client admits two sends for a run.
+    client = createClient(new ClusterClient.Settings(List.of("node:1"), "", 4, 1 << 20, true));
+    resultByIndex = index -> RESULT_CODE_DISK_FULL;
+    submitSends("run", 0, 3);
+    cluster.advanceMillis(10);
+    assertThat(results)
+        .containsExactly(RESULT_CODE_OVERLOADED, RESULT_CODE_DISK_FULL, RESULT_CODE_DISK_FULL);
+
+    resultByIndex = index -> RESULT_CODE_ACCEPTED;
+    submitSends("run", 0, 3);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1);
   }
 
   @Test

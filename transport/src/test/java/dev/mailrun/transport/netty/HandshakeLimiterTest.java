@@ -22,6 +22,7 @@ class HandshakeLimiterTest {
   private final List<Channel> processedChannels = new ArrayList<>();
   private final HandshakeLimiter limiter = new HandshakeLimiter(new BusyLoop());
   private long handshakeCostNanos = MILLISECONDS.toNanos(1);
+  private boolean completesHandshakes = true;
   private long busyNanos;
 
   /** Adds the processing time of handshakes to the virtual time. */
@@ -52,7 +53,7 @@ class HandshakeLimiterTest {
           public void channelRead(ChannelHandlerContext context, Object message) {
             ((ByteBuf) message).release();
             processedChannels.add(channel);
-            busyNanos += handshake.trySuccess() ? handshakeCostNanos : 0;
+            busyNanos += completesHandshakes && handshake.trySuccess() ? handshakeCostNanos : 0;
           }
         };
     channel.pipeline().addLast(limiter.createHandler(channel, handshake), tls);
@@ -73,6 +74,29 @@ class HandshakeLimiterTest {
 
     loop.advance(SECONDS.toNanos(2));
     assertThat(processedChannels).containsExactlyElementsOf(channels.reversed());
+  }
+
+  @Test
+  void completesABegunHandshakeBeforeNewerOnes() {
+    completesHandshakes = false;
+    EmbeddedChannel begun = beginHandshake();
+    loop.advance(0);
+    begun.writeInbound(Unpooled.buffer().writeByte(2));
+    EmbeddedChannel newer = beginHandshake();
+    loop.advance(0);
+
+    assertThat(processedChannels).containsExactly(begun, begun, newer);
+  }
+
+  @Test
+  void doesNotBeginAHandshakeThatIsAboutToTimeOut() {
+    EmbeddedChannel oldest = beginHandshake();
+    handshakeCostNanos = SECONDS.toNanos(9);
+    EmbeddedChannel newest = beginHandshake();
+    loop.advance(SECONDS.toNanos(1));
+
+    assertThat(processedChannels).containsExactly(newest);
+    assertThat(oldest.isOpen()).isFalse();
   }
 
   @Test

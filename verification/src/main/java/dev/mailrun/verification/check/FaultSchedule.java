@@ -73,10 +73,10 @@ record FaultSchedule(List<Fault> faults) {
       case CRASH ->
           fromStartMillis + (delay == Delay.SEND ? FAILOVER_LIMIT_MILLIS : RECOVERY_LIMIT_MILLIS);
       // Sends have no promised limit here: a node with a full disk may refuse them.
-      case MINORITY ->
+      case MINORITY, CLIENTS ->
           (delay == Delay.SEND ? fromEndMillis : fromStartMillis) + RECOVERY_LIMIT_MILLIS;
       case MAJORITY -> fromEndMillis + RECOVERY_LIMIT_MILLIS;
-      case WORKER -> 0;
+      case NONE, WORKER -> 0;
       case WORKERS -> needsWorker ? fromEndMillis + RECOVERY_LIMIT_MILLIS : 0;
     };
   }

@@ -30,18 +30,25 @@ final class HandlerCheck extends RunCheck {
   /** Element i is the digest of the step results before history entry i. */
   private final long[] digests;
 
+  /** Element i is the running total of the events that were read before history entry i. */
+  private final long[] eventTotals;
+
   /** {@code usedIdempotencyKeys} is shared with the checks of other runs. */
   HandlerCheck(RunTrace run, Findings findings, Set<String> usedIdempotencyKeys) {
     super(run, findings);
     this.usedIdempotencyKeys = usedIdempotencyKeys;
     history = run.getHistory();
     digests = new long[history.size() + 1];
+    eventTotals = new long[history.size() + 1];
     for (int index = 0; index < history.size(); index++) {
       Outcome entry = history.get(index);
       digests[index + 1] =
           entry.getKind() == Outcome.Kind.KIND_STEP
               ? Conventions.extendDigest(digests[index], entry.getStepResult())
               : digests[index];
+      boolean readsEvents = !run.getOperation(index).hasAwaitChild();
+      eventTotals[index + 1] =
+          eventTotals[index] + (readsEvents ? Conventions.sumChecksums(entry.getEventsList()) : 0);
     }
   }
 
@@ -128,6 +135,13 @@ final class HandlerCheck extends RunCheck {
         observation.getStepDigest() == digests[observation.getIndex()],
         "handler went on with a step result that is not the recorded one",
         observation);
+    if (observation.hasEventTotal()) {
+      expect(
+          Promise.P4,
+          observation.getEventTotal() == eventTotals[observation.getIndex()],
+          "running total is not that of the recorded events",
+          observation);
+    }
   }
 
   private void checkEntry(int index) {

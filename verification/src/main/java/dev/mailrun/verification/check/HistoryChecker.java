@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Fault;
 import dev.mailrun.verification.trace.TraceFiles;
 import dev.mailrun.verification.trace.TraceRecord;
@@ -31,6 +32,7 @@ public final class HistoryChecker {
 
   private final Settings settings;
   private final FaultSchedule schedule;
+  private final WorkerFaults workerFaults;
   private final Findings findings = new Findings();
   private final DelayTable delays;
 
@@ -49,7 +51,8 @@ public final class HistoryChecker {
       boolean enforcesTimeLimits,
       UpgradeWindow upgradeWindow) {}
 
-  HistoryChecker(Settings settings) {
+  HistoryChecker(Settings settings, WorkerFaults workerFaults) {
+    this.workerFaults = workerFaults;
     this.settings = settings;
     schedule = new FaultSchedule(settings.faults());
     delays = new DelayTable(schedule);
@@ -57,11 +60,14 @@ public final class HistoryChecker {
 
   /** Checks every run in {@code traceDirectory}, and prints the report. */
   public static Findings checkTrace(Path traceDirectory, Settings settings, PrintWriter output) {
-    var total = new HistoryChecker(settings);
+    var workerFaults =
+        new WorkerFaults(
+            loadRun(traceDirectory, Conventions.WORKER_FAULTS_RUN_ID), settings.faults());
+    var total = new HistoryChecker(settings, workerFaults);
     for (int first = 0; first < TraceFiles.SHARD_COUNT; first += MAX_CONCURRENT_SHARD_COUNT) {
       IntStream.range(first, first + MAX_CONCURRENT_SHARD_COUNT)
           .parallel()
-          .mapToObj(shard -> checkShard(traceDirectory, shard, settings))
+          .mapToObj(shard -> checkShard(traceDirectory, shard, settings, workerFaults))
           .forEachOrdered(total::addAll);
     }
     total.checkTotals();
@@ -71,7 +77,7 @@ public final class HistoryChecker {
 
   /** Prints the records of one run in the order of their times. */
   public static void printRun(Path traceDirectory, String runId, PrintWriter output) {
-    loadShard(traceDirectory, TraceFiles.getShard(runId)).getOrDefault(runId, List.of()).stream()
+    loadRun(traceDirectory, runId).stream()
         .sorted(Comparator.comparingLong(TraceRecord::getTimeMicros))
         .map(record -> RunCheck.formatMessage(record.toBuilder().clearRunId()))
         .forEach(output::println);
@@ -94,6 +100,7 @@ public final class HistoryChecker {
                     new SendCheck(run, findings, toleranceMicros),
                     new WaitCheck(run, findings, toleranceMicros),
                     new HandlerCheck(run, findings, idempotencyKeys),
+                    new StepRepeatCheck(run, findings, workerFaults),
                     new LifecycleCheck(run, findings, settings.upgradeWindow()),
                     new ConsistencyCheck(run, findings))
                 .forEach(RunCheck::checkRun);
@@ -118,10 +125,17 @@ public final class HistoryChecker {
     }
   }
 
-  private static HistoryChecker checkShard(Path traceDirectory, int shard, Settings settings) {
-    var checker = new HistoryChecker(settings);
-    checker.checkRuns(loadShard(traceDirectory, shard));
+  private static HistoryChecker checkShard(
+      Path traceDirectory, int shard, Settings settings, WorkerFaults workerFaults) {
+    Map<String, List<TraceRecord>> recordsByRunId = loadShard(traceDirectory, shard);
+    recordsByRunId.remove(Conventions.WORKER_FAULTS_RUN_ID);
+    var checker = new HistoryChecker(settings, workerFaults);
+    checker.checkRuns(recordsByRunId);
     return checker;
+  }
+
+  private static List<TraceRecord> loadRun(Path traceDirectory, String runId) {
+    return loadShard(traceDirectory, TraceFiles.getShard(runId)).getOrDefault(runId, List.of());
   }
 
   private static Map<String, List<TraceRecord>> loadShard(Path traceDirectory, int shard) {

@@ -83,7 +83,17 @@ final class LifecycleCheck extends RunCheck {
       expect(Promise.UNREAD_EVENTS, isStateJustified(event, abandonedEvents), "wrong state", event);
       checkListing(event, deadLetters.contains(event.getSequence()));
     }
-    checkForwarding();
+    // Replays of a follow-up run record the same events again.
+    List<Event> received =
+        run.getRecords(KindCase.FORWARDED).stream()
+            .map(TraceRecord::getForwarded)
+            .distinct()
+            .toList();
+    if (run.getRecords(KindCase.RESEND).isEmpty()) {
+      checkForwarding(received);
+    } else {
+      checkResends(received);
+    }
   }
 
   /** An acknowledgement is repeated until it succeeds, so only the last attempt is definite. */
@@ -93,10 +103,13 @@ final class LifecycleCheck extends RunCheck {
             .filter(request -> request.getAcknowledgeDeadLetter() == event.getSequence())
             .toList();
     boolean acknowledged = requests.stream().anyMatch(RunTrace::isAcknowledged);
+    boolean resent =
+        run.getRecords(KindCase.RESEND).stream()
+            .anyMatch(request -> request.getResend().getSequence() == event.getSequence());
     expect(
         Promise.UNREAD_EVENTS,
-        listed == (event.getState() == Event.State.STATE_DEAD_LETTER && !acknowledged),
-        "the listing of dead letters disagrees with the state or an acknowledgement",
+        listed == (event.getState() == Event.State.STATE_DEAD_LETTER && !acknowledged && !resent),
+        "the listing of dead letters disagrees with the state, an acknowledgement or a re-send",
         event);
     if (!requests.isEmpty()) {
       expect(Promise.UNREAD_EVENTS, acknowledged, "dead letter could not be acknowledged", event);
@@ -149,15 +162,33 @@ final class LifecycleCheck extends RunCheck {
     };
   }
 
-  /** Replays of the follow-up run record the same events again, which {@code distinct} removes. */
-  private void checkForwarding() {
+  /** The re-sends of a run compete for one dead letter, and each gives it another name. */
+  private void checkResends(List<Event> received) {
+    List<Event> accepted =
+        run.getRecords(KindCase.RESEND).stream()
+            .filter(RunTrace::isAcknowledged)
+            .map(TraceRecord::getResend)
+            .distinct()
+            .flatMap(
+                resend ->
+                    run.getEvents().stream()
+                        .filter(event -> event.getSequence() == resend.getSequence())
+                        .map(event -> event.toBuilder().setName(resend.getName()).build()))
+            .toList();
+    findings.countCase("dead letters: re-sent");
+    expect(
+        Promise.UNREAD_EVENTS,
+        accepted.size() == 1
+            && received.size() == 1
+            && isCopy(received.getFirst(), accepted.getFirst()),
+        "dead letter was not re-sent to exactly one run",
+        accepted.size(),
+        received.size());
+  }
+
+  private void checkForwarding(List<Event> received) {
     List<Event> forwarded =
         run.getEvents().stream().filter(e -> e.getState() == Event.State.STATE_FORWARDED).toList();
-    List<Event> received =
-        run.getRecords(KindCase.FORWARDED).stream()
-            .map(TraceRecord::getForwarded)
-            .distinct()
-            .toList();
     if (forwarded.isEmpty() && received.isEmpty()) {
       return;
     }

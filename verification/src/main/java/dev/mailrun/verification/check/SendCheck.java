@@ -19,6 +19,7 @@ final class SendCheck extends RunCheck {
   @Override
   void checkRun() {
     run.getRecords(KindCase.SEND).forEach(this::checkAnswer);
+    checkCallOrder();
     List<Event> events = run.getEvents();
     long latestInvocationMicros = 0;
     for (int index = 0; index < events.size(); index++) {
@@ -33,6 +34,18 @@ final class SendCheck extends RunCheck {
         latestInvocationMicros =
             Math.max(latestInvocationMicros, RunTrace.findFirstInvocation(run.getSends(event)));
         checkTimes(event, latestInvocationMicros);
+      }
+    }
+  }
+
+  private void checkCallOrder() {
+    int lastCallNumber = 0;
+    for (Event event : run.getEvents()) {
+      List<TraceRecord> sends = run.getSends(event);
+      int callNumber = sends.isEmpty() ? 0 : sends.getFirst().getSend().getCallNumber();
+      if (callNumber > 0) {
+        expect(Promise.SEND_ORDER, callNumber > lastCallNumber, "a later call overtook", event);
+        lastCallNumber = callNumber;
       }
     }
   }

@@ -24,7 +24,12 @@ public enum FaultKind {
   CORRUPT_DISK,
   KILL_WORKERS,
   PAUSE_WORKER,
-  STOP_ALL_WORKERS;
+  STOP_ALL_WORKERS,
+  KILL_WORKER_EACH_SECOND,
+  KILL_SEVERAL_WORKERS,
+  ROLLING_RESTART,
+  ROLLING_DEPLOY,
+  REBALANCE;
 
   /** Returns whether the fault needs all traffic to pass through the runner's TCP proxy. */
   public boolean needsProxy() {

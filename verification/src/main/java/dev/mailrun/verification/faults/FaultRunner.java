@@ -1,8 +1,10 @@
 package dev.mailrun.verification.faults;
 
+import static dev.mailrun.verification.trace.Fault.Scope.CLIENTS;
 import static dev.mailrun.verification.trace.Fault.Scope.CRASH;
 import static dev.mailrun.verification.trace.Fault.Scope.MAJORITY;
 import static dev.mailrun.verification.trace.Fault.Scope.MINORITY;
+import static dev.mailrun.verification.trace.Fault.Scope.NONE;
 import static dev.mailrun.verification.trace.Fault.Scope.WORKER;
 import static dev.mailrun.verification.trace.Fault.Scope.WORKERS;
 
@@ -31,7 +33,7 @@ public final class FaultRunner {
   private static final Duration IMPAIRMENT_TIME = Duration.ofSeconds(10);
   private static final Duration WORKER_OUTAGE = Duration.ofSeconds(30);
   private static final Duration WORKER_KILL_INTERVAL = Duration.ofSeconds(3);
-  private static final int WORKER_KILL_COUNT = 4;
+  private static final Duration WORKER_KILL_PERIOD = Duration.ofSeconds(12);
   private static final int CONNECTION_DROP_COUNT = 8;
 
   private final LocalCluster cluster;
@@ -54,19 +56,27 @@ public final class FaultRunner {
     random = new Random(seed);
   }
 
-  /** Injects {@code roundCount} rounds of faults, unless the cluster fails to recover. */
-  public void injectFaults(List<FaultKind> kinds, int roundCount, Duration interval)
+  /**
+   * Injects {@code roundCount} rounds of faults, and further faults until {@code minDuration} has
+   * passed, unless the cluster fails to recover.
+   */
+  public void injectFaults(
+      List<FaultKind> kinds, int roundCount, Duration minDuration, Duration interval)
       throws IOException, InterruptedException {
+    long endMillis = TrueTime.getMillis() + minDuration.toMillis();
+    var round = new ArrayList<FaultKind>();
     try {
-      for (int roundIndex = 0; roundIndex < roundCount; roundIndex++) {
-        var round = new ArrayList<>(kinds);
-        Collections.shuffle(round, random);
-        for (FaultKind kind : round) {
-          Thread.sleep(interval.plusMillis(random.nextInt(1_000)));
-          cluster.waitUntilHealthy();
-          injectFault(kind);
-          cluster.waitUntilHealthy();
+      for (int count = 0;
+          count < roundCount * kinds.size() || TrueTime.getMillis() < endMillis;
+          count++) {
+        if (round.isEmpty()) {
+          round.addAll(kinds);
+          Collections.shuffle(round, random);
         }
+        Thread.sleep(interval.plusMillis(random.nextInt(1_000)));
+        cluster.waitUntilHealthy();
+        injectFault(round.removeFirst());
+        cluster.waitUntilHealthy();
       }
       Thread.sleep(interval);
     } catch (LocalCluster.NoRecoveryException e) {
@@ -100,14 +110,42 @@ public final class FaultRunner {
       case DELAYED_LINK -> slowLeaderLinks(kind, Duration.ofMillis(100), Long.MAX_VALUE);
       case CONGESTED_LINK -> slowLeaderLinks(kind, Duration.ZERO, 20_000);
       case NO_CLIENT_PATH -> partitionLeaderFromClients();
-      case DROP_CONNECTIONS -> log.recordFault(MINORITY, kind.toString(), this::dropConnections);
+      case DROP_CONNECTIONS -> log.recordFault(CLIENTS, kind.toString(), this::dropConnections);
       case EMPTY_DISK ->
           crashNode(kind, node, () -> DiskFaults.deleteFiles(node.dataDirectory(), false));
       case RESTORED_DISK, ROLLED_BACK_DISK -> rollBackDisk(kind, node);
       case CORRUPT_DISK -> corruptDisk(node);
-      case KILL_WORKERS -> killWorkersRepeatedly();
-      case PAUSE_WORKER -> pauseWorker();
-      case STOP_ALL_WORKERS -> stopAllWorkers();
+      case KILL_WORKERS -> killWorkersRepeatedly(kind, 1, WORKER_KILL_INTERVAL);
+      case KILL_WORKER_EACH_SECOND -> killWorkersRepeatedly(kind, 1, Duration.ofSeconds(1));
+      case KILL_SEVERAL_WORKERS ->
+          killWorkersRepeatedly(
+              kind, Math.max(2, workers.getWorkerCount() - 1), WORKER_KILL_INTERVAL);
+      case PAUSE_WORKER ->
+          log.recordFault(WORKER, kind.toString(), () -> workers.pauseWorker(DOWN_TIME, random));
+      case STOP_ALL_WORKERS ->
+          log.recordFault(
+              WORKERS,
+              kind.toString(),
+              () -> workers.killWorkers(workers.getWorkerCount(), WORKER_OUTAGE, random));
+      case ROLLING_RESTART -> restartNodesGracefully(nodes);
+      case ROLLING_DEPLOY -> log.recordFault(NONE, kind.toString(), workers::deployNextRelease);
+      case REBALANCE ->
+          log.recordFault(
+              NONE, kind + " " + node, () -> cluster.moveReplicasThroughSpareNode(node));
+    }
+  }
+
+  private void restartNodesGracefully(List<LocalNode> nodes)
+      throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      cluster.waitUntilHealthy();
+      log.recordFault(
+          CRASH,
+          FaultKind.ROLLING_RESTART + " " + node,
+          () -> {
+            node.process().stop();
+            cluster.startNodes(List.of(node));
+          });
     }
   }
 
@@ -157,7 +195,7 @@ public final class FaultRunner {
     log.recordFault(
         MINORITY,
         "pause-leader " + leader,
-        () -> pauseProcesses(List.of(leader.process()), duration));
+        () -> ManagedProcess.pauseAll(List.of(leader.process()), duration));
   }
 
   /** The leader proposes expiries that cannot commit, steps down, and is often elected again. */
@@ -170,7 +208,7 @@ public final class FaultRunner {
             .toList();
     Duration duration = Duration.ofMillis(random.nextInt(1_000, 4_000));
     log.recordFault(
-        MAJORITY, "pause-followers of " + leader, () -> pauseProcesses(others, duration));
+        MAJORITY, "pause-followers of " + leader, () -> ManagedProcess.pauseAll(others, duration));
   }
 
   /** Clients still reach the leader. Its held appends arrive after its successor has served. */
@@ -213,7 +251,7 @@ public final class FaultRunner {
     Set<Integer> ends = Set.of(cluster.getNodes().indexOf(leader), NetworkProxy.CLIENT);
     NetworkProxy proxy = cluster.getProxy();
     log.recordFault(
-        MINORITY,
+        CLIENTS,
         FaultKind.NO_CLIENT_PATH + " " + leader,
         () -> {
           proxy.blockLinks((sender, receiver) -> ends.contains(sender) && ends.contains(receiver));
@@ -260,44 +298,13 @@ public final class FaultRunner {
         () -> DiskFaults.corruptFiles(part, offsets));
   }
 
-  /** With a second worker alive, this extends no time limit, so it is not in the fault log. */
-  private void killWorkersRepeatedly() throws IOException, InterruptedException {
-    log.printProgress("kill-workers");
-    for (int count = 0; count < WORKER_KILL_COUNT; count++) {
-      workers.pickWorker(random).restart();
-      Thread.sleep(WORKER_KILL_INTERVAL);
-    }
-  }
-
-  private void pauseWorker() throws IOException, InterruptedException {
-    ManagedProcess worker = workers.pickWorker(random);
-    log.recordFault(
-        WORKER,
-        "pause-worker " + worker.getName(),
-        () -> pauseProcesses(List.of(worker), DOWN_TIME));
-  }
-
-  private void stopAllWorkers() throws IOException, InterruptedException {
-    log.recordFault(
-        WORKERS,
-        "stop-all-workers",
-        () -> {
-          workers.getWorkers().forEach(ManagedProcess::kill);
-          Thread.sleep(WORKER_OUTAGE);
-          for (ManagedProcess worker : workers.getWorkers()) {
-            worker.restart();
-          }
-        });
-  }
-
-  private static void pauseProcesses(List<ManagedProcess> processes, Duration duration)
+  /** The workers start again at once, so this extends no time limit and is not in the fault log. */
+  private void killWorkersRepeatedly(FaultKind kind, int workerCount, Duration interval)
       throws IOException, InterruptedException {
-    for (ManagedProcess process : processes) {
-      process.pause();
-    }
-    Thread.sleep(duration);
-    for (ManagedProcess process : processes) {
-      process.resume();
+    log.printProgress(kind.toString());
+    for (long count = WORKER_KILL_PERIOD.dividedBy(interval); count > 0; count--) {
+      workers.killWorkers(workerCount, Duration.ZERO, random);
+      Thread.sleep(interval);
     }
   }
 }

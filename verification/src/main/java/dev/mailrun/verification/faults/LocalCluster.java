@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Server processes on loopback, controlled only through signals, files and the HTTP API. */
@@ -37,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Layout layout;
   private final NetworkProxy proxy;
   private final List<LocalNode> nodes;
+  private final LocalNode spareNode;
   private final Set<LocalNode> corruptedNodes = new HashSet<>();
 
   /**
@@ -57,8 +59,8 @@ public final class LocalCluster implements AutoCloseable {
       return basePort + PORTS_PER_NODE * index;
     }
 
-    List<String> getPeerAddresses() {
-      return IntStream.range(0, nodeCount)
+    List<String> getPeerAddresses(int count) {
+      return IntStream.range(0, count)
           .mapToObj(index -> HOST + ":" + (getHttpPort(index) + PEER_PORT_OFFSET))
           .toList();
     }
@@ -79,7 +81,8 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalCluster(Launcher launcher, Layout layout) {
     this.layout = layout;
-    proxy = new NetworkProxy(layout.getPeerAddresses());
+    proxy = new NetworkProxy(layout.getPeerAddresses(layout.nodeCount() + 1));
+    spareNode = createNode(launcher, layout, layout.nodeCount());
     nodes =
         IntStream.range(0, layout.nodeCount())
             .mapToObj(index -> createNode(launcher, layout, index))
@@ -97,9 +100,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     startNodes(nodes);
     HttpRequest.Builder init =
-        createRequest(nodes.getFirst(), "/v1/cluster/init")
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString("{\"nodeCount\":" + nodes.size() + "}"));
+        createPost("/v1/cluster/init", "{\"nodeCount\":" + nodes.size() + "}");
     waitUntil("the cluster is initialized", () -> !fetchJson(init).isMissingNode() || isHealthy());
     waitUntilHealthy();
   }
@@ -107,6 +108,7 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     killNodes(nodes);
+    spareNode.process().kill();
     http.shutdownNow();
     proxy.close();
   }
@@ -127,7 +129,8 @@ public final class LocalCluster implements AutoCloseable {
     for (LocalNode node : started) {
       HttpRequest.Builder request = createRequest(node, "/health/live");
       waitUntil(
-          node + " is live", () -> node.process().hasPid(fetchJson(request).path("pid").asLong()));
+          node + " is live",
+          () -> node.process().getPid() == fetchJson(request).path("pid").asLong());
     }
   }
 
@@ -145,11 +148,53 @@ public final class LocalCluster implements AutoCloseable {
     waitUntil("the cluster is healthy", this::isHealthy);
   }
 
+  /** Adds a node, drains {@code drained}, activates it again, and removes the added node. */
+  void moveReplicasThroughSpareNode(LocalNode drained) throws IOException, InterruptedException {
+    startNodes(List.of(spareNode));
+    waitUntilSettled(spareNode, "has replicas", node -> node.path("replicaCount").asInt() > 0);
+    requestChange(drained, "drain");
+    waitUntilSettled(drained, "is empty", node -> node.path("replicaCount").asInt(-1) == 0);
+    requestChange(drained, "activate");
+    requestChange(spareNode, "remove");
+    waitUntilSettled(spareNode, "has left", JsonNode::isMissingNode);
+    spareNode.process().stop();
+    DiskFaults.deleteFiles(spareNode.dataDirectory(), false);
+  }
+
+  private void requestChange(LocalNode node, String change)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = createPost("/v1/cluster/nodes/" + node + "/" + change, "{}");
+    waitUntil(
+        "the request to " + change + " " + node + " is accepted",
+        () -> !fetchJson(request).isMissingNode());
+  }
+
+  /** Waits until the cluster is settled, with a status of {@code node} that meets the condition. */
+  private void waitUntilSettled(LocalNode node, String description, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
+    waitUntil(
+        node + " " + description,
+        () -> {
+          JsonNode status = fetchStatus();
+          JsonNode nodeStatus =
+              status
+                  .path("nodes")
+                  .valueStream()
+                  .filter(entry -> entry.path("name").asText().equals(node.toString()))
+                  .findAny()
+                  .orElse(MissingNode.getInstance());
+          return status.path("settled").asBoolean() && condition.test(nodeStatus);
+        });
+  }
+
+  private JsonNode fetchStatus() throws InterruptedException {
+    return fetchJson(createRequest(nodes.getFirst(), "/v1/cluster"));
+  }
+
   /** Returns the node that leads the most partitions. */
   LocalNode findBusiestLeader() throws InterruptedException {
-    JsonNode status = fetchJson(createRequest(nodes.getFirst(), "/v1/cluster"));
     String name =
-        status
+        fetchStatus()
             .path("nodes")
             .valueStream()
             .max(Comparator.comparingInt(node -> node.path("leaderCount").asInt()))
@@ -159,7 +204,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void forwardPorts() throws IOException {
-    for (int index = 0; index < nodes.size(); index++) {
+    for (int index = 0; index <= nodes.size(); index++) {
       int httpPort = layout.getHttpPort(index);
       for (int port = httpPort; port <= httpPort + PEER_PORT_OFFSET; port++) {
         proxy.forwardPort(
@@ -176,7 +221,7 @@ public final class LocalCluster implements AutoCloseable {
         return false;
       }
     }
-    return fetchJson(createRequest(nodes.getFirst(), "/v1/cluster")).path("settled").asBoolean();
+    return fetchStatus().path("settled").asBoolean();
   }
 
   private void waitUntil(String description, Condition condition)
@@ -210,6 +255,12 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private HttpRequest.Builder createPost(String path, String json) {
+    return createRequest(nodes.getFirst(), path)
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofString(json));
+  }
+
   private static HttpRequest.Builder createRequest(LocalNode node, String path) {
     return HttpRequest.newBuilder(URI.create("http://" + node.httpAddress() + path))
         .timeout(REQUEST_TIMEOUT);
@@ -228,7 +279,7 @@ public final class LocalCluster implements AutoCloseable {
             "--port=" + layout.getHttpPort(index),
             "--listen=" + (layout.proxied() ? PROXIED_HOST : HOST),
             "--advertise=" + HOST,
-            "--seeds=" + String.join(",", layout.getPeerAddresses())));
+            "--seeds=" + String.join(",", layout.getPeerAddresses(layout.nodeCount()))));
     layout.serverOptions().stream().filter(o -> !o.startsWith("-J")).forEach(arguments::add);
     return new LocalNode(
         launcher.createProcess(name, arguments),

@@ -1,6 +1,7 @@
 package dev.mailrun.verification.trace;
 
 import dev.mailrun.protocol.Limits;
+import java.util.List;
 
 /** What the workload and the checker must both know about names and results. */
 public final class Conventions {
@@ -15,6 +16,9 @@ public final class Conventions {
 
   /** The name of the events that a handler reads before it continues as new. */
   public static final String CONTINUATION_NAME = "continue";
+
+  /** No run has this ID, under which the kills and pauses of workers are recorded. */
+  public static final String WORKER_FAULTS_RUN_ID = "";
 
   private Conventions() {}
 
@@ -38,6 +42,10 @@ public final class Conventions {
   /** Adds a step's result to a digest that starts at 0. The last digest is the run's result. */
   public static long extendDigest(long digest, long stepResult) {
     return digest * 1_000_003 + stepResult;
+  }
+
+  public static long sumChecksums(List<Event> events) {
+    return events.stream().mapToLong(Event::getPayloadChecksum).sum();
   }
 
   public static boolean isClosed(Status status) {

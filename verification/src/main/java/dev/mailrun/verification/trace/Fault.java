@@ -15,10 +15,14 @@ import java.util.Locale;
 public record Fault(long startMillis, long endMillis, Scope scope, String description) {
   /** How much of the cluster a fault affects, which selects the time limits. */
   public enum Scope {
+    /** A change that extends no time limit, such as a rebalance or a deploy. */
+    NONE,
     /** A minority of every run's replicas was killed. */
     CRASH,
     /** A minority of every run's replicas was paused, cut off or otherwise impaired. */
     MINORITY,
+    /** Like {@link #MINORITY}, and workers were cut off from a leader, which may repeat steps. */
+    CLIENTS,
     /** Some runs had no healthy majority. */
     MAJORITY,
     /** One worker was frozen, and others were running. */
@@ -51,8 +55,8 @@ public record Fault(long startMillis, long endMillis, Scope scope, String descri
           fields[3]);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(
-          "A fault must be 'START_MILLIS END_MILLIS crash|minority|majority|worker|workers"
-              + " description', but is: "
+          "A fault must be 'START_MILLIS END_MILLIS "
+              + "none|crash|minority|clients|majority|worker|workers description', but is: "
               + line,
           e);
     }

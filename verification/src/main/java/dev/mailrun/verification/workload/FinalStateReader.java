@@ -126,13 +126,14 @@ final class FinalStateReader {
 
   /**
    * Gives each operation one outcome. Closing a large mailbox takes several entries, which are
-   * merged. Ends of scopes, failed attempts of steps and their backoffs are omitted.
+   * merged. Markers, ends of scopes, failed attempts of steps and their backoffs are omitted.
    */
   private void readHistory(String runId, ReadBack.Builder readBack) {
     boolean mailboxClosed = false;
     for (Iterator<HistoryItem> items = client.readHistory(runId).iterator(); items.hasNext(); ) {
       HistoryItem item = items.next();
-      if (item.operation() instanceof HistoryItem.ScopeEnd) {
+      if (item.operation() instanceof HistoryItem.ScopeEnd
+          || item.operation() instanceof HistoryItem.Marker) {
         continue;
       }
       if (item.operation() instanceof HistoryItem.StepAttempt step

@@ -1,12 +1,17 @@
 package dev.mailrun.verification.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A child process that can be killed, paused and started again. It ends with this JVM. */
 public final class ManagedProcess {
+  private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
+
   private final String name;
   private final ProcessBuilder builder;
   private volatile @Nullable Process process;
@@ -39,23 +44,38 @@ public final class ManagedProcess {
     }
   }
 
-  /** Returns whether the process ended although {@link #kill} was not called. */
+  /** Sends SIGTERM, and waits until the process has exited. */
+  public void stop() throws IOException, InterruptedException {
+    sendSignal("TERM");
+    boolean exited = requireNonNull(process).waitFor(STOP_TIMEOUT);
+    kill();
+    if (!exited) {
+      throw new IOException(name + " did not exit within " + STOP_TIMEOUT + " after SIGTERM");
+    }
+  }
+
+  /** Returns whether the process ended although it was neither killed nor stopped. */
   public boolean hasCrashed() {
     Process running = process;
     return running != null && !running.isAlive();
   }
 
-  public boolean hasPid(long pid) {
+  /** Returns -1 before the start, and after a kill or a stop. */
+  public long getPid() {
     Process running = process;
-    return running != null && running.pid() == pid;
+    return running == null ? -1 : running.pid();
   }
 
-  public void pause() throws IOException, InterruptedException {
-    sendSignal("STOP");
-  }
-
-  public void resume() throws IOException, InterruptedException {
-    sendSignal("CONT");
+  /** Freezes {@code processes} for {@code duration}. */
+  public static void pauseAll(List<ManagedProcess> processes, Duration duration)
+      throws IOException, InterruptedException {
+    for (ManagedProcess paused : processes) {
+      paused.sendSignal("STOP");
+    }
+    Thread.sleep(duration);
+    for (ManagedProcess paused : processes) {
+      paused.sendSignal("CONT");
+    }
   }
 
   private void sendSignal(String signal) throws IOException, InterruptedException {

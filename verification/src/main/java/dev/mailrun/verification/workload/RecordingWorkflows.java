@@ -19,13 +19,15 @@ public final class RecordingWorkflows {
 
   private RecordingWorkflows() {}
 
-  /** Starts a worker whose handlers record to {@code trace}. */
-  public static Worker startWorker(ClusterAccess access, TraceWriter trace) throws IOException {
+  /** Starts a worker that records to {@code trace}, and has {@code release} guarded changes. */
+  public static Worker startWorker(ClusterAccess access, TraceWriter trace, int release)
+      throws IOException {
     Workflow<byte[], Long> handler =
         (context, input) ->
-            new ScriptExecution(context, trace).executeScript(Script.parseFrom(input));
+            new ScriptExecution(context, trace, release).executeScript(Script.parseFrom(input));
     var discardedKey = Events.createKey(Conventions.DISCARDED_NAME);
     return Worker.builder(access.createConnectionOptions())
+        .buildId("release-" + release)
         .register(WorkflowDefinition.of(PLAIN, byte[].class, handler).discardUnread(discardedKey))
         .register(
             WorkflowDefinition.of(FORWARDING, byte[].class, handler)

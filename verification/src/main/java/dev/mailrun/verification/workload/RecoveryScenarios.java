@@ -26,7 +26,7 @@ final class RecoveryScenarios {
       case 0 -> sendToParkedRun(run);
       case 1 -> sendAcrossContinuations(run);
       case 2 -> sendDuringStepBackoff(run);
-      default -> acknowledgeDeadLetter(run);
+      default -> resolveDeadLetters(run);
     }
   }
 
@@ -67,14 +67,19 @@ final class RecoveryScenarios {
     run.sendEvent(run.sdk(), "end", "end");
   }
 
-  /** One of two dead letters is acknowledged. The other must stay listed. */
-  private static void acknowledgeDeadLetter(RunDriver run) throws InterruptedException {
+  /** One dead letter is acknowledged, one stays listed, and one is re-sent to two runs at once. */
+  private static void resolveDeadLetters(RunDriver run) throws InterruptedException {
     run.startRun(createScript(waitForever("end")));
     run.sendEvent(run.sdk(), "b", "acknowledged");
     run.sendEvent(run.sdk(), "b", "listed");
+    run.sendEvent(run.sdk(), "b", "re-sent");
     run.sendEvent(run.sdk(), "end", "end");
     if (run.waitUntil(view -> Conventions.isClosed(view.getStatus()))) {
       run.acknowledgeDeadLetter(1);
+      try (var resends = new TaskGroup(2)) {
+        resends.startTask(() -> run.resendDeadLetter(3, "first-target"));
+        resends.startTask(() -> run.resendDeadLetter(3, "second-target"));
+      }
     }
   }
 }

@@ -3,9 +3,11 @@ package dev.mailrun.verification.workload;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
+import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.Send;
+import dev.mailrun.verification.trace.Status;
 import dev.mailrun.verification.trace.Stop;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceWriter;
@@ -13,6 +15,7 @@ import dev.mailrun.verification.trace.TrueTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 
@@ -80,6 +83,20 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
     trace.append(record);
   }
 
+  /** Makes one attempt through the SDK, and does not wait for its answer. */
+  CompletableFuture<Answer> sendPipelinedEvent(String name, int callNumber) {
+    String referenceId = "call-" + callNumber;
+    byte[] payload = Events.createPayload(runId, referenceId, 0);
+    TraceRecord.Builder record = createSendRecord(name, referenceId, payload);
+    record.setInvokedMicros(TrueTime.getMicros()).getSendBuilder().setCallNumber(callNumber);
+    return sdk.sendEventAsync(record, payload)
+        .thenApply(
+            answer -> {
+              trace.append(record.setAnswer(answer));
+              return answer;
+            });
+  }
+
   void sendWithStart(String name, String referenceId, Script script) throws InterruptedException {
     trace.append(createRecord().setStart(script).setInvokedMicros(TrueTime.getMicros()));
     byte[] payload = Events.createPayload(runId, referenceId, 0);
@@ -103,6 +120,16 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
         (_, _) -> sdk.acknowledgeDeadLetter(runId, sequence));
   }
 
+  /**
+   * Re-sends a dead letter under {@code name}, to a new follow-up run whose ID ends in that name.
+   */
+  void resendDeadLetter(long sequence, String name) throws InterruptedException {
+    repeatUntilDefinite(
+        sdk,
+        createRecord().setResend(Event.newBuilder().setSequence(sequence).setName(name)),
+        (_, _) -> sdk.resendDeadLetter(runId, sequence, name));
+  }
+
   /** Reads the run twice a second until it meets {@code condition}. Returns false on a timeout. */
   boolean waitUntil(Predicate<RunView> condition) throws InterruptedException {
     for (int count = 0; count < MAX_POLL_COUNT; count++) {
@@ -114,12 +141,38 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
     return false;
   }
 
+  /**
+   * Reads the run once a second until it has closed. Records only the reads that show it parked,
+   * because the check of other reads expects a history without markers and scopes.
+   */
+  void watchForParking() throws InterruptedException {
+    Status status = Status.STATUS_UNSPECIFIED;
+    for (int count = 0; count < MAX_POLL_COUNT && !Conventions.isClosed(status); count++) {
+      Thread.sleep(1_000);
+      TraceRecord.Builder record = attemptRead(sdk);
+      status = record.getRead().getStatus();
+      if (status == Status.STATUS_PARKED) {
+        trace.append(record);
+        return;
+      }
+    }
+  }
+
   /** Reads once. Returns an empty view if the run was not found or the read failed. */
   RunView readRun(Endpoint endpoint) throws InterruptedException {
-    TraceRecord.Builder record = createRecord().setRead(RunView.getDefaultInstance());
-    executeAttempt(endpoint, record, Endpoint::readRun);
+    TraceRecord.Builder record = attemptRead(endpoint);
     trace.append(record);
     return record.getRead();
+  }
+
+  static boolean isDefinite(Answer answer) {
+    return answer != Answer.ANSWER_UNKNOWN && answer != Answer.ANSWER_RETRY_LATER;
+  }
+
+  private TraceRecord.Builder attemptRead(Endpoint endpoint) throws InterruptedException {
+    TraceRecord.Builder record = createRecord().setRead(RunView.getDefaultInstance());
+    executeAttempt(endpoint, record, Endpoint::readRun);
+    return record;
   }
 
   private Answer repeatUntilDefinite(
@@ -130,9 +183,7 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
       TraceRecord.Builder record = request.clone();
       Answer answer = executeAttempt(attemptIndex == 0 ? firstEndpoint : sdk, record, attempt);
       long elapsedMicros = record.getTimeMicros() - startMicros;
-      boolean last =
-          (answer != Answer.ANSWER_UNKNOWN && answer != Answer.ANSWER_RETRY_LATER)
-              || elapsedMicros / 1_000 > RETRY_TIMEOUT.toMillis();
+      boolean last = isDefinite(answer) || elapsedMicros / 1_000 > RETRY_TIMEOUT.toMillis();
       if (last && record.hasSend() && firstEndpoint instanceof SdkEndpoint) {
         record.getSendBuilder().setDelayMicros(elapsedMicros);
       }

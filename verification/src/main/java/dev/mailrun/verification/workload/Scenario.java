@@ -13,7 +13,10 @@ public enum Scenario {
   FAMILY(20),
   EDGE(20),
   RECOVERY(12),
-  LIMITS(0.1);
+  LIMITS(0.1),
+  STEPS(10),
+  PIPELINE(1),
+  LONG(1);
 
   private final double defaultRate;
 

@@ -23,6 +23,7 @@ import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.Relay;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.Send;
+import dev.mailrun.verification.trace.Step;
 import dev.mailrun.verification.trace.StepAttempt;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceWriter;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,18 +43,22 @@ import org.jspecify.annotations.Nullable;
 final class ScriptExecution {
   private static final Observation.Unit UNIT = Observation.Unit.getDefaultInstance();
   private static final long WRONG_RESULT = -1;
+  private static final long WORKER_PID = ProcessHandle.current().pid();
   private static final StepOptions STEP_OPTIONS =
       StepOptions.DEFAULT.withBackoff(Duration.ofMillis(300), Duration.ofSeconds(1));
 
-  private record Progress(int index, long stepDigest) {}
+  private record Progress(int index, long stepDigest, long eventTotal) {}
 
   private final WorkflowContext context;
   private final TraceWriter trace;
+  private final int release;
   private int index = -1;
   private long stepDigest;
+  private long eventTotal;
   private @Nullable ChildRun<Long> child;
 
-  ScriptExecution(WorkflowContext context, TraceWriter trace) {
+  ScriptExecution(WorkflowContext context, TraceWriter trace, int release) {
+    this.release = release;
     this.context = context;
     this.trace = trace;
   }
@@ -97,7 +103,7 @@ final class ScriptExecution {
   private long executeOperations(Script script) {
     recordObservation(Observation.newBuilder().setEntered(UNIT));
     try {
-      var start = new Progress(0, 0);
+      var start = new Progress(0, 0, 0);
       restoreProgress(
           script.getOperationsPerIteration() == 0
               ? executeRange(script, start, script.getOperationsCount())
@@ -106,7 +112,7 @@ final class ScriptExecution {
     } catch (RunCancelledException e) {
       recordOutcome(Outcome.newBuilder().setKind(Outcome.Kind.KIND_CANCELLED));
       index++;
-      executeStep(false);
+      executeStep(Step.getDefaultInstance());
       throw e;
     }
     recordObservation(Observation.newBuilder().setFinished(UNIT));
@@ -130,18 +136,19 @@ final class ScriptExecution {
         throw new IllegalStateException("The script requests a crash");
       }
     }
-    return new Progress(index, stepDigest);
+    return new Progress(index, stepDigest, eventTotal);
   }
 
   private void restoreProgress(Progress progress) {
     index = progress.index();
     stepDigest = progress.stepDigest();
+    eventTotal = progress.eventTotal();
   }
 
   private void executeOperation(Operation operation) {
     switch (operation.getKindCase()) {
       case WAIT -> recordOutcome(executeWait(operation.getWait()));
-      case STEP -> executeStep(operation.getStep().getFailsOnce());
+      case STEP -> executeStep(operation.getStep());
       case CLOSE_MAILBOX -> recordOutcome(describeEvents(context.closeMailbox()));
       case START_CHILD -> startChild(operation.getStartChild());
       case AWAIT_CHILD -> awaitChild();
@@ -173,25 +180,42 @@ final class ScriptExecution {
     };
   }
 
-  private void executeStep(boolean failsOnce) {
+  private void executeStep(Step operation) {
+    int branch = operation.getGuarded() ? selectBranch() : 0;
     long result =
         context.step(
-            "step-" + index, Long.class, STEP_OPTIONS, step -> attemptStep(step, failsOnce));
+            "step-" + index + "-" + branch,
+            Long.class,
+            STEP_OPTIONS,
+            step -> attemptStep(step, operation, branch));
     stepDigest = Conventions.extendDigest(stepDigest, result);
   }
 
-  private long attemptStep(StepContext step, boolean failsOnce) {
-    long result = ThreadLocalRandom.current().nextLong();
-    recordObservation(
-        Observation.newBuilder()
-            .setStepAttempt(
-                StepAttempt.newBuilder()
-                    .setIdempotencyKey(step.idempotencyKey())
-                    .setResult(result)));
-    if (failsOnce && step.attempt() == 1) {
+  /** Each release has added one guarded change. Returns the latest that applies to this run. */
+  private int selectBranch() {
+    int branch = 0;
+    for (int change = 1; change <= release; change++) {
+      branch = context.getVersion("change-" + change, 1) == 1 ? change : branch;
+    }
+    return branch;
+  }
+
+  private long attemptStep(StepContext step, Step operation, int branch)
+      throws InterruptedException {
+    StepAttempt attempt =
+        StepAttempt.newBuilder()
+            .setIdempotencyKey(step.idempotencyKey())
+            .setResult(ThreadLocalRandom.current().nextLong())
+            .setWorkerPid(WORKER_PID)
+            .setFails(operation.getFailsOnce() && step.attempt() == 1)
+            .setBranch(branch)
+            .build();
+    recordObservation(Observation.newBuilder().setStepAttempt(attempt));
+    TimeUnit.MILLISECONDS.sleep(operation.getDurationMs());
+    if (attempt.getFails()) {
       throw new IllegalStateException("The script requests a failed attempt");
     }
-    return result;
+    return attempt.getResult();
   }
 
   private void startChild(Script script) {
@@ -237,12 +261,14 @@ final class ScriptExecution {
 
   private void recordOutcome(Outcome.Builder outcome) {
     recordObservation(Observation.newBuilder().setOutcome(outcome));
+    eventTotal += Conventions.sumChecksums(outcome.getEventsList());
   }
 
   private void recordObservation(Observation.Builder observation) {
     trace.append(
         TraceRecord.newBuilder()
             .setRunId(context.runId())
-            .setObservation(observation.setIndex(index).setStepDigest(stepDigest)));
+            .setObservation(
+                observation.setIndex(index).setStepDigest(stepDigest).setEventTotal(eventTotal)));
   }
 }

@@ -6,6 +6,7 @@ import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.OutcomeUnknownException;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.RequestRefusedException;
+import dev.mailrun.sdk.ResendOptions;
 import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.SendResult;
@@ -20,6 +21,7 @@ import dev.mailrun.verification.trace.Status;
 import dev.mailrun.verification.trace.TraceRecord;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Performs requests through the SDK. */
@@ -36,6 +38,21 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
                     ? client.send(runId, key, payload)
                     : client.send(runId, key, payload, ReferenceId.of(event.getReferenceId())),
                 record.getSendBuilder()));
+  }
+
+  CompletableFuture<Answer> sendEventAsync(TraceRecord.Builder record, byte[] payload) {
+    Event event = record.getSend().getEvent();
+    return client
+        .sendAsync(
+            record.getRunId(),
+            Events.createKey(event.getName()),
+            payload,
+            ReferenceId.of(event.getReferenceId()))
+        .handle(
+            (result, _) ->
+                result == null
+                    ? Answer.ANSWER_UNKNOWN
+                    : convertResult(result, record.getSendBuilder()));
   }
 
   Answer sendWithStart(TraceRecord.Builder record, byte[] payload, Script script) {
@@ -91,6 +108,15 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
           client.acknowledgeDeadLetter(runId, sequence);
           return Answer.ANSWER_ACCEPTED;
         });
+  }
+
+  Answer resendDeadLetter(String runId, long sequence, String name) {
+    ResendOptions options =
+        ResendOptions.to(runId + "/" + name)
+            .withEventName(name)
+            .withStartWorkflow(RecordingWorkflows.FOLLOW_UP);
+    return classifyFailures(
+        () -> convertResult(client.resendDeadLetter(runId, sequence, options), Send.newBuilder()));
   }
 
   static RunView convertRun(RunInfo run) {

@@ -122,6 +122,9 @@ public final class Workload implements AutoCloseable {
       case EDGE -> TimeoutScenarios.runEdgeCase(run, runIndex);
       case RECOVERY -> RecoveryScenarios.runCase(run, runIndex);
       case LIMITS -> MailboxScenarios.runLimits(run);
+      case STEPS -> StepScenarios.runSlowSteps(run);
+      case PIPELINE -> PipelineScenario.run(run);
+      case LONG -> StepScenarios.runLongHistory(run, runIndex % 2 == 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import static dev.mailrun.verification.check.SampleTrace.WORKER_PID;
 import static dev.mailrun.verification.check.SampleTrace.createEvent;
 import static dev.mailrun.verification.check.SampleTrace.getEvent;
 import static dev.mailrun.verification.check.SampleTrace.getOutcome;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -34,6 +36,7 @@ class HistoryCheckerTest {
     trace.addParkedRead();
     trace.addContinuation();
     trace.addOversizedSend();
+    trace.addWorkerFault(WORKER_PID, 1_061, 1_061).addRepeatedAttempt();
 
     Findings findings = trace.checkThroughFiles(directory);
 
@@ -180,6 +183,49 @@ class HistoryCheckerTest {
   }
 
   @TestFactory
+  List<DynamicTest> repeatsWithoutACauseFail() {
+    return Stream.<Consumer<SampleTrace>>of(
+            t -> t.addRepeatedAttempt(),
+            t -> t.addRepeatedAttempt().setFails(true),
+            t -> t.addWorkerFault(WORKER_PID + 2, 1_061, 1_061).addRepeatedAttempt(),
+            t -> t.addWorkerFault(WORKER_PID + 1, 1_062, 1_063).addRepeatedAttempt(),
+            t -> t.addWorkerFault(WORKER_PID, 1_063, 1_063).addRepeatedAttempt(),
+            t -> t.addWorkerFault(WORKER_PID, 10, 59).addRepeatedAttempt(),
+            t -> t.addFault(Fault.Scope.CRASH, 1_061, 1_061).addRepeatedAttempt(),
+            t -> t.addFault(Fault.Scope.CLIENTS, 1_063, 2_000).addRepeatedAttempt())
+        .map(damage -> expectViolation("STEP_REPEATS", "step was repeated without", damage))
+        .toList();
+  }
+
+  @TestFactory
+  List<DynamicTest> lostOrRepeatedResendsFail() {
+    return Stream.<Consumer<SampleTrace>>of(
+            t -> t.addResend("x", ANSWER_ACCEPTED),
+            t -> t.addResend("x", ANSWER_UNEXPECTED).addResentCopy("x"),
+            t -> t.addResend("x", ANSWER_ACCEPTED).addResentCopy("y"),
+            t -> t.addResend("x", ANSWER_ACCEPTED).addResentCopy("x").addResentCopy("y"),
+            t ->
+                t.addResend("x", ANSWER_ACCEPTED)
+                    .addResend("y", ANSWER_ACCEPTED)
+                    .addResentCopy("x"))
+        .map(damage -> expectViolation("UNREAD_EVENTS", "dead letter was not re-sent", damage))
+        .toList();
+  }
+
+  @TestFactory
+  List<DynamicTest> damagedOrdersBranchesAndTotalsFail() {
+    return List.of(
+        expectViolation(
+            "SEND_ORDER", "a later call overtook", t -> t.sendA.getSendBuilder().setCallNumber(3)),
+        expectViolation(
+            "VERSIONS",
+            "two branches",
+            t -> t.addWorkerFault(WORKER_PID, 1_061, 1_061).addRepeatedAttempt().setBranch(1)),
+        expectViolation(
+            "P4", "running total is not", t -> t.timeout.getObservationBuilder().setEventTotal(0)));
+  }
+
+  @TestFactory
   List<DynamicTest> damagedRunsFail() {
     return List.of(
         expectViolation(
@@ -302,12 +348,26 @@ class HistoryCheckerTest {
         expectPass(
             "an unknown send was not stored", t -> t.sendAfterClose.setAnswer(ANSWER_UNKNOWN)),
         expectPass(
-            "a step ran twice",
+            "a step ran again after its worker was killed",
+            t -> t.addWorkerFault(WORKER_PID, 1_061, 1_061).addRepeatedAttempt()),
+        expectPass(
+            "a frozen worker recorded its attempt late",
+            t -> t.addWorkerFault(WORKER_PID + 1, 1_055, 1_061).addRepeatedAttempt()),
+        expectPass(
+            "a step ran again while workers were cut off",
+            t -> t.addFault(Fault.Scope.CLIENTS, 1_061, 2_000).addRepeatedAttempt()),
+        expectPass(
+            "a step ran again after a failed attempt",
+            t -> {
+              t.addRepeatedAttempt();
+              t.stepAttempt.getObservationBuilder().getStepAttemptBuilder().setFails(true);
+            }),
+        expectPass(
+            "one of two re-sends took the dead letter",
             t ->
-                t.addCopy(t.stepAttempt)
-                    .getObservationBuilder()
-                    .getStepAttemptBuilder()
-                    .setResult(8)),
+                t.addResend("x", ANSWER_ACCEPTED)
+                    .addResend("y", ANSWER_UNEXPECTED)
+                    .addResentCopy("x")),
         expectPass(
             "a read overlapped a send",
             t -> setTimes(t.read, 1_079, 1_110).getReadBuilder().setEventCount(1)),
@@ -320,7 +380,7 @@ class HistoryCheckerTest {
   }
 
   private static void delayDecisionAfterCrash(SampleTrace trace, long delayMillis) {
-    trace.faults.add(new Fault(1_400, 30_000, Fault.Scope.CRASH, "kill"));
+    trace.addFault(Fault.Scope.CRASH, 1_400, 30_000);
     trace.getHistoryEntry(2).setRecordedMillis(1_500 + delayMillis);
   }
 

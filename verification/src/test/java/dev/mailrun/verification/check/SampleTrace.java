@@ -16,6 +16,7 @@ import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.Send;
 import dev.mailrun.verification.trace.Status;
+import dev.mailrun.verification.trace.StepAttempt;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceWriter;
 import java.io.IOException;
@@ -33,8 +34,10 @@ import java.util.Map;
  */
 final class SampleTrace {
   static final long STEP_RESULT = 7;
+  static final long WORKER_PID = 100;
 
   final List<TraceRecord.Builder> records = new ArrayList<>();
+  final List<TraceRecord> workerFaults = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
   UpgradeWindow upgradeWindow = UpgradeWindow.NONE;
 
@@ -56,7 +59,7 @@ final class SampleTrace {
   SampleTrace() {
     Script.Builder script = start.getStartBuilder();
     script.addOperationsBuilder().getWaitBuilder().addNames("a").setTimeout("PT0.1S");
-    script.addOperationsBuilder().getStepBuilder();
+    script.addOperationsBuilder().getStepBuilder().setGuarded(true);
     script
         .addOperationsBuilder()
         .getWaitBuilder()
@@ -70,10 +73,14 @@ final class SampleTrace {
     stepAttempt
         .getObservationBuilder()
         .getStepAttemptBuilder()
+        .setWorkerPid(WORKER_PID)
         .setIdempotencyKey("key")
         .setResult(STEP_RESULT);
     getOutcome(timeout).setKind(Outcome.Kind.KIND_TIMEOUT).setDeadlineMillis(1_500);
     finish.getObservationBuilder().setFinished(Observation.Unit.getDefaultInstance());
+    sendA.getSendBuilder().setCallNumber(1);
+    sendB.getSendBuilder().setCallNumber(2);
+    timeout.getObservationBuilder().setEventTotal(eventA.getPayloadChecksum());
     duplicate.getSendBuilder().setRunStatus(Status.STATUS_RUNNING);
     read.getReadBuilder()
         .setStatus(Status.STATUS_RUNNING)
@@ -157,6 +164,39 @@ final class SampleTrace {
         .setEvent(createEvent("a", 1));
   }
 
+  /** Adds an attempt of the step on another worker, 2 ms after the first. */
+  StepAttempt.Builder addRepeatedAttempt() {
+    return setTimes(addCopy(stepAttempt), 0, 1_062)
+        .getObservationBuilder()
+        .getStepAttemptBuilder()
+        .setWorkerPid(WORKER_PID + 1)
+        .setResult(STEP_RESULT + 1);
+  }
+
+  /** Adds a re-send of event "b" under {@code name}. */
+  SampleTrace addResend(String name, Answer answer) {
+    addRequest(1_600, 1_610, answer).getResendBuilder().setSequence(2).setName(name);
+    return this;
+  }
+
+  /** Makes another run read event "b" under {@code name}, and removes it from the listing. */
+  SampleTrace addResentCopy(String name) {
+    addRequest(0, 1_620, Answer.ANSWER_UNKNOWN).setForwarded(createEvent("b", 1).setName(name));
+    removeRecord(deadLetter);
+    return this;
+  }
+
+  SampleTrace addWorkerFault(long pid, long startMillis, long endMillis) {
+    workerFaults.add(
+        setTimes(TraceRecord.newBuilder(), startMillis, endMillis).setFaultyWorkerPid(pid).build());
+    return this;
+  }
+
+  SampleTrace addFault(Fault.Scope scope, long startMillis, long endMillis) {
+    faults.add(new Fault(startMillis, endMillis, scope, "fault"));
+    return this;
+  }
+
   Send.Builder addOversizedSend() {
     return addSend(1_200, 1_210, Answer.ANSWER_PAYLOAD_TOO_LARGE, "large", 0)
         .getSendBuilder()
@@ -181,7 +221,7 @@ final class SampleTrace {
 
   /** Returns the counts and violations of each promise, as the checker prints them. */
   String checkRecords() {
-    var checker = new HistoryChecker(getSettings());
+    var checker = new HistoryChecker(getSettings(), new WorkerFaults(workerFaults, faults));
     checker.checkRuns(Map.of("run", records.stream().map(TraceRecord.Builder::build).toList()));
     checker.checkTotals();
     var report = new StringWriter();
@@ -192,6 +232,7 @@ final class SampleTrace {
   Findings checkThroughFiles(Path directory) throws IOException {
     var writer = new TraceWriter(directory, "test");
     records.forEach(writer::append);
+    workerFaults.forEach(fault -> writer.append(fault.toBuilder()));
     return HistoryChecker.checkTrace(directory, getSettings(), new PrintWriter(new StringWriter()));
   }
 

@@ -64,7 +64,8 @@ public final class Payloads {
   }
 
   public static EncodedValue toEncodedValue(Payload payload) {
-    return EncodedValue.ofBytes(payload.getData().toByteArray(), payload.getContentType());
+    return EncodedValue.ofBuffer(
+        payload.getData().asReadOnlyByteBuffer(), payload.getContentType());
   }
 
   public static Payload toPayload(EncodedValue value) {

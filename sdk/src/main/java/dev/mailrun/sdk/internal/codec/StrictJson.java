@@ -91,6 +91,8 @@ public final class StrictJson {
       context.insertAnnotationIntrospector(new FieldIntrospector());
       context.addValueInstantiators(new ConstructorlessInstantiators());
       context.addAbstractTypeResolver(new SetTypeResolver());
+      // Later modifiers are applied first.
+      context.addBeanDeserializerModifier(new RecordDeserializer.Modifier());
       context.addBeanDeserializerModifier(new RequiredFields());
       context.addBeanDeserializerModifier(new ExactNumbers());
       context.addBeanDeserializerModifier(new TextualTimes());

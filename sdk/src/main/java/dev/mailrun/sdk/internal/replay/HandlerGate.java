@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.workflow.Step;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,9 @@ final class HandlerGate {
     }
   }
 
-  /** Unwinds the handler instead if the task is known to be lost. */
-  void enterStep() {
-    if (owner == null || !owner.isOwned()) {
+  /** Unwinds the handler instead if the task is known to be lost, or a step must wait. */
+  void enterStep(Step<?> firstStep) {
+    if (owner == null || !owner.isOwned() || !owner.admitStep(firstStep)) {
       throw releaseTask();
     }
     inStep = true;
@@ -81,6 +82,10 @@ final class HandlerGate {
 
   boolean canBlock() {
     return environment.canBlock();
+  }
+
+  boolean expectsResumption() {
+    return Objects.requireNonNull(owner).expectsResumption();
   }
 
   boolean isUnwinding() {

@@ -31,6 +31,9 @@ final class HistoryCursor implements ScopedState {
   /** The replay cost from which a handler blocks. An entry, an event and 1 KiB each cost 1. */
   static final int BLOCKING_REPLAY_COST = 64;
 
+  /** From this cost, a handler blocks even if it will probably be abandoned. */
+  private static final int MAX_REPEATED_REPLAY_COST = 1024;
+
   private static final int NO_SCOPE = -1;
 
   private final String runId;
@@ -186,7 +189,8 @@ final class HistoryCursor implements ScopedState {
   /** Commits an entry that the node resolves, and returns it as recorded without passing it. */
   HistoryEntry resolve(HistoryEntry request) {
     buffer.add(request);
-    awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
+    int blockingCost = gate.expectsResumption() ? BLOCKING_REPLAY_COST : MAX_REPEATED_REPLAY_COST;
+    awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= blockingCost);
     HistoryEntry recorded = peek();
     if (recorded == null) {
       throw crash(new IllegalStateException("the node has no entry at position " + position));
@@ -197,10 +201,7 @@ final class HistoryCursor implements ScopedState {
   /** Commits what must be durable before a step starts, or returns false if there is nothing. */
   boolean commitBeforeStep(boolean isParallel) {
     boolean needsKeyScheme =
-        isParallel
-            && historyLength == 0
-            && !reachedStep
-            && StepKeys.isSelectingOccurrence(getTask());
+        isParallel && historyLength == 0 && !reachedStep && StepKeys.isSelectingScheme(getTask());
     if (!buffer.needsCommitBeforeStep() && !needsKeyScheme) {
       return false;
     }

@@ -44,13 +44,16 @@ final class StepKeys implements ScopedState {
     if (task.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
       return task.getKeyScheme();
     }
-    return isSelectingOccurrence(task)
-        ? KeyScheme.KEY_SCHEME_OCCURRENCE
-        : KeyScheme.KEY_SCHEME_POSITION;
+    if (!isSelectingScheme(task)) {
+      return KeyScheme.KEY_SCHEME_POSITION;
+    }
+    return task.getInheritsPositionKeys()
+        ? KeyScheme.KEY_SCHEME_INHERITED_POSITION
+        : KeyScheme.KEY_SCHEME_OCCURRENCE;
   }
 
-  /** Returns whether the first commit of {@code task} must record {@code OCCURRENCE}. */
-  static boolean isSelectingOccurrence(Task task) {
+  /** Returns whether the first commit of {@code task} must record a scheme. */
+  static boolean isSelectingScheme(Task task) {
     return task.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
         && task.getStateMachineVersion() >= 2
         && task.getHistoryLength() == 0
@@ -59,7 +62,7 @@ final class StepKeys implements ScopedState {
 
   /** Returns the number that distinguishes the next step from the others with {@code name}. */
   long allocateIndex(String name, int branchIndex, HistoryCursor cursor) {
-    if (scheme == KeyScheme.KEY_SCHEME_POSITION) {
+    if (scheme != KeyScheme.KEY_SCHEME_OCCURRENCE) {
       return (long) cursor.getKeyPosition() + branchIndex;
     }
     Counter counter = countersByName.get(name);

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.sdk.workflow.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -130,7 +131,7 @@ record StepRunner(
         attempts.add(new StepAttempt(branch, signals, isCancellable(branch)));
       }
     }
-    for (StepEntry entry : execute(attempts)) {
+    for (StepEntry entry : execute(branches.getFirst().step(), attempts)) {
       outcomes[entry.getBranchIndex()] = entry;
     }
     if (signals.isAborted()) {
@@ -141,8 +142,8 @@ record StepRunner(
     }
   }
 
-  private List<StepEntry> execute(List<StepAttempt> attempts) {
-    gate.enterStep();
+  private List<StepEntry> execute(Step<?> firstStep, List<StepAttempt> attempts) {
+    gate.enterStep(firstStep);
     cursor.onStepStart();
     try {
       return executor.executeAll(attempts);

@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.workflow.Step;
 
 /** The task on whose behalf a handler executes. Its methods are called on the handler's thread. */
 public interface TaskOwner {
@@ -14,6 +15,16 @@ public interface TaskOwner {
 
   /** Returns false once the worker is known to have lost the task. No step starts after that. */
   boolean isOwned();
+
+  /** Returns false if {@code step} must wait for memory. The handler is then started again. */
+  default boolean admitStep(Step<?> step) {
+    return true;
+  }
+
+  /** Returns false if a handler that blocks at a wait would probably be abandoned. */
+  default boolean expectsResumption() {
+    return true;
+  }
 
   /** Called exactly once for each start or resumption of a handler. */
   void onDecision(Decision decision);

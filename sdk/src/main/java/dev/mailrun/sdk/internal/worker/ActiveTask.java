@@ -1,11 +1,14 @@
 package dev.mailrun.sdk.internal.worker;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.TaskOwner;
+import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.transport.TurnScheduler;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +54,11 @@ final class ActiveTask implements TaskOwner {
     }
   }
 
-  /** What a task needs of its worker. Both methods are called on the handler's thread. */
+  /** What a task needs of its worker. The methods are called on the handler's thread. */
   interface Host {
     boolean isStopping();
+
+    long getMaxResultBytes();
 
     void postDecision(ActiveTask task, Decision decision);
   }
@@ -71,9 +76,15 @@ final class ActiveTask implements TaskOwner {
   private int slot = -1;
   private long commitCount;
   private volatile long reservedBytes;
+  private long largeOutcomeBytes;
 
   /** Written by the handler's thread, and published with its decision. */
   private boolean stepRefused;
+
+  private @Nullable StepPacer refusingPacer;
+
+  /** The pacer that counts this task until its next commands. */
+  private @Nullable StepPacer admittingPacer;
 
   ActiveTask(
       Host host, Task task, HostedWorkflow workflow, TaskHandler handler, HistoryPager pager) {
@@ -99,6 +110,7 @@ final class ActiveTask implements TaskOwner {
     commitCount += next == State.COMMITTING ? 1 : 0;
     if (next == State.EXECUTING) {
       stepRefused = false;
+      refusingPacer = null;
     }
   }
 
@@ -161,6 +173,11 @@ final class ActiveTask implements TaskOwner {
     return current != null && current.session().hasLease();
   }
 
+  /** Returns whether giving the task up could repeat a step, or fail an at-most-once one. */
+  boolean hasUnrecordedWork() {
+    return state == State.EXECUTING || state == State.COMMITTING || handler.hasAnnouncedStep();
+  }
+
   /** Returns whether the task can no longer record anything. */
   boolean isFinished() {
     return state == State.ABORTING || state == State.ENDED;
@@ -175,9 +192,36 @@ final class ActiveTask implements TaskOwner {
     this.reservedBytes = reservedBytes;
   }
 
+  /** Records the size of an outcome that arrived with the answer to a commit, without a credit. */
+  void recordOutcome(int sizeBytes) {
+    largeOutcomeBytes = sizeBytes < ResultSize.MIN_LARGE_BYTES ? 0 : sizeBytes;
+  }
+
+  long getRequiredBytes() {
+    return Math.max(workflow.getLargeResultBytes(), largeOutcomeBytes);
+  }
+
   /** Returns whether the handler must not execute before memory is reserved for its results. */
   boolean needsReservation() {
-    return reservedBytes == 0 && workflow.getLargeResultBytes() > 0 && !handler.hasAnnouncedStep();
+    return reservedBytes == 0 && getRequiredBytes() > 0 && !handler.hasAnnouncedStep();
+  }
+
+  /** Returns the pacer that must admit the task before its handler starts again, or null. */
+  @Nullable StepPacer getRefusingPacer() {
+    return refusingPacer;
+  }
+
+  /** Records that {@code pacer} counts the task's next step as running. */
+  void onStepAdmitted(StepPacer pacer) {
+    refusingPacer = null;
+    admittingPacer = pacer;
+  }
+
+  void finishSteps(List<Command> commands) {
+    if (admittingPacer != null) {
+      admittingPacer.finish(commands);
+      admittingPacer = null;
+    }
   }
 
   boolean wasStepRefused() {
@@ -203,8 +247,28 @@ final class ActiveTask implements TaskOwner {
   }
 
   @Override
+  public boolean admitStep(Step<?> step) {
+    if (admittingPacer == null) {
+      StepPacer pacer = workflow.getPacer(step, host.getMaxResultBytes());
+      stepRefused = !pacer.tryStart();
+      refusingPacer = stepRefused ? pacer : null;
+      admittingPacer = stepRefused ? null : pacer;
+    }
+    return !stepRefused;
+  }
+
+  @Override
+  public boolean expectsResumption() {
+    return handler.expectsResumption();
+  }
+
+  @Override
   public void onDecision(Decision decision) {
     workflow.recordResults(decision.commands());
+    // An admitted task may have to read its history, or await a lease, before it reaches the step.
+    if (!decision.commands().isEmpty()) {
+      finishSteps(decision.commands());
+    }
     host.postDecision(this, decision);
   }
 }

@@ -19,6 +19,13 @@ final class HandlerCache {
   /** A handler rarely retains its whole history, so a few of any size are kept. */
   private static final int MIN_HANDLER_COUNT = 4;
 
+  /**
+   * The uncached tasks that are not admitted after each eviction. A cache that admits every handler
+   * of many more runs than it holds evicts each before its next task. With few admissions, the runs
+   * with the most frequent tasks stay. See journal/traffic-mixes.md.
+   */
+  private static final int REFUSALS_PER_EVICTION = 32;
+
   /** A handler that waits for the entry at {@code position}, and has seen {@code sizeBytes}. */
   record BlockedHandler(HandlerExecution execution, int position, long sizeBytes, long number) {}
 
@@ -28,6 +35,7 @@ final class HandlerCache {
   private long chargedBytes;
   private long firstNumber;
   private long nextNumber;
+  private long pendingRefusalCount;
 
   HandlerCache(int maxCount, long maxBytes) {
     this.maxCount = maxCount;
@@ -36,6 +44,15 @@ final class HandlerCache {
 
   boolean isEnabled() {
     return maxCount > 0;
+  }
+
+  /** Returns whether the handler of an uncached task should block in order to be cached. */
+  boolean admitHandler() {
+    if (pendingRefusalCount > 0) {
+      pendingRefusalCount--;
+      return false;
+    }
+    return isEnabled();
   }
 
   boolean isEmpty() {
@@ -58,6 +75,9 @@ final class HandlerCache {
     while (handlers.size() > maxCount || chargedBytes > maxBytes) {
       firstNumber = Math.max(firstNumber, handlers.firstEntry().getValue().number() + 1);
       evict(handlers.firstEntry().getKey());
+      pendingRefusalCount =
+          Math.min(
+              pendingRefusalCount + REFUSALS_PER_EVICTION, (long) REFUSALS_PER_EVICTION * maxCount);
     }
   }
 

@@ -43,6 +43,10 @@ final class HandlerScheduler {
   /** Like {@link #ready}, for tasks of a workflow at its limit. They take no credit. */
   private final SequencedMap<ActiveTask, Long> overLimit = new LinkedHashMap<>();
 
+  /** Like {@link #overLimit}, for tasks whose next step waits for its pacer. */
+  private final Map<StepPacer, SequencedMap<ActiveTask, Long>> awaitingPacer =
+      new LinkedHashMap<>();
+
   private final SuspectQueue suspects = new SuspectQueue();
   private int taskCount;
   private int runningCount;
@@ -69,6 +73,10 @@ final class HandlerScheduler {
     return Math.clamp(freeCount, 0, MAX_FREE_TASK_COUNT);
   }
 
+  long getMaxBytes() {
+    return maxBytes;
+  }
+
   long countFreeBytes() {
     return maxBytes - taskBytes;
   }
@@ -88,6 +96,7 @@ final class HandlerScheduler {
 
   void onTaskEnded(ActiveTask task) {
     dequeue(task);
+    task.finishSteps(List.of());
     taskCount--;
     taskBytes -= HistoryBlocks.computeExpandedSize(task.getTask());
     reservedBytes -= task.getReservedBytes();
@@ -101,10 +110,19 @@ final class HandlerScheduler {
     if (task.handler.hasCommittedEntries()) {
       suspects.remove(task);
     }
-    ready.put(task, nowNanos);
+    StepPacer pacer = task.getRefusingPacer();
+    if (pacer == null) {
+      ready.put(task, nowNanos);
+    } else {
+      awaitingPacer.computeIfAbsent(pacer, unused -> new LinkedHashMap<>()).put(task, nowNanos);
+    }
   }
 
   void dequeue(ActiveTask task) {
+    SequencedMap<ActiveTask, Long> paced = awaitingPacer.get(task.getRefusingPacer());
+    if (paced != null) {
+      paced.remove(task);
+    }
     overLimit.remove(task);
     ready.remove(task);
     awaitingMemory.remove(task);
@@ -115,6 +133,9 @@ final class HandlerScheduler {
   @Nullable ActiveTask findStartableTask(long nowNanos) {
     if (runningCount >= maxRunningCount) {
       return null;
+    }
+    if (!awaitingPacer.isEmpty()) {
+      admitPacedTasks(nowNanos);
     }
     ActiveTask suspect = suspects.peek();
     if (suspect != null
@@ -145,6 +166,18 @@ final class HandlerScheduler {
     return ready.isEmpty() ? null : ready.firstEntry().getKey();
   }
 
+  private void admitPacedTasks(long nowNanos) {
+    awaitingPacer.forEach(
+        (pacer, tasks) -> {
+          while (!tasks.isEmpty() && pacer.tryStartAt(nowNanos)) {
+            ActiveTask task = tasks.pollFirstEntry().getKey();
+            task.onStepAdmitted(pacer);
+            ready.put(task, nowNanos);
+          }
+        });
+    awaitingPacer.values().removeIf(Map::isEmpty);
+  }
+
   /** Returns how long the next suspect has to wait, which is not positive if none does. */
   long getSuspectDelayNanos(long nowNanos) {
     return suspects.peek() == null ? 0 : suspects.getNextStartNanos() - nowNanos;
@@ -167,7 +200,8 @@ final class HandlerScheduler {
 
   /** Returns the tasks that have waited too long for a handler, and have committed nothing. */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
-    return Stream.concat(ready.entrySet().stream(), overLimit.entrySet().stream())
+    return Stream.concat(Stream.of(ready, overLimit), awaitingPacer.values().stream())
+        .flatMap(tasks -> tasks.entrySet().stream())
         .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
         .map(Map.Entry::getKey)
         .filter(task -> !task.handler.hasCommittedEntries())
@@ -178,8 +212,9 @@ final class HandlerScheduler {
     return runningCountByWorkflow.getOrDefault(task.workflow, 0) >= maxRunningCountPerWorkflow;
   }
 
-  private boolean reserveMemory(ActiveTask task) {
-    long sizeBytes = task.needsReservation() ? task.workflow.getLargeResultBytes() : 0;
+  /** Returns false if {@code task} needs a reservation that does not fit. */
+  boolean reserveMemory(ActiveTask task) {
+    long sizeBytes = task.needsReservation() ? task.getRequiredBytes() : 0;
     if (sizeBytes > 0) {
       if (reservedBytes > 0 && reservedBytes + sizeBytes > maxBytes) {
         return false;

@@ -2,22 +2,22 @@ package dev.mailrun.sdk.internal.worker;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** A registered workflow, the executor of its handlers, and the size of its recent results. */
 final class HostedWorkflow {
-  /** Smaller results are bounded by the number of tasks. */
-  private static final long MIN_LARGE_RESULT_BYTES = 16 << 10;
-
-  private static final int DECAY_DIVISOR = 256;
+  private static final int MAX_STEP_NAMES = 256;
 
   final WorkflowDefinition<?> definition;
   final HandlerEnvironment environment;
   final Executor handlerExecutor;
-  private final AtomicLong recentResultBytes = new AtomicLong();
+  private final ResultSize decisionSize = new ResultSize();
+  private final Map<String, StepPacer> pacersByStepName = new ConcurrentHashMap<>();
 
   HostedWorkflow(
       WorkflowDefinition<?> definition, HandlerEnvironment environment, Executor handlerExecutor) {
@@ -28,8 +28,17 @@ final class HostedWorkflow {
 
   /** Returns a decaying maximum of the sizes of decisions, or 0 while that is small. */
   long getLargeResultBytes() {
-    long sizeBytes = recentResultBytes.get();
-    return sizeBytes < MIN_LARGE_RESULT_BYTES ? 0 : sizeBytes;
+    return decisionSize.getLargeBytes();
+  }
+
+  /** Names beyond the limit share one pacer. Any thread may call it. */
+  StepPacer getPacer(Step<?> step, long maxBytes) {
+    StepPacer pacer = pacersByStepName.get(step.name());
+    return pacer != null
+        ? pacer
+        : pacersByStepName.computeIfAbsent(
+            pacersByStepName.size() < MAX_STEP_NAMES ? step.name() : "",
+            name -> new StepPacer(step, maxBytes));
   }
 
   /** Counts the commands of one decision. Any thread may call it. */
@@ -38,9 +47,6 @@ final class HostedWorkflow {
     for (Command command : commands) {
       sizeBytes += command.getSerializedSize();
     }
-    if (sizeBytes >= MIN_LARGE_RESULT_BYTES || getLargeResultBytes() > 0) {
-      recentResultBytes.accumulateAndGet(
-          sizeBytes, (recent, size) -> Math.max(size, recent - recent / DECAY_DIVISOR));
-    }
+    decisionSize.recordBytes(sizeBytes);
   }
 }

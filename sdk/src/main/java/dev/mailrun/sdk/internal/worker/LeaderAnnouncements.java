@@ -32,7 +32,6 @@ final class LeaderAnnouncements {
 
   private final ArrayDeque<Announcement> recent = new ArrayDeque<>();
   private final List<Announcement> unreported = new ArrayList<>();
-  private boolean workersAttachEverywhere;
 
   void add(Announcement announcement) {
     recent.add(announcement);
@@ -43,8 +42,7 @@ final class LeaderAnnouncements {
     return recent;
   }
 
-  void onTick(long nowNanos, boolean workersAttachEverywhere) {
-    this.workersAttachEverywhere = workersAttachEverywhere;
+  void onTick(long nowNanos) {
     while (!recent.isEmpty() && nowNanos - recent.getFirst().receivedNanos() > RETENTION_NANOS) {
       unreported.remove(recent.removeFirst());
     }
@@ -56,9 +54,7 @@ final class LeaderAnnouncements {
       Announcement announcement = iterator.next();
       if (unreclaimedTasks.stream().noneMatch(announcement::covers)) {
         iterator.remove();
-        announcement
-            .session()
-            .reportReclaimed(announcement.notice().getToken(), workersAttachEverywhere);
+        announcement.session().reportReclaimed(announcement.notice().getToken());
       }
     }
   }

@@ -112,12 +112,6 @@ final class NodeSelector {
         : second;
   }
 
-  /** Returns whether no worker has a reason to omit a node, given what each node reports. */
-  boolean isFullAttachment(Map<String, Integer> workerCounts) {
-    return candidates.size() <= MAX_NODES_FOR_FULL_ATTACHMENT
-        && workerCounts.values().stream().allMatch(count -> count < MIN_WORKERS_PER_NODE);
-  }
-
   /** Returns whether the selection changed. */
   boolean onAttachRequest(String address, long nowNanos) {
     if (omitted.remove(address)) {

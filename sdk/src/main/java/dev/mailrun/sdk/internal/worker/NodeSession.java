@@ -100,6 +100,11 @@ final class NodeSession implements NodeConnection.Listener {
     return silentTickCount >= SILENT_AFTER_TICKS;
   }
 
+  /** Returns whether the node has acknowledged nothing lately, and closing would lose no task. */
+  boolean isStalled() {
+    return taskCount == 0 && !hasLease();
+  }
+
   /** Returns how many workers the node last reported, including this one. */
   int getWorkerCount() {
     return workerCount;
@@ -121,6 +126,9 @@ final class NodeSession implements NodeConnection.Listener {
     silentTickCount = taskCount == 0 ? 0 : silentTickCount + 1;
     if (silentTickCount == PING_AFTER_TICKS) {
       connection.ping();
+    } else if (isSilent()) {
+      // A step that started now might not be reclaimed before a new leader stops waiting.
+      leaseEndNanos = loop.getNanoTime();
     }
   }
 
@@ -185,12 +193,8 @@ final class NodeSession implements NodeConnection.Listener {
     connection.flush();
   }
 
-  void reportReclaimed(TaskToken leadership, boolean workersAttachEverywhere) {
-    connection
-        .editNextFrame()
-        .addReclaimReportsBuilder()
-        .setToken(leadership)
-        .setWorkersAttachEverywhere(workersAttachEverywhere);
+  void reportReclaimed(TaskToken leadership) {
+    connection.editNextFrame().addReclaimReports(leadership);
   }
 
   void requestMap(long knownVersion) {

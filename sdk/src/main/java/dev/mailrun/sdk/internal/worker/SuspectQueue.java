@@ -4,10 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Task;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,15 @@ final class SuspectQueue {
   /** A start that is late by up to this much does not delay the next. */
   private static final long TIMER_SLACK_NANOS = MILLISECONDS.toNanos(2);
 
+  /**
+   * A suspect with up to this many losses waits for at most {@link #MAX_WAIT_NANOS}, and then
+   * executes like any other task. Otherwise a few runs with slow steps, which every unrelated loss
+   * hits, would hold up all others for minutes.
+   */
+  private static final int MAX_OVERTAKING_LOSS_COUNT = 4;
+
+  private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(250);
+
   private final Queue<ActiveTask> waiting =
       new PriorityQueue<>(
           Comparator.comparing(
@@ -39,6 +52,8 @@ final class SuspectQueue {
                   .reversed()
                   .thenComparingLong(Task::getWorkerSurvivalMicros)));
   private final SequencedSet<ActiveTask> started = new LinkedHashSet<>();
+  private final SequencedMap<ActiveTask, Long> overtakingTimes = new LinkedHashMap<>();
+  private final Set<ActiveTask> overtakers = new HashSet<>();
   private long collectionEndNanos;
   private long lastStartNanos;
 
@@ -46,7 +61,8 @@ final class SuspectQueue {
   boolean isUnstartedSuspect(ActiveTask task) {
     return task.getTask().getWorkerLossCount() > 0
         && !task.handler.hasCommittedEntries()
-        && !started.contains(task);
+        && !started.contains(task)
+        && !overtakers.contains(task);
   }
 
   void add(ActiveTask task, long nowNanos) {
@@ -54,14 +70,26 @@ final class SuspectQueue {
       collectionEndNanos = nowNanos + COLLECTION_NANOS;
     }
     waiting.add(task);
+    if (task.getTask().getWorkerLossCount() <= MAX_OVERTAKING_LOSS_COUNT) {
+      overtakingTimes.put(task, nowNanos + MAX_WAIT_NANOS);
+    }
   }
 
   @Nullable ActiveTask peek() {
-    return waiting.peek();
+    return isOvertakerNext() ? overtakingTimes.firstEntry().getKey() : waiting.peek();
   }
 
   /** Returns when the result of {@link #peek}, which is not null, may start. */
   long getNextStartNanos() {
+    return isOvertakerNext() ? overtakingTimes.firstEntry().getValue() : getStaggeredStartNanos();
+  }
+
+  private boolean isOvertakerNext() {
+    return !overtakingTimes.isEmpty()
+        && overtakingTimes.firstEntry().getValue() - getStaggeredStartNanos() < 0;
+  }
+
+  private long getStaggeredStartNanos() {
     return started.isEmpty()
         ? collectionEndNanos
         : lastStartNanos
@@ -70,10 +98,16 @@ final class SuspectQueue {
 
   /** Reports that the handler of {@code task} is about to start. */
   void markStarted(ActiveTask task, long nowNanos) {
+    boolean overtakes = isOvertakerNext();
     long latenessNanos = nowNanos - getNextStartNanos();
+    removeWaiting(task);
+    if (overtakes) {
+      overtakers.add(task);
+      report(task, false);
+      return;
+    }
     lastStartNanos =
         nowNanos - (started.isEmpty() ? 0 : Math.min(latenessNanos, TIMER_SLACK_NANOS));
-    waiting.remove(task);
     if (started.size() == 1) {
       report(started.getFirst(), false);
     }
@@ -83,14 +117,19 @@ final class SuspectQueue {
 
   /** Forgets a task that has ended, has committed, or cannot start. */
   void remove(ActiveTask task) {
-    if (task.getTask().getWorkerLossCount() == 0) {
+    if (task.getTask().getWorkerLossCount() == 0 || overtakers.remove(task)) {
       return;
     }
     if (!started.remove(task)) {
-      waiting.remove(task);
+      removeWaiting(task);
     } else if (started.size() == 1) {
       report(started.getFirst(), true);
     }
+  }
+
+  private void removeWaiting(ActiveTask task) {
+    waiting.remove(task);
+    overtakingTimes.remove(task);
   }
 
   private static void report(ActiveTask task, boolean alone) {

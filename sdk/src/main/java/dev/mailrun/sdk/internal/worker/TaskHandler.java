@@ -31,6 +31,7 @@ final class TaskHandler {
   private final HostedWorkflow workflow;
   private final HandlerCache cache;
   private final SkippedRanges skippedRanges;
+  private final boolean isAdmittedToCache;
   private int historyLength;
   private boolean reachedStep;
   private boolean cancellationRequested;
@@ -62,6 +63,7 @@ final class TaskHandler {
     this.historyPrefix = task.getFirstPosition() == 0 ? entries : List.of();
     this.seenBytes = HistoryBlocks.computeExpandedSize(task);
     BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
+    this.isAdmittedToCache = cached != null || cache.admitHandler();
     if (cached != null && skippedRanges.contains(cached.position())) {
       // Another worker has finished the scope in which this handler waits.
       cached.execution().abandon();
@@ -84,6 +86,11 @@ final class TaskHandler {
   /** Returns the position of the next entry that the handler reads. */
   int getResumePosition() {
     return resumePosition;
+  }
+
+  /** Is constant while the handler executes, whose thread may call it. */
+  boolean expectsResumption() {
+    return isAdmittedToCache || hasCommittedEntries();
   }
 
   boolean hasCommittedEntries() {
@@ -184,8 +191,11 @@ final class TaskHandler {
     }
   }
 
-  /** Handles a commit after which the task continues. */
-  void onCommitted(CommandResult result) {
+  /**
+   * Handles a commit after which the task continues. Without {@code keepsEntries}, the handler
+   * reads them from the node when it resumes.
+   */
+  void onCommitted(CommandResult result, boolean keepsEntries) {
     CommitTask commit = pendingCommands.removeFirst().getCommit();
     List<HistoryEntry> entries = new ArrayList<>(commit.getEntriesList());
     if (result.hasResolvedEntry()) {
@@ -196,7 +206,9 @@ final class TaskHandler {
     }
     historyLength = commit.getPosition() + entries.size();
     reachedStep = !result.hasResolvedEntry();
-    addCommittedEntries(commit.getPosition(), entries);
+    if (keepsEntries) {
+      addCommittedEntries(commit.getPosition(), entries);
+    }
   }
 
   void addCommittedEntries(int firstPosition, List<HistoryEntry> consecutiveEntries) {

@@ -44,6 +44,10 @@ import org.slf4j.event.Level;
  * <p>A task ends only when a leader has answered for it, or when the worker releases it. A lost
  * connection, a leader change or a retryable refusal merely delays it, so none of them repeats a
  * step. Sending a commit twice is safe, because the engine applies it only at its position.
+ *
+ * <p>Only a task with unrecorded work is reclaimed. Any other may have been revoked while this
+ * worker was frozen or cut off, and its claim could displace that of a worker that executes its
+ * step.
  */
 final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(TaskManager.class);
@@ -104,16 +108,15 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     return stopping;
   }
 
+  @Override
+  public long getMaxResultBytes() {
+    return scheduler.getMaxBytes();
+  }
+
   /** Starts no further step. Each task is released as soon as it has nothing left to record. */
   void beginStop() {
     stopping = true;
-    for (ActiveTask task : List.copyOf(unfinishedTasks)) {
-      if (task.getState() != State.EXECUTING
-          && task.getState() != State.COMMITTING
-          && !task.handler.hasAnnouncedStep()) {
-        release(task);
-      }
-    }
+    List.copyOf(unfinishedTasks).forEach(this::releaseIfIdle);
   }
 
   /** Gives up all tasks and cached handlers, and interrupts running steps. */
@@ -122,12 +125,12 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     cache.clear();
   }
 
-  void onTick(boolean workersAttachEverywhere) {
-    reclaimer.onTick(workersAttachEverywhere);
+  void onTick() {
+    reclaimer.onTick();
     scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
-      if (assignment != null && assignment.session().isSilent()) {
+      if (assignment != null && assignment.session().isSilent() && task.hasUnrecordedWork()) {
         reclaimer.add(task);
       }
     }
@@ -183,8 +186,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     task.setAssignment(new TaskAssignment(session, delivered.getToken()));
     unfinishedTasks.add(task);
     scheduler.onTaskAdded(task);
-    reclaimer.onTaskAdded(task);
     scheduler.enqueue(task, loop.getNanoTime());
+    reclaimer.onTaskAdded(task);
     if (session.isLowOnCredits()) {
       turns.requestTurn();
     }
@@ -198,7 +201,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
               .filter(unfinishedTasks::contains);
       switch (notice.getKind()) {
         case KIND_LEADERSHIP_STARTED ->
-            reclaimer.onLeadershipStarted(session, notice, unfinishedTasks);
+            reclaimer.onLeadershipStarted(session, notice, List.copyOf(unfinishedTasks));
         case KIND_LEADER_CHANGED -> task.ifPresent(this::beginReclaim);
         case KIND_RUN_CLOSED -> task.ifPresent(this::end);
         case KIND_CANCELLATION_REQUESTED ->
@@ -252,11 +255,18 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private void requeue(ActiveTask task) {
     tasksAwaitingLease.remove(task);
     task.transitionTo(State.QUEUED);
-    if (stopping && !task.handler.hasAnnouncedStep()) {
-      release(task);
-    } else {
+    if (!releaseIfIdle(task)) {
       scheduler.enqueue(task, loop.getNanoTime());
     }
+  }
+
+  /** Releases a task without unrecorded work if the worker stops or its leader may have changed. */
+  private boolean releaseIfIdle(ActiveTask task) {
+    boolean releases = !task.hasUnrecordedWork() && (stopping || reclaimer.contains(task));
+    if (releases) {
+      release(task);
+    }
+    return releases;
   }
 
   /** Wakes the loop at most once per turn, unless {@code task} is expedited. */
@@ -291,7 +301,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       requeue(task);
     } else {
       task.transitionTo(State.READING_HISTORY);
-      sendRequest(task);
+      if (!releaseIfIdle(task)) {
+        sendRequest(task);
+      }
     }
   }
 
@@ -363,7 +375,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       end(task);
       return;
     }
-    task.handler.onCommitted(result);
+    task.recordOutcome(result.getResolvedEntry().getSerializedSize());
+    task.handler.onCommitted(result, !result.hasResolvedEntry() || scheduler.reserveMemory(task));
     if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING) {
       task.handler.requestCancellation();
     }
@@ -387,6 +400,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private void beginReclaim(ActiveTask task) {
     task.releaseAssignment();
     reclaimer.add(task);
+    releaseIfIdle(task);
   }
 
   @Override

@@ -70,6 +70,10 @@ final class TaskReclaimer {
     return !tasks.isEmpty();
   }
 
+  boolean contains(ActiveTask task) {
+    return tasks.containsKey(task);
+  }
+
   void add(ActiveTask task) {
     tasks.computeIfAbsent(task, unused -> new HashSet<>());
     scheduleProbe(0);
@@ -106,15 +110,15 @@ final class TaskReclaimer {
     sendReports();
   }
 
-  /** Reclaims a task that a deposed leader has just delivered. */
+  /** Drops a task that a deposed leader has just delivered. */
   void onTaskAdded(ActiveTask task) {
     for (LeaderAnnouncements.Announcement announcement : announcements.getRecent()) {
       reclaimIfSuperseded(task, announcement);
     }
   }
 
-  void onTick(boolean workersAttachEverywhere) {
-    announcements.onTick(loop.getNanoTime(), workersAttachEverywhere);
+  void onTick() {
+    announcements.onTick(loop.getNanoTime());
   }
 
   /** Tells the new leaders whose tasks are all reclaimed. */
@@ -123,10 +127,15 @@ final class TaskReclaimer {
   }
 
   private void reclaimIfSuperseded(ActiveTask task, LeaderAnnouncements.Announcement announcement) {
-    if (announcement.supersedes(task)) {
-      task.markSuperseded(announcement.notice().getToken());
+    if (task.isFinished() || !announcement.supersedes(task)) {
+      return;
+    }
+    task.markSuperseded(announcement.notice().getToken());
+    if (task.hasUnrecordedWork()) {
       add(task);
       sendRequest(task, announcement.session());
+    } else {
+      listener.onReclaimRefused(task);
     }
   }
 

@@ -11,12 +11,12 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Network;
 import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.client.ClusterReplacementDetector;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ public final class WorkerCore {
   private final NodeSession.Listener listener = new SessionListener();
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
   private final Map<String, Backoff> backoffs = new HashMap<>();
-  private final Set<String> seedsOfOtherCluster = new HashSet<>();
+  private final ClusterReplacementDetector replacementDetector;
   private final List<Runnable> stopListeners = new ArrayList<>();
   private @Nullable Runnable onAttached;
   private String clusterId = "";
@@ -91,6 +91,7 @@ public final class WorkerCore {
       List<WorkflowDefinition<?>> workflows) {
     this.loop = loop;
     this.settings = settings;
+    this.replacementDetector = new ClusterReplacementDetector(settings.seedAddresses());
     this.random = environment.random();
     this.turns = new TurnScheduler(loop);
     this.connections = new NodeConnection.Context(loop, network, FrameBatcher.attachTo(turns));
@@ -99,6 +100,7 @@ public final class WorkerCore {
     this.workerHello =
         WorkerHello.newBuilder()
             .setWorkerId(settings.workerId())
+            .setInstanceId(random.nextLong())
             .setBuildId(settings.buildId())
             .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
             .addAllWorkflows(workflows.stream().map(WorkflowDefinition::name).toList())
@@ -177,7 +179,7 @@ public final class WorkerCore {
       }
     }
     selector.adjustSubset(workerCounts);
-    tasks.onTick(selector.isFullAttachment(workerCounts));
+    tasks.onTick();
     if (tickCount % TICKS_PER_VERSION_WARNING == 0) {
       warnIfClusterIsOutdated();
     }
@@ -223,15 +225,15 @@ public final class WorkerCore {
   }
 
   /**
-   * An attempt to connect to a machine that was off can hang for seconds, which is longer than a
-   * new leader waits. So it is restarted once when a task needs that node.
+   * A connection to a machine that was off or unreachable can hang for seconds, which is longer
+   * than a new leader waits. So it is replaced once when a task needs that node.
    */
   private void updateReclaimAddresses() {
     Set<String> previous = reclaimAddresses;
     reclaimAddresses = tasks.getReclaimer().listReplicaAddresses();
     for (String address : reclaimAddresses) {
       NodeSession session = sessions.get(address);
-      if (session != null && !session.isResponsive() && !previous.contains(address)) {
+      if (session != null && session.isStalled() && !previous.contains(address)) {
         session.close();
       }
     }
@@ -276,13 +278,8 @@ public final class WorkerCore {
     }
   }
 
-  /** Starts over once most seeds belong to another cluster, as they do after a restore. */
   private void onOtherCluster(String address) {
-    if (settings.seedAddresses().contains(address)) {
-      seedsOfOtherCluster.add(address);
-    }
-    if (seedsOfOtherCluster.size() > settings.seedAddresses().size() / 2) {
-      seedsOfOtherCluster.clear();
+    if (replacementDetector.recordOtherCluster(address)) {
       LOG.warn("Another cluster has replaced cluster {}; dropping its tasks", clusterId);
       clusterId = "";
       mapVersion = -1;
@@ -301,7 +298,7 @@ public final class WorkerCore {
       if (backoffs.remove(session.getAddress()) != null) {
         LOG.info("Connected to node {}", session.getAddress());
       }
-      seedsOfOtherCluster.remove(session.getAddress());
+      replacementDetector.recordSameCluster(session.getAddress());
       tasks.getReclaimer().onSessionReady(session);
     }
 

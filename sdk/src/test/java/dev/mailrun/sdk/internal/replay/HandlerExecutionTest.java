@@ -77,6 +77,18 @@ final class HandlerExecutionTest implements TaskOwner {
   }
 
   @Test
+  void inheritedSchemeHasTheKeysOfAReleasedWorker() throws Exception {
+    task.setInheritsPositionKeys(true);
+    startExecution(parallelHandler, List.of());
+    task.setKeyScheme(takeCommit().getKeyScheme());
+
+    startExecution(parallelHandler, List.of());
+    takeCommit();
+
+    assertThat(keys).containsOnly(formatReleasedKey("sea", 0), formatReleasedKey("rail", 1));
+  }
+
+  @Test
   void schemeIsDurableBeforeTheFirstParallelSteps() throws Exception {
     startExecution(parallelHandler, List.of());
 

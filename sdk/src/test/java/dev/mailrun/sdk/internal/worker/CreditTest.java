@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,27 @@ class CreditTest {
 
     assertThat(nodes.getLast().waitingTaskCount).isZero();
     assertThat(nodes.getLast().credits).isPositive();
+  }
+
+  @Test
+  void suspectsWithFewLossesOvertakeThoseWithMany() {
+    var startCount = new AtomicInteger();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(
+            execution -> startCount.incrementAndGet(), false, loop::getNanoTime, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    var frame = NodeFrame.newBuilder();
+    for (int lossCount : new int[] {10, 10, 4, 3, 2}) {
+      frame.addTasksBuilder().setWorkflow(WORKFLOW).setWorkerLossCount(lossCount);
+    }
+    nodes.getFirst().deliver(frame);
+
+    loop.advance(MILLISECONDS.toNanos(200));
+    assertThat(startCount).hasValue(1);
+    loop.advance(MILLISECONDS.toNanos(200));
+    assertThat(startCount).hasValue(4);
   }
 
   private void startWorker(HandlerEnvironment environment, List<WorkflowDefinition<?>> workflows) {

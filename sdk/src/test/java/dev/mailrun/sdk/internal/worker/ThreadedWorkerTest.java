@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Step;
@@ -10,6 +11,7 @@ import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,6 +71,29 @@ final class ThreadedWorkerTest {
     harness.send(NUMBER, 0);
     assertThat(harness.getResultJson()).isEqualTo("40");
     assertThat(executionCount).hasValue(countBeforeResume + 1);
+  }
+
+  @Test
+  void someHandlersResumeAmongMoreRunsThanTheCacheHolds() {
+    harness.setLimits(8, 1 << 20, 1);
+    harness.run(this::sumUntilZero);
+    List<String> otherRunIds = List.of("first", "second", "third");
+    otherRunIds.forEach(runId -> harness.submitStart(runId, null));
+    Runnable sendRound =
+        () -> {
+          for (String runId : otherRunIds) {
+            harness.send(NUMBER, 1);
+            harness.submitSend(runId, NUMBER, 1);
+            harness.waitUntilIdle();
+          }
+        };
+    IntStream.range(0, 25).forEach(round -> sendRound.run());
+    executionCount.set(0);
+
+    IntStream.range(0, 20).forEach(round -> sendRound.run());
+
+    // Consecutive tasks belong to different runs, so admitting each would replay all 120.
+    assertThat(executionCount.get()).isLessThanOrEqualTo(105);
   }
 
   @Test
@@ -144,6 +169,54 @@ final class ThreadedWorkerTest {
     harness.waitUntil(() -> finishedCount.get() == 2);
     assertThat(stepCount).hasValue(1);
     assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void onlyATaskWithUnrecordedWorkIsReclaimed() {
+    List<String> runIds = List.of("first", "second");
+    var startedRunIds = new CopyOnWriteArrayList<String>();
+    harness.update(node -> node.suspectRunIds.addAll(runIds)); // One of them stays queued.
+    runIds.forEach(runId -> harness.submitStart(runId, null));
+    harness.deploy(
+        (context, unused) -> {
+          context.step(
+              "block",
+              step -> {
+                startedRunIds.add(context.runId());
+                new CountDownLatch(1).await();
+              });
+          return null;
+        });
+    harness.waitUntil(() -> startedRunIds.size() == 1);
+
+    harness.update(EngineNode::disconnect);
+    harness.waitUntil(() -> startedRunIds.size() == 2);
+
+    assertThat(harness.getFrames())
+        .flatMap(ClientFrame::getRequestsList)
+        .filteredOn(Request::hasReclaimTask)
+        .map(request -> request.getReclaimTask().getRunId())
+        .containsOnly(startedRunIds.getFirst());
+  }
+
+  /** Two results of the largest size fit, so the third step is paced, and its handler replays. */
+  @Test
+  void pacedStepStartsAlthoughItsReplayReadsTheHistory() {
+    var barrier = new CyclicBarrier(3);
+    harness.setLimits(100, 4 << 20, 100);
+    List<String> runIds = List.of("first", "second", "third");
+    runIds.forEach(runId -> harness.submitStart(runId, null));
+    harness.deploy(
+        (context, unused) -> {
+          IntStream.range(0, 70).forEach(index -> context.step("prepare", step -> {}));
+          return context.step("book", String.class, step -> "booking " + barrier.await());
+        });
+
+    harness.waitUntilIdle();
+
+    assertThat(runIds)
+        .map(runId -> harness.describe(runId).getStatus())
+        .containsOnly(RunStatus.RUN_STATUS_COMPLETED);
   }
 
   @ParameterizedTest

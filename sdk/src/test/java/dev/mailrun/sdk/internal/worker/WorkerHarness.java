@@ -7,6 +7,7 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReadHistory;
@@ -153,7 +154,7 @@ final class WorkerHarness implements AutoCloseable {
   }
 
   Task getLastTask() {
-    return read(unused -> node.lastTask);
+    return HistoryBlocks.expandTask(read(unused -> node.lastTask).toBuilder()).build();
   }
 
   List<ClientFrame> getFrames() {

@@ -1,0 +1,110 @@
+package dev.mailrun.cluster.control;
+
+import dev.mailrun.cluster.formation.MembershipStore;
+import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.PositionsRequest;
+import dev.mailrun.cluster.wire.ReplicaPositions;
+import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.replication.ReplicaManager;
+import dev.mailrun.replication.ReplicaStatus;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls all nodes of a fork and applies the {@link ForkDecision}, until no replica is suspect. */
+final class ForkElections {
+  private static final Logger LOG = LoggerFactory.getLogger(ForkElections.class);
+
+  private final ControlContext context;
+  private final CallClient calls;
+  private final MembershipStore store;
+  private final ReplicaManager replicas;
+  private final Set<Integer> electableGroupIds = new HashSet<>();
+  private final Set<Integer> discardedGroupIds = new HashSet<>();
+  private boolean prepared;
+  private boolean polling;
+
+  ForkElections(ControlContext context, CallClient calls) {
+    this.context = context;
+    this.calls = calls;
+    this.store = context.store();
+    this.replicas = context.replicas();
+  }
+
+  /** Must precede the first turn of the replicas. */
+  void start() {
+    if (!store.listForkedNodeIds().isEmpty()) {
+      replicas.restrictSuspectCandidates(electableGroupIds::contains);
+    }
+  }
+
+  void tick() {
+    if (store.listForkedNodeIds().isEmpty()
+        || polling
+        || replicas.isReplaying()
+        || !replicas.resetSuspectMembers(discardedGroupIds)) {
+      return;
+    }
+    discardedGroupIds.clear();
+    prepared = true;
+    if (replicas.listReplicas().stream().noneMatch(r -> r.suspect() || r.changePending())) {
+      store.markForkResumed();
+      replicas.restrictSuspectCandidates(_ -> true);
+      return;
+    }
+    List<Integer> nodeIds = store.listForkedNodeIds().stream().filter(this::isMember).toList();
+    replicas.restrictSuspectCandidates(electableGroupIds::contains);
+    polling = true;
+    var request = PositionsRequest.newBuilder().setMapVersion(context.history().getVersion());
+    calls.sendToAll(
+        nodeIds,
+        _ -> Call.newBuilder().setListPositions(request),
+        replies -> onReplies(nodeIds, replies));
+  }
+
+  /** Returns whether the committed splits are applied, and the obsolete members are reset. */
+  boolean isPrepared() {
+    return prepared || store.listForkedNodeIds().isEmpty();
+  }
+
+  ReplicaPositions listPositions(PositionsRequest request) {
+    ReplicaPositions.Builder positions = ReplicaPositions.newBuilder();
+    if (request.getMapVersion() < context.history().getVersion()) {
+      positions.setMapUpdate(context.history().createUpdate(request.getMapVersion()));
+    }
+    for (ReplicaStatus replica : replicas.listReplicas()) {
+      positions
+          .addPositionsBuilder()
+          .setGroupId(replica.groupId())
+          .setFirstSlot(replica.slots().firstSlot())
+          .setEndSlot(replica.slots().endSlot())
+          .setLastTerm(replicas.getLastTerm(replica.groupId()))
+          .setLastIndex(replica.lastIndex());
+    }
+    return positions.build();
+  }
+
+  private boolean isMember(int nodeId) {
+    return nodeId == context.getNodeId()
+        || (context.getTopology().findNode(nodeId) != null && !store.isBanned(nodeId));
+  }
+
+  private void onReplies(List<Integer> nodeIds, Map<Integer, Reply> replies) {
+    polling = false;
+    List<Integer> silentIds = nodeIds.stream().filter(id -> !replies.containsKey(id)).toList();
+    if (!silentIds.isEmpty()) {
+      LOG.warn("The fork waits for nodes {}, which may have the newest copies", silentIds);
+      return;
+    }
+    // A controller must know the splits of all copies before it allocates a group ID.
+    replies.values().forEach(reply -> context.history().apply(reply.getPositions().getMapUpdate()));
+    ForkDecision decision = ForkDecision.decide(context.getNodeId(), replies);
+    electableGroupIds.addAll(decision.electableGroupIds());
+    discardedGroupIds.addAll(decision.discardedGroupIds());
+    prepared = discardedGroupIds.isEmpty();
+    replicas.restrictSuspectCandidates(electableGroupIds::contains);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Results;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a delayed attempt of a delivery from taking effect after another attempt was answered.
+ *
+ * <p>Each attempt has the stamp that the sender's log holds for the delivery. It starts a run or
+ * adds an event only if that stamp is above the fence. Whenever the cause of an answer can vanish,
+ * because a run is absent, is deleted or is at its quota, the fence rises to the answered stamp.
+ *
+ * <p>That also fences deliveries which got no answer. Their senders record a higher stamp in place
+ * of an answer, and try again. Stamps are close to cluster time only so that this is rare.
+ */
+final class DeliveryFence {
+  /** Lets the next attempt arrive before other deliveries have raised the fence past its stamp. */
+  private static final long MAX_RENEWAL_MARGIN_MILLIS = 10_000;
+
+  private static final CommandResult ABSENCE_NOT_FINAL =
+      Results.create(
+          RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");
+
+  private long absentRunFence;
+
+  DeliveryFence(long absentRunFence) {
+    this.absentRunFence = absentRunFence;
+  }
+
+  long getAbsentRunFence() {
+    return absentRunFence;
+  }
+
+  static long getFence(Run run) {
+    return Math.max(run.record.getStartedAt() - 1, run.record.getDeliveryFence());
+  }
+
+  /** Returns the answer to a fenced attempt, or null if {@code command} may take effect. */
+  static @Nullable CommandResult checkStamp(Command command, long fence, LogContext context) {
+    long stamp = getStamp(command);
+    if (stamp == 0 || stamp > fence) {
+      return null;
+    }
+    // With a margin above the retention, purges would keep the fence ahead of all new stamps.
+    long marginMillis =
+        Math.min(MAX_RENEWAL_MARGIN_MILLIS, context.policy().getRunRetentionMs() / 2);
+    return CommandResult.newBuilder()
+        .setCode(RESULT_CODE_TASK_LOST)
+        .setRenewedStamp(Math.max(fence + 1, createStamp(context) + marginMillis))
+        .build();
+  }
+
+  static long createStamp(LogContext context) {
+    return context.latest() + context.possibleLagMillis();
+  }
+
+  static boolean isFenced(CommandResult answer) {
+    return answer.getRenewedStamp() != 0;
+  }
+
+  /** Records that {@code run} has answered {@code command}. Returns whether that modified it. */
+  static boolean recordAnswer(Run run, Command command, LogContext context) {
+    long stamp = getStamp(command);
+    if (stamp <= run.record.getHighestAnsweredStamp() || !context.isVersionAtLeast(2)) {
+      return false;
+    }
+    run.record.setHighestAnsweredStamp(stamp);
+    return true;
+  }
+
+  /** Version 1 stores no fence, and waits until the start time of every later run is one. */
+  CommandResult refuseForAbsentRun(Command command, LogContext context) {
+    onRefusalWithoutRun(command, context);
+    long stamp = getStamp(command);
+    return context.isVersionAtLeast(2) || stamp == 0 || stamp < context.now()
+        ? RunResults.RUN_NOT_FOUND
+        : ABSENCE_NOT_FINAL;
+  }
+
+  void onRefusalWithoutRun(Command command, LogContext context) {
+    if (context.isVersionAtLeast(2)) {
+      absentRunFence = Math.max(absentRunFence, getStamp(command));
+    }
+  }
+
+  void onRunStarted(Run run) {
+    if (absentRunFence > getFence(run)) {
+      run.record.setDeliveryFence(absentRunFence);
+    }
+  }
+
+  void onRunDeleted(Run run) {
+    absentRunFence = Math.max(absentRunFence, run.record.getHighestAnsweredStamp());
+  }
+
+  private static long getStamp(Command command) {
+    return command.hasStart()
+        ? command.getStart().getDeliveryStamp()
+        : command.getSend().getDeliveryStamp();
+  }
+}

@@ -1,0 +1,155 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.format.RunRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Hashes of the reference IDs of a run's first paged events, which select the pages that may hold a
+ * reference ID. See journal/long-run-cost.md.
+ *
+ * <p>The newest are in the record, three bytes each in the order of their sequences. Once those are
+ * many, a purge distributes them over buckets, of which a lookup reads one. An entry of a bucket
+ * has two bytes of the fingerprint and two of the sequence. Buckets are immutable: each purge
+ * replaces all of them, under new numbers.
+ */
+final class ReferenceFingerprints {
+  private static final int FINGERPRINT_BYTES = 3;
+  private static final int BUCKET_COUNT = 16;
+
+  private final RunRecord.Builder record;
+  private final RunItems items;
+  private final SealLimits limits;
+
+  ReferenceFingerprints(RunRecord.Builder record, RunItems items, SealLimits limits) {
+    this.record = record;
+    this.items = items;
+    this.limits = limits;
+  }
+
+  int getCount() {
+    return getBucketedCount() + getInlineCount();
+  }
+
+  /** Adds the fingerprints of the events that follow the first {@link #getCount}. */
+  void addAll(List<String> referenceIds) {
+    ByteBuffer inline =
+        ByteBuffer.allocate((getInlineCount() + referenceIds.size()) * FINGERPRINT_BYTES);
+    record.getReferenceFingerprints().copyTo(inline);
+    for (String referenceId : referenceIds) {
+      int fingerprint = computeFingerprint(referenceId);
+      inline.putShort((short) (fingerprint >>> Byte.SIZE)).put((byte) fingerprint);
+    }
+    record.setReferenceFingerprints(UnsafeByteOperations.unsafeWrap(inline.array()));
+  }
+
+  /** Returns false if the record alone shows that no event matches. */
+  boolean mayMatch(String referenceId) {
+    return getBucketedCount() > 0 || !findSequences(referenceId).isEmpty();
+  }
+
+  /** Returns the sequences of the events that may have {@code referenceId}. */
+  List<Integer> findSequences(String referenceId) {
+    if (getCount() == 0) {
+      return List.of();
+    }
+    int fingerprint = computeFingerprint(referenceId);
+    List<Integer> sequences = new ArrayList<>();
+    ByteBuffer bucket = toBuffer(loadBucket(fingerprint % BUCKET_COUNT));
+    for (int offset = 0; offset < bucket.limit(); offset += Integer.BYTES) {
+      if (bucket.getChar(offset) == fingerprint >>> Byte.SIZE) {
+        sequences.add((int) bucket.getChar(offset + Character.BYTES));
+      }
+    }
+    ByteBuffer inline = toBuffer(record.getReferenceFingerprints());
+    for (int index = getInlineCount() - 1; index >= 0; index--) {
+      if (readFingerprint(inline, index) == fingerprint) {
+        sequences.add(getBucketedCount() + index + 1);
+      }
+    }
+    return sequences;
+  }
+
+  /** The first move is late, because every send then costs a second read. */
+  boolean isMoveDue() {
+    return getInlineCount() > limits.fingerprintCount() / (getBucketedCount() == 0 ? 1 : 4);
+  }
+
+  void moveToBuckets() {
+    ByteBuffer inline = toBuffer(record.getReferenceFingerprints());
+    int count = getCount();
+    for (int bucketIndex = 0; bucketIndex < BUCKET_COUNT; bucketIndex++) {
+      ByteString previous = loadBucket(bucketIndex);
+      ByteBuffer bucket = ByteBuffer.allocate(previous.size() + getInlineCount() * Integer.BYTES);
+      previous.copyTo(bucket);
+      for (int index = 0; index < getInlineCount(); index++) {
+        int fingerprint = readFingerprint(inline, index);
+        if (fingerprint % BUCKET_COUNT == bucketIndex) {
+          bucket
+              .putChar((char) (fingerprint >>> Byte.SIZE))
+              .putChar((char) (getBucketedCount() + index + 1));
+        }
+      }
+      items.put(
+          RunItems.Kind.FINGERPRINT_BUCKET,
+          toItemNumber(count, bucketIndex),
+          Arrays.copyOf(bucket.array(), bucket.position()));
+    }
+    deleteAll();
+    record.getSealedBuilder().setBucketedEventCount(count);
+  }
+
+  void deleteAll() {
+    if (getBucketedCount() > 0) {
+      for (int bucketIndex = 0; bucketIndex < BUCKET_COUNT; bucketIndex++) {
+        items.delete(
+            RunItems.Kind.FINGERPRINT_BUCKET, toItemNumber(getBucketedCount(), bucketIndex));
+      }
+      record.getSealedBuilder().clearBucketedEventCount();
+    }
+    record.clearReferenceFingerprints();
+  }
+
+  private ByteString loadBucket(int bucketIndex) {
+    return getBucketedCount() == 0
+        ? ByteString.EMPTY
+        : items.get(
+            RunItems.Kind.FINGERPRINT_BUCKET, toItemNumber(getBucketedCount(), bucketIndex));
+  }
+
+  /** The instance ID is the seed, so reference IDs that collide in one run do not in others. */
+  private int computeFingerprint(String referenceId) {
+    long hash = record.getInstanceId();
+    for (int index = 0; index < referenceId.length(); index++) {
+      hash = (hash ^ referenceId.charAt(index)) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> Integer.SIZE;
+    }
+    return (int) (hash >>> (Long.SIZE - FINGERPRINT_BYTES * Byte.SIZE));
+  }
+
+  private int getInlineCount() {
+    return record.getReferenceFingerprints().size() / FINGERPRINT_BYTES;
+  }
+
+  private int getBucketedCount() {
+    return record.getSealedOrBuilder().getBucketedEventCount();
+  }
+
+  private static long toItemNumber(int bucketedCount, int bucketIndex) {
+    return (long) bucketedCount * BUCKET_COUNT + bucketIndex;
+  }
+
+  private static int readFingerprint(ByteBuffer inline, int index) {
+    int offset = index * FINGERPRINT_BYTES;
+    return inline.getChar(offset) << Byte.SIZE
+        | Byte.toUnsignedInt(inline.get(offset + Character.BYTES));
+  }
+
+  private static ByteBuffer toBuffer(ByteString bytes) {
+    return bytes.asReadOnlyByteBuffer().slice();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import org.junit.jupiter.api.Test;
+
+/** An attempt of a delivery arrives long after the sender recorded the answer to another. */
+class DeliveryFenceTest extends EngineTestBase {
+  private static final long RETENTION_MILLIS = PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+
+  @Test
+  void refusedChildDoesNotStartAfterThePurgeOfTheRunWithItsId() {
+    TestRun child = partition.startRun("child");
+    run.startChild("child");
+    Command delayedAttempt = deliverAndGetAttempt();
+    closeAndPurge(child);
+    partition.apply(delayedAttempt);
+
+    assertThat(run.readHistory().getLast().getStartChild().getResult())
+        .isEqualTo(RESULT_CODE_ALREADY_EXISTS);
+    assertThat(child.exists()).isFalse();
+  }
+
+  @Test
+  void purgedChildDoesNotStartAgain() {
+    run.startChild("child");
+    Command delayedAttempt = deliverAndGetAttempt();
+    closeAndPurge(partition.getRun("child"));
+    partition.apply(delayedAttempt);
+
+    assertThat(partition.getRun("child").exists()).isFalse();
+  }
+
+  @Test
+  void purgedFollowUpDoesNotStartAgain() {
+    run.setUnreadEventPolicy("refund");
+    run.send("payment", "r1");
+    run.complete();
+    Command delayedAttempt = deliverAndGetAttempt();
+    TestRun followUp = partition.getRun(delayedAttempt.getRunId());
+    followUp.closeMailbox();
+    closeAndPurge(followUp);
+    partition.apply(delayedAttempt);
+
+    assertThat(followUp.exists()).isFalse();
+  }
+
+  @Test
+  void sendThatAClosedRunRefusedSkipsItsSuccessorWhileTimeMayLag() {
+    TestRun receiver = partition.startRun("receiver");
+    receiver.complete();
+    partition.possibleLagMillis = 2 * RETENTION_MILLIS;
+    run.sendToRun("receiver", "a");
+    Command delayedAttempt = deliverAndGetAttempt();
+    closeAndPurge(receiver);
+    partition.startRun("receiver");
+    partition.apply(delayedAttempt);
+
+    assertThat(run.readHistory().getLast().getSendEvent().getResult())
+        .isEqualTo(RESULT_CODE_RUN_CLOSED);
+    assertThat(receiver.listEvents()).isEmpty();
+  }
+
+  @Test
+  void sendRefusedAsNotFoundSkipsARunThatStartsAfterARewind() {
+    run.sendToRun("receiver", "a");
+    Command delayedAttempt = deliverAndGetAttempt();
+    partition.now -= 60_000;
+    TestRun receiver = partition.startRun("receiver");
+    partition.apply(delayedAttempt);
+
+    assertThat(run.readHistory().getLast().getSendEvent().getResult())
+        .isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    assertThat(receiver.listEvents()).isEmpty();
+  }
+
+  @Test
+  void startThatAnotherDeliveryFencedSucceeds() {
+    TestRun parent = partition.startRun("parent");
+    parent.startChild("child");
+    run.sendToRun("absent", "a");
+    run.deliverNext();
+    parent.deliverNext();
+
+    assertThat(parent.readHistory().getLast().getStartChild().getResult())
+        .isEqualTo(RESULT_CODE_STARTED);
+  }
+
+  @Test
+  void quotaRefusalOfOneSendDoesNotRefuseAnEarlierOneThatFits() {
+    TestRun receiver = partition.startRun("receiver");
+    TestRun earlierSender = partition.startRun("earlier");
+    earlierSender.sendToRun("receiver", "a");
+    run.sendToRun("receiver", "b");
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1));
+    run.deliverNext();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+    earlierSender.deliverNext();
+
+    assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("a"));
+  }
+
+  private Command deliverAndGetAttempt() {
+    Command attempt = run.getNextDelivery().command();
+    run.deliverNext();
+    return attempt;
+  }
+
+  private void closeAndPurge(TestRun target) {
+    target.complete();
+    partition.now += RETENTION_MILLIS;
+    partition.runBackgroundWork();
+    assertThat(target.exists()).isFalse();
+  }
+}

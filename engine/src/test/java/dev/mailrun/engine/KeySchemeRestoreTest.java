@@ -1,0 +1,132 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.Commands.createCommit;
+import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_INHERITED_POSITION;
+import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_OCCURRENCE;
+import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_UNSPECIFIED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.KeyScheme;
+import dev.mailrun.protocol.RestoreAction;
+import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SlotRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A run is backed up before its first task, and executes in both the original and the restore. */
+class KeySchemeRestoreTest {
+  private static final long UPGRADE_MILLIS = Duration.ofDays(2).toMillis();
+
+  private TestPartition source = new TestPartition(InlineLimits.DEFAULT);
+
+  @Test
+  void backupBeforeTheSwitchToVersion2() {
+    source = new TestPartition(InlineLimits.DEFAULT, 1);
+    TestPartition restored = startRunAndRestore();
+    source.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertSchemes(restored, KEY_SCHEME_INHERITED_POSITION);
+  }
+
+  @Test
+  void backupBetweenTheSwitchAndTheFirstTaskOfAReleasedWorker() {
+    source = new TestPartition(InlineLimits.DEFAULT, 1);
+    source.now += UPGRADE_MILLIS;
+    source.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertSchemes(startRunAndRestore(), KEY_SCHEME_INHERITED_POSITION);
+  }
+
+  @Test
+  void backupWhileAReleasedWorkerGetsTasks() {
+    setReleasedBuildActive(true);
+    source.now += UPGRADE_MILLIS;
+    TestPartition restored = startRunAndRestore();
+    setReleasedBuildActive(false);
+
+    assertSchemes(restored, KEY_SCHEME_INHERITED_POSITION);
+  }
+
+  @Test
+  void backupAfterTheUpgrade() {
+    setReleasedBuildActive(true);
+    setReleasedBuildActive(false);
+    source.now += UPGRADE_MILLIS;
+
+    assertSchemes(startRunAndRestore(), KEY_SCHEME_OCCURRENCE);
+  }
+
+  @Test
+  void backupOfANewCluster() {
+    assertSchemes(startRunAndRestore(), KEY_SCHEME_OCCURRENCE);
+  }
+
+  private void setReleasedBuildActive(boolean active) {
+    var build = BuildRecord.newBuilder().setWorkflow("leg").setActive(active);
+    source.engine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(source.now).addBuilds(build).build());
+  }
+
+  private TestPartition startRunAndRestore() {
+    source.restart(SlotRange.ALL);
+    source.startRun("order");
+    source.writeCheckpoint();
+    RunRow row = new RunRowReader(source.store, List.of(SlotRange.ALL)).readChunk().getRows(0);
+    var target = new TestPartition(InlineLimits.DEFAULT);
+    target.now = source.now;
+    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true));
+    for (RestoreAction action :
+        List.of(
+            RestoreAction.RESTORE_ACTION_BEGIN,
+            RestoreAction.RESTORE_ACTION_LOAD_ROW,
+            RestoreAction.RESTORE_ACTION_FINISH)) {
+      var step = RestoreStep.newBuilder().setBackupId("b1").setAction(action).setRow(row);
+      assertThat(target.getRun("order").apply(Command.newBuilder().setRestore(step)).getCode())
+          .isEqualTo(RESULT_CODE_OK);
+    }
+    return target;
+  }
+
+  private void assertSchemes(TestPartition restored, KeyScheme expected) {
+    source.now += UPGRADE_MILLIS;
+    assertThat(executeRunAndDescendants(source)).containsOnly(expected);
+    assertThat(executeRunAndDescendants(restored)).containsOnly(expected);
+  }
+
+  /** Returns the schemes of two generations, a child and the follow-up run. */
+  private static List<KeyScheme> executeRunAndDescendants(TestPartition partition) {
+    List<KeyScheme> schemes = new ArrayList<>();
+    TestRun run = partition.getRun("order");
+    schemes.add(commitScheme(run));
+    run.continueAsNew();
+    schemes.add(commitScheme(run));
+    run.startChild("child");
+    run.deliverNext();
+    schemes.add(commitScheme(partition.getRun("child")));
+    run.setUnreadEventPolicy("refund");
+    run.send("payment", "r1");
+    run.complete();
+    run.deliverNext();
+    schemes.add(commitScheme(partition.getRun(run.describe().getFollowUpRunId())));
+    return schemes;
+  }
+
+  /** Acts as a worker of this release on an empty history. */
+  private static KeyScheme commitScheme(TestRun run) {
+    var task = run.buildTask(0, 0);
+    KeyScheme scheme = task.getKeyScheme();
+    if (scheme == KEY_SCHEME_UNSPECIFIED) {
+      scheme =
+          task.getInheritsPositionKeys() ? KEY_SCHEME_INHERITED_POSITION : KEY_SCHEME_OCCURRENCE;
+    }
+    run.commit(createCommit().setKeyScheme(scheme));
+    return scheme;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.mailrun.sdk;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.transport.ManualEventLoop;
+import dev.mailrun.transport.client.SendFailures;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SubmissionQueueTest {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final SubmissionQueue queue = new SubmissionQueue(loop);
+  private final List<String> executedNames = new ArrayList<>();
+
+  @BeforeEach
+  void fillQueue() {
+    for (int count = 0; count < SubmissionQueue.MAX_QUEUED_COUNT; count++) {
+      queue.offerCall(Command.getDefaultInstance(), callNanos -> executedNames.add("call"));
+    }
+  }
+
+  @Test
+  void backlogDelaysOtherWorkOfTheLoopByOneBatch() {
+    loop.execute(() -> executedNames.add("poll"));
+    queue.close(() -> executedNames.add("close"));
+    loop.advance(0);
+
+    assertThat(executedNames.indexOf("poll")).isEqualTo(SubmissionQueue.MAX_BATCH_SIZE);
+    assertThat(executedNames.indexOf("close")).isEqualTo(SubmissionQueue.MAX_QUEUED_COUNT + 1);
+  }
+
+  @Test
+  void sendDoesNotOvertakeOneThatTheFullQueueRefused() {
+    assertThat(offerSend("first")).isNotNull();
+    loop.advance(0);
+
+    assertThat(offerSend("second"))
+        .extracting(CommandResult::getCode)
+        .isEqualTo(RESULT_CODE_OVERLOADED);
+    assertThat(offerSend("first")).isNull();
+    assertThat(offerSend("second")).isNull();
+    loop.advance(0);
+    assertThat(executedNames).endsWith("call", "first", "second");
+  }
+
+  @Test
+  void repetitionStartsAtASendThatFailedOnTheLoopBeforeTheQueueRefusedTheNext() {
+    var refusal = CommandResult.newBuilder().setCode(RESULT_CODE_OVERLOADED).build();
+    new SendFailures(queue::recordFailure).recordFailure(createSend("first"), refusal, 0);
+    assertThat(offerSend("second")).isNotNull();
+    loop.advance(0);
+
+    offerSend("first");
+    offerSend("second");
+    loop.advance(0);
+
+    assertThat(executedNames).endsWith("call", "first", "second");
+  }
+
+  @Test
+  void largeRequestsFillTheQueueUntilTheLoopTakesThem() {
+    loop.advance(0);
+    Command large = createSend("x".repeat(SubmissionQueue.MAX_QUEUED_BYTES / 128));
+    for (int count = 0; count < 128; count++) {
+      assertThat(queue.offerCall(large, callNanos -> {})).isNull();
+    }
+
+    assertThat(queue.offerCall(large, callNanos -> {})).isNotNull();
+    loop.advance(0);
+    assertThat(queue.offerCall(large, callNanos -> {})).isNull();
+  }
+
+  private @Nullable CommandResult offerSend(String referenceId) {
+    return queue.offerSend(createSend(referenceId), callNanos -> executedNames.add(referenceId));
+  }
+
+  private static Command createSend(String referenceId) {
+    var send = SendEvent.newBuilder().setReferenceId(referenceId);
+    return Command.newBuilder().setRunId("run").setSend(send).build();
+  }
+}

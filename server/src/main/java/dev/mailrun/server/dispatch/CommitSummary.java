@@ -1,0 +1,30 @@
+package dev.mailrun.server.dispatch;
+
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader still needs of a worker's request when its command is applied.
+ *
+ * @param cachedHandler the handler that the worker keeps if the run suspends, or null
+ */
+record CommitSummary(
+    boolean hasProgress,
+    boolean retriesStep,
+    RunHints.@Nullable CachedHandler cachedHandler,
+    long firstCachedHandlerNumber) {
+  static CommitSummary of(WorkerSession worker, Request request) {
+    CommitTask commit = request.getCommand().getCommit();
+    int entryCount = commit.getEntriesCount();
+    int waitPosition = Math.max(0, commit.getPosition() + entryCount - 1);
+    return new CommitSummary(
+        entryCount > 0 || commit.getEndCase() != CommitTask.EndCase.END_NOT_SET,
+        entryCount > 0 && !commit.getEntries(entryCount - 1).getWait().getRetriedStep().isEmpty(),
+        request.getHandlerCached()
+            ? new RunHints.CachedHandler(
+                worker, commit.getGeneration(), waitPosition, request.getHandlerNumber())
+            : null,
+        request.getFirstCachedHandlerNumber());
+  }
+}

@@ -1,0 +1,155 @@
+package dev.mailrun.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.InlineLimits;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.RunRowReader;
+import dev.mailrun.engine.SweepPage;
+import dev.mailrun.engine.store.SortedMapStore;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.workload.Operator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Restores long runs that state machine version 1 wrote, and leaves them idle while faults strike.
+ * The sweep converts all of them, and their histories and reference IDs stay the same.
+ */
+final class FormatSweepScenario {
+  private static final int RUN_COUNT = 6;
+  private static final int MAX_EVENT_COUNT = 16;
+  private static final int MAX_PAYLOAD_BYTES = 600;
+  private static final String EVENT_NAME = "scan";
+  private static final Duration FAULT_PERIOD = Duration.ofSeconds(2);
+
+  private final Simulation simulation;
+  private final InlineLimits limits;
+  private final SortedMapStore sourceStore = new SortedMapStore();
+  private final PartitionEngine sourceEngine;
+  private final List<Command> sends = new ArrayList<>();
+  private final Map<String, List<HistoryEntry>> historiesByRunId = new LinkedHashMap<>();
+
+  private FormatSweepScenario(Simulation simulation) {
+    this.simulation = simulation;
+    limits = simulation.cluster.getShape().limits().node().inline();
+    sourceEngine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, sourceStore, 0, limits);
+    sourceEngine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(simulation.scheduler.getNowMillis()).build());
+  }
+
+  static void run(Simulation simulation) {
+    var scenario = new FormatSweepScenario(simulation);
+    for (int index = 0; index < RUN_COUNT; index++) {
+      scenario.createSourceRun("long-" + index);
+    }
+    var operator =
+        new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
+    simulation.faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
+    operator.restoreRows(scenario.readSourceRows(), 1);
+    simulation.scheduler.runFor(FAULT_PERIOD);
+    simulation.heal();
+    simulation.cluster.waitUntil(
+        "every record is converted",
+        () -> simulation.faults.listMembers().stream().allMatch(scenario::isSwept),
+        Simulation.PROGRESS_TIMEOUT);
+    scenario.checkRuns(operator);
+    operator.executeCommands(
+        scenario.historiesByRunId.keySet().stream().map(RestoreScenario::createTermination));
+  }
+
+  private void createSourceRun(String runId) {
+    RunHandle run = sourceEngine.pinRun(runId);
+    Command.Builder command = Command.newBuilder().setRunId(runId);
+    sourceEngine.apply(
+        run, command.setStart(StartRun.newBuilder().setWorkflow("without-worker")).build());
+    for (int index = simulation.random.nextInt(MAX_EVENT_COUNT); index >= 0; index--) {
+      Task.Builder task = requireNonNull(sourceEngine.buildTask(run, 0, 0));
+      var commit =
+          CommitTask.newBuilder()
+              .setInstanceId(task.getInstanceId())
+              .setPosition(task.getHistoryLength())
+              .addEntries(
+                  HistoryEntry.newBuilder().setWait(WaitEntry.newBuilder().addNames(EVENT_NAME)));
+      sourceEngine.apply(run, command.setCommit(commit).build());
+      String data = index + "x".repeat(simulation.random.nextInt(MAX_PAYLOAD_BYTES));
+      var send =
+          SendEvent.newBuilder()
+              .setName(EVENT_NAME)
+              .setReferenceId("scan-" + index)
+              .setPayload(Payload.newBuilder().setData(ByteString.copyFromUtf8(data)));
+      sends.add(command.setSend(send).build());
+      sourceEngine.apply(run, sends.getLast());
+    }
+    historiesByRunId.put(
+        runId, sourceEngine.query(run, createHistoryQuery(runId)).getHistoryList());
+    run.unpin();
+  }
+
+  private List<RunRow> readSourceRows() {
+    var batch = new WriteBatch();
+    sourceEngine.drainWrites(batch);
+    sourceStore.write(batch);
+    var reader = new RunRowReader(sourceStore, List.of(SlotRange.ALL));
+    List<RunRow> rows = new ArrayList<>();
+    for (BackupChunk chunk = reader.readChunk();
+        chunk.getRowsCount() > 0;
+        chunk = reader.readChunk()) {
+      rows.addAll(chunk.getRowsList());
+    }
+    return rows;
+  }
+
+  private boolean isSwept(SimulatedNode node) {
+    return !node.isInMap()
+        || (node.readGauge("mailrun.unswept.slots") == 0
+            && SweepPage.readPage(node.getStore(), Slots.encodeKeyPrefix(0), Slots.COUNT, limits)
+                .runIds()
+                .isEmpty());
+  }
+
+  private void checkRuns(Operator operator) {
+    historiesByRunId.forEach(
+        (runId, expected) -> {
+          if (!operator.executeQuery(createHistoryQuery(runId)).getHistoryList().equals(expected)) {
+            throw new Violation("sweep", "the conversion changed the history of " + runId);
+          }
+        });
+    for (CommandResult result : operator.executeCommands(sends.stream())) {
+      if (result.getCode() != ResultCode.RESULT_CODE_DUPLICATE || result.getConflict()) {
+        throw new Violation("P2", "a repeated send to a converted run was answered " + result);
+      }
+    }
+  }
+
+  private static Query createHistoryQuery(String runId) {
+    return Query.newBuilder()
+        .setRunId(runId)
+        .setReadHistory(ReadHistory.newBuilder().setLimit(MAX_EVENT_COUNT).setIncludePayloads(true))
+        .build();
+  }
+}

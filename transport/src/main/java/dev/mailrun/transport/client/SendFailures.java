@@ -1,0 +1,70 @@
+package dev.mailrun.transport.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sends of one client that have just failed retryably. A caller needs time to learn of a
+ * failure, and its sends to the same run until then must not overtake the failed one.
+ */
+public final class SendFailures {
+  private static final long FAILURE_NOTICE_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Failure(String referenceId, CommandResult result, long expiryNanos) {
+    boolean isExpired(long timeNanos) {
+      return timeNanos - expiryNanos >= 0;
+    }
+  }
+
+  private final SequencedMap<String, Failure> failuresByRunId = new LinkedHashMap<>();
+  private final BiConsumer<Command, CommandResult> listener;
+
+  public SendFailures() {
+    this((send, result) -> {});
+  }
+
+  /** {@code listener} receives each recorded failure before the send's caller does. */
+  public SendFailures(BiConsumer<Command, CommandResult> listener) {
+    this.listener = listener;
+  }
+
+  /** Replaces the run's failure, which has kept later calls out: {@code send} was called first. */
+  public void recordFailure(Command send, CommandResult result, long nowNanos) {
+    failuresByRunId.putLast(
+        send.getRunId(),
+        new Failure(send.getSend().getReferenceId(), result, nowNanos + FAILURE_NOTICE_NANOS));
+    listener.accept(send, result);
+  }
+
+  /**
+   * Returns the refusal for a send that is behind a failed one, or null. A repetition of the failed
+   * send ends the failure. Sends must be checked in the order of {@code callNanos}.
+   */
+  public @Nullable CommandResult checkSend(Command send, long callNanos) {
+    while (!failuresByRunId.isEmpty()
+        && failuresByRunId.firstEntry().getValue().isExpired(callNanos)) {
+      failuresByRunId.pollFirstEntry();
+    }
+    Failure failure = failuresByRunId.get(send.getRunId());
+    if (failure != null && !failure.referenceId().equals(send.getSend().getReferenceId())) {
+      return createRefusalBehind(failure.result());
+    }
+    failuresByRunId.remove(send.getRunId());
+    return null;
+  }
+
+  static CommandResult createRefusalBehind(CommandResult failure) {
+    boolean isKnown = failure.getCode() != ResultCode.RESULT_CODE_UNKNOWN;
+    return Results.create(
+        isKnown ? failure.getCode() : ResultCode.RESULT_CODE_UNAVAILABLE,
+        "An earlier send to the run failed. " + failure.getMessage());
+  }
+}
