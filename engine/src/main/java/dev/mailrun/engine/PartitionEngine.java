@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * have passed {@link CommandValidator}.
  */
 public final class PartitionEngine {
-  public static final int STATE_MACHINE_VERSION = 2;
+  public static final int STATE_MACHINE_VERSION = 3;
   public static final PartitionPolicy DEFAULT_POLICY =
       PartitionPolicy.newBuilder()
           .setStateMachineVersion(STATE_MACHINE_VERSION)
