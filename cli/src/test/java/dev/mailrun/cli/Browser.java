@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
@@ -80,6 +81,11 @@ final class Browser implements AutoCloseable {
   void openUrl(String url) {
     driver.get("about:blank");
     driver.get(url);
+    // The driver reports no error for some failed navigations, such as one to a blocked port.
+    assertThat(executeScript("return location.href"))
+        .as("The location of %s", url)
+        .asString()
+        .startsWith("http");
   }
 
   /** Clicks the button, link or disclosure with {@code label} inside the first {@code scope}. */
@@ -111,13 +117,9 @@ final class Browser implements AutoCloseable {
   }
 
   void waitForText(String selector, String expected) throws Exception {
-    try {
-      retryUntil(
-          selector + " shows " + expected,
-          () -> readTexts(selector).stream().anyMatch(text -> text.contains(expected)));
-    } catch (AssertionError e) {
-      throw new AssertionError("The page shows " + readTexts("body") + readProblems(), e);
-    }
+    retryUntil(
+        selector + " shows " + expected,
+        () -> readTexts(selector).stream().anyMatch(text -> text.contains(expected)));
   }
 
   /** Returns the visible text of each match, with line breaks as spaces. */
@@ -154,15 +156,19 @@ final class Browser implements AutoCloseable {
   }
 
   /** An element may be missing or be replaced at any time while the page is loading. */
-  static void retryUntil(String description, BooleanSupplier attempt) throws Exception {
-    TestCluster.waitUntil(
-        description,
-        () -> {
-          try {
-            return attempt.getAsBoolean();
-          } catch (WebDriverException e) {
-            return false;
-          }
-        });
+  void retryUntil(String description, BooleanSupplier attempt) throws Exception {
+    try {
+      TestCluster.waitUntil(
+          description,
+          () -> {
+            try {
+              return attempt.getAsBoolean();
+            } catch (WebDriverException e) {
+              return false;
+            }
+          });
+    } catch (AssertionError e) {
+      throw new AssertionError("The page shows " + readTexts("body") + readProblems(), e);
+    }
   }
 }

@@ -83,7 +83,7 @@ final class ConsoleTest {
     signIn("#/cluster");
     browser.waitForText("h1", "healthy");
     browser.waitForText("tbody tr", "node1 active");
-    Browser.retryUntil(
+    browser.retryUntil(
         "the charts show the sends",
         () -> {
           cluster.runCommand(
@@ -160,7 +160,7 @@ final class ConsoleTest {
     browser.clickLabel(".timeline", "Re-send");
     browser.typeText("dialog [name=runId]", "refund-17");
     browser.typeText("dialog [name=workflow]", "refund", Keys.ENTER);
-    browser.waitForText("#notice", "accepted as event #1");
+    browser.waitForText("#notice", "accepted as event #1 of a new run");
     browser.waitForText(".mailbox .title", "#1 payment acknowledged");
     assertThat(http.get("/v1/runs/refund-17/events/1/payload").text()).contains("4200");
     assertThat(http.describeRun("order-17").path("deadLetterCount").asInt()).isZero();
@@ -311,7 +311,7 @@ final class ConsoleTest {
   @Test
   void clusterWithoutCredentialsNeedsNoSignInAndEachFailureIsShown() throws Exception {
     try (TestCluster open = TestCluster.start(directory.resolve("open"), 3, 0)) {
-      open.getHttp(0).startRun("run", "idle", "{}");
+      assertThat(open.getHttp(0).startRun("run", "idle", "{}").status()).isIn(200, 201);
       browser.openUrl(open.getLayout().getHttpUrl(0) + "/#/run?id=run");
       browser.clickLabel("main", "Send event");
       browser.typeText("dialog [name=eventName]", "a", Keys.ENTER);
@@ -333,6 +333,80 @@ final class ConsoleTest {
       open.getNode(0).kill();
       browser.waitForText(".alert", "The node did not answer");
     }
+  }
+
+  @Test
+  void aViewThatFailedToLoadRetries() throws Exception {
+    http.startRun("retried", "idle", "{}");
+    signIn("#/runs");
+    browser.executeScript(
+        "window.original = window.fetch; window.fetch = async () => { throw new TypeError(); }");
+    browser.typeText("#open-run input", "retried", Keys.ENTER);
+    browser.waitForText(".alert", "The node did not answer");
+
+    browser.executeScript("window.fetch = window.original");
+
+    browser.waitForText("h1", "retried");
+  }
+
+  @Test
+  void openingTheSameRunAgainReloadsIt() throws Exception {
+    signIn("#/run?id=started-later");
+    browser.waitForText(".alert", "run_not_found");
+    http.startRun("started-later", "idle", "{}");
+
+    browser.typeText("#open-run input", "started-later", Keys.ENTER);
+
+    browser.waitForText("h1", "started-later");
+  }
+
+  @Test
+  void anotherEventUnderAUsedReferenceIdStaysInTheDialog() throws Exception {
+    http.startRun("conflict", "idle", "{}");
+    http.send("conflict", "payment", "used", "{}");
+    signIn("#/run?id=conflict");
+    browser.clickLabel("main", "Send event");
+    browser.typeText("dialog [name=referenceId]", "used");
+    browser.typeText("dialog [name=eventName]", "customs", Keys.ENTER);
+    browser.waitForText("dialog .alert", "was not stored");
+
+    browser.clickLabel("dialog", "Send");
+
+    browser.waitForText("#notice", "accepted as event #2");
+    assertThat(http.listEventField("conflict", "name")).containsExactly("payment", "customs");
+  }
+
+  @Test
+  void aRefusedSendIsNotCalledUnconfirmed() throws Exception {
+    http.startRun("refused", "idle", "{}");
+    signIn("#/run?id=refused");
+    browser.clickLabel("main", "Send event");
+    browser.typeText("dialog [name=eventName]", "mailrun:child:reserved", Keys.ENTER);
+    browser.waitForText("dialog .alert", "invalid_argument");
+    browser.clickLabel("dialog", "Close");
+
+    browser.clickLabel("main", "Send event");
+
+    browser.waitForText("dialog[open]", "Reference ID");
+    assertThat(browser.readTexts("dialog[open]")).noneMatch(text -> text.contains("not confirmed"));
+  }
+
+  @Test
+  void partitionsOfUnknownHealthAreNotCountedAsAnOutage() throws Exception {
+    signIn("#/runs");
+    browser.executeScript(
+        """
+        const original = window.fetch;
+        window.fetch = async (request) => {
+          const response = await original(request);
+          return request.url.endsWith('/v1/cluster')
+            ? new Response((await response.text()).replaceAll('"health":"healthy"', '"health":"unknown"'))
+            : response;
+        };""");
+
+    browser.clickLabel("nav", "Cluster");
+
+    browser.waitForText(".tile", "Serving partitions ? /");
   }
 
   private static void waitForMarkup(String selector) throws Exception {

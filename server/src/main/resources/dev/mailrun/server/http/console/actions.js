@@ -8,6 +8,7 @@ import {
   createElement,
   createField,
   createName,
+  isDialogOpen,
   showNotice,
 } from './dom.js';
 
@@ -97,12 +98,16 @@ export function createDeadLetterActions(runId, event, reload) {
             }),
         ],
         submitLabel: 'Re-send event',
-        submit: ({runId: targetRunId, workflow, force}) =>
-          postJson([...path, 'resend'], {
+        submit: async ({runId: targetRunId, workflow, force}) => {
+          const startsRun = workflow && (await isRunMissing(targetRunId));
+          const result = await postJson([...path, 'resend'], {
             runId: targetRunId,
             startWorkflow: workflow || undefined,
             force: force ? true : undefined,
-          }).then(describeOutcome),
+          });
+          const remark = startsRun ? ` of a new run of the workflow "${workflow}"` : '';
+          return describeOutcome(result) + remark;
+        },
       },
       reload,
     );
@@ -124,15 +129,25 @@ export function createDeadLetterActions(runId, event, reload) {
   );
 }
 
+function isRunMissing(runId) {
+  return requestJson(['v1', 'runs', runId]).then(
+    () => false,
+    (error) => error.code === 'run_not_found',
+  );
+}
+
+function generateReferenceId() {
+  const random = crypto.getRandomValues(new Uint8Array(REFERENCE_ID_BYTES));
+  return `console-${Array.from(random, (byte) => byte.toString(16).padStart(2, '0')).join('')}`;
+}
+
 /**
- * The reference ID is chosen before the first attempt, and the tab keeps it until a send to the run
- * succeeds. Sending again thus adds nothing, also from a new dialog or after a reload.
+ * The reference ID is chosen before the first attempt, and the tab keeps it while a send to the run
+ * is in doubt. Sending again thus adds nothing, also from a new dialog or after a reload.
  */
 function openSendDialog(run, reload) {
   const storageKey = `mailrun.unconfirmed-send.${run.runId}`;
   const unconfirmed = JSON.parse(sessionStorage.getItem(storageKey));
-  const random = crypto.getRandomValues(new Uint8Array(REFERENCE_ID_BYTES));
-  const suffix = Array.from(random, (byte) => byte.toString(16).padStart(2, '0')).join('');
   openDialog(
     {
       title: ['Send an event to ', createName(run.runId)],
@@ -146,7 +161,7 @@ function openSendDialog(run, reload) {
         }),
         createInput('Reference ID', 'referenceId', {
           required: true,
-          value: unconfirmed?.referenceId ?? `console-${suffix}`,
+          value: unconfirmed?.referenceId ?? generateReferenceId(),
         }),
         createInput('Content type', 'contentType', {
           required: true,
@@ -163,7 +178,7 @@ function openSendDialog(run, reload) {
         ),
       ],
       submitLabel: 'Send',
-      submit: async (values) => {
+      submit: async (values, form) => {
         const {eventName, referenceId, contentType, payload} = values;
         if (contentType === 'application/json') {
           // An accepted event cannot be taken back, so a syntax error is reported first.
@@ -173,13 +188,27 @@ function openSendDialog(run, reload) {
           'Idempotency-Key': encodeHeaderValue(referenceId),
           'Content-Type': contentType,
         };
+        const earlierAttempt = sessionStorage.getItem(storageKey);
         sessionStorage.setItem(storageKey, JSON.stringify(values));
         const result = await requestJson(['v1', 'runs', run.runId, 'events', eventName], {
           method: 'POST',
           headers,
           body: payload,
+        }).catch((error) => {
+          if (error.isRefusal && earlierAttempt) {
+            sessionStorage.setItem(storageKey, earlierAttempt);
+          } else if (error.isRefusal) {
+            sessionStorage.removeItem(storageKey);
+          }
+          throw error;
         });
         sessionStorage.removeItem(storageKey);
+        if (result.conflict) {
+          form.elements.referenceId.value = generateReferenceId();
+          throw new Error(
+            `This event was not stored: event #${result.sequence} has that reference ID, with another name or payload. Send again to store it under a new reference ID.`,
+          );
+        }
         return describeOutcome(result);
       },
     },
@@ -197,7 +226,7 @@ function createInput(label, name, properties = {}) {
   return createField(label, createElement('input', {name, autocomplete: 'off', ...properties}));
 }
 
-/** `submit` receives the fields' values and returns a notice. A failure reopens the dialog. */
+/** `submit` gets the fields' values and the form, and returns a notice. A failure reopens it. */
 function openDialog({title, explanation, fields = [], submitLabel, submit}, reload) {
   const status = createElement('div');
   const submitButton = createElement('button.primary', {}, submitLabel);
@@ -205,9 +234,12 @@ function openDialog({title, explanation, fields = [], submitLabel, submit}, relo
     event.preventDefault();
     submitButton.disabled = true;
     try {
-      showNotice(await submit(Object.fromEntries(new FormData(event.target))));
+      showNotice(await submit(Object.fromEntries(new FormData(event.target)), event.target));
       dialog.close();
-      reload();
+      // A reload would discard a dialog that was opened during the request.
+      if (!isDialogOpen()) {
+        reload();
+      }
     } catch (error) {
       status.replaceChildren(createAlert(error.message));
       submitButton.disabled = false;

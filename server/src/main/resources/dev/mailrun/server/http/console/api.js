@@ -2,6 +2,17 @@
 
 const TOKEN_KEY = 'mailrun.token';
 const REQUEST_TIMEOUT_MS = 30_000;
+const DOUBTFUL_CODES = ['outcome_unknown', 'internal_error'];
+
+/** A request without a successful answer. `status` is 0 if the node did not answer. */
+export class RequestError extends Error {
+  constructor(message, status, code) {
+    super(message);
+    this.code = code;
+    this.isRetryable = status === 0 || status === 429 || status >= 502;
+    this.isRefusal = typeof code === 'string' && !DOUBTFUL_CODES.includes(code);
+  }
+}
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -40,7 +51,7 @@ export async function sendRequest(
   });
   const response = await fetch(request).catch(() => {
     const doubt = method === 'GET' ? '' : ' The request may or may not have taken effect.';
-    throw new Error(`The node did not answer.${doubt}`);
+    throw new RequestError(`The node did not answer.${doubt}`, 0);
   });
   if (response.ok) {
     return response;
@@ -51,7 +62,7 @@ export async function sendRequest(
   const problem = await response
     .json()
     .catch(() => ({detail: 'Unexpected answer', code: response.status}));
-  throw new Error(`${problem.detail} (${problem.code})`);
+  throw new RequestError(`${problem.detail} (${problem.code})`, response.status, problem.code);
 }
 
 export async function requestJson(segments, options) {

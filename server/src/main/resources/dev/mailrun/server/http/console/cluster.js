@@ -71,6 +71,11 @@ export async function createClusterView({signal, reload}) {
     if (signal.aborted) {
       return;
     }
+    const delayTimer = setTimeout(() => {
+      if (previous?.cluster.controllerAvailable) {
+        showFailure(new Error('The node has not answered yet.'));
+      }
+    }, REFRESH_INTERVAL_MS);
     try {
       const [cluster, metrics] = await Promise.all([
         requestJson(['v1', 'cluster'], {timeoutMs: STATUS_TIMEOUT_MS}),
@@ -84,12 +89,17 @@ export async function createClusterView({signal, reload}) {
       body.replaceChildren(...createSections(cluster, metrics.values));
       body.classList.remove('stale');
     } catch (error) {
-      summary.replaceChildren(
-        previous ? createStaleSummary(previous, error) : createAlert(error.message),
-      );
-      body.classList.add('stale');
+      showFailure(error);
     }
+    clearTimeout(delayTimer);
     setTimeout(refresh, REFRESH_INTERVAL_MS);
+  }
+
+  function showFailure(error) {
+    summary.replaceChildren(
+      previous ? createStaleSummary(previous, error) : createAlert(error.message),
+    );
+    body.classList.add('stale');
   }
 
   await refresh();
@@ -154,8 +164,16 @@ function addSample(cluster, previous, current) {
 
 function createSections(cluster, gauges) {
   const {nodes, partitions} = cluster;
-  const liveNodeCount = nodes.filter((node) => node.state !== 'dead').length;
-  const servingCount = cluster.controllerAvailable ? partitions.filter(isServing).length : '?';
+  const liveNodes = nodes.filter((node) => node.state !== 'dead');
+  // A node counts as dead only some seconds after its replicas have fallen behind.
+  const inSyncNodeIds = new Set(partitions.flatMap((partition) => partition.inSyncNodeIds));
+  const hasSilentNode =
+    cluster.controllerAvailable &&
+    liveNodes.some((node) => node.replicaCount > 0 && !inSyncNodeIds.has(node.id));
+  const liveNodeCount = hasSilentNode ? '?' : liveNodes.length;
+  const isHealthKnown =
+    cluster.controllerAvailable && partitions.every(({health}) => health !== 'unknown');
+  const servingCount = isHealthKnown ? partitions.filter(isServing).length : '?';
   const createGauge = (label, name) =>
     createTile(label, formatNumber(gauges.get(name) ?? 0), 'this node');
   return [

@@ -18,9 +18,16 @@ export function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-/** Isolates users' text, so that its direction controls cannot reorder its surroundings. */
+/**
+ * Isolates users' text, so that its direction controls cannot reorder its surroundings. Quotes
+ * make white space at either end visible.
+ */
 export function createName(text) {
-  return createElement('bdi.name', {}, text);
+  return createElement('bdi.name', {}, /^\s|\s$/.test(text) ? `"${text}"` : text);
+}
+
+export function isDialogOpen() {
+  return document.querySelector('dialog[open]') !== null;
 }
 
 export function createRunLink(runId) {

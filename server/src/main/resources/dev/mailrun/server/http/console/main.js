@@ -3,7 +3,14 @@
 import {clearToken, hasToken, sendRequest, setToken} from './api.js';
 import {createClusterView} from './cluster.js';
 import {createDeadLetterView} from './dead-letters.js';
-import {createAlert, createCard, createElement, createField, getRunHash} from './dom.js';
+import {
+  createAlert,
+  createButton,
+  createCard,
+  createElement,
+  createField,
+  getRunHash,
+} from './dom.js';
 import {createRunView} from './run.js';
 import {createRunListView} from './runs.js';
 
@@ -13,6 +20,8 @@ const VIEWS = new Map([
   ['#/run', {section: '#/runs', create: createRunView}],
   ['#/dead-letters', {section: '#/dead-letters', create: createDeadLetterView}],
 ]);
+
+const RETRY_INTERVAL_MS = 2000;
 
 const main = document.querySelector('main');
 const signOutButton = document.getElementById('sign-out');
@@ -39,7 +48,12 @@ async function showView() {
     parameters: new URLSearchParams(query.join('?')),
     signal,
     reload: showView,
-  }).catch((error) => [createAlert(error.message)]);
+  }).catch((error) => {
+    if (error.isRetryable) {
+      setTimeout(() => signal.aborted || showView(), RETRY_INTERVAL_MS);
+    }
+    return [createAlert(error.message), createButton('Refresh', showView)];
+  });
   if (!signal.aborted) {
     main.replaceChildren(...content.filter(Boolean));
   }
@@ -91,10 +105,18 @@ async function signIn(token) {
   await showView();
 }
 
-signOutButton.onclick = showSignIn;
+signOutButton.onclick = () => {
+  // The next user of the tab must not see unconfirmed sends.
+  sessionStorage.clear();
+  showSignIn();
+};
 document.getElementById('open-run').onsubmit = (event) => {
   event.preventDefault();
-  location.hash = getRunHash(event.target.elements.runId.value);
+  const hash = getRunHash(event.target.elements.runId.value);
+  if (location.hash === hash) {
+    showView();
+  }
+  location.hash = hash;
   event.target.reset();
 };
 addEventListener('unauthenticated', showSignIn);

@@ -10,13 +10,24 @@ import {
   createHeading,
   createName,
   createRunLink,
+  isDialogOpen,
 } from './dom.js';
 import {formatNumber, formatTime} from './format.js';
 import {createEmbeddedPayload} from './payload.js';
 import {createFailure, createTimeline, describeIteration, describeWait} from './timeline.js';
 
-export async function createRunView({parameters, reload}) {
-  const run = await requestJson(['v1', 'runs', parameters.get('id') ?? '']);
+/** Covers the handler's reaction to a change that was just made on this page. */
+const CLOSE_WAIT_MS = 3000;
+
+export async function createRunView({parameters, signal, reload}) {
+  const path = ['v1', 'runs', parameters.get('id') ?? ''];
+  const run = await requestJson(path);
+  if (run.closedAt == null) {
+    requestJson(path, {query: {waitMs: CLOSE_WAIT_MS}}).then(
+      ({closedAt}) => closedAt == null || signal.aborted || isDialogOpen() || reload(),
+      () => {},
+    );
+  }
   const actions = createElement(
     'div.actions',
     {},
