@@ -15,6 +15,14 @@ public interface ConnectionHandler {
    */
   void onFrame(Connection connection, byte[] frame) throws InvalidProtocolBufferException;
 
+  /**
+   * Returns whether an exception from {@link #onFrame} is a failure of the whole loop. Otherwise it
+   * closes only this connection.
+   */
+  default boolean isFailureFatal() {
+    return true;
+  }
+
   /** Called when {@link Connection#isWritable} becomes true again. */
   default void onWritable(Connection connection) {}
 

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ public final class Exchange {
   private final HttpHeaders headers;
   private final Consumer<Response> responder;
   private byte[] body = {};
+  private IntPredicate answerMemory = _ -> false;
   private Runnable cancellation = () -> {};
   private boolean answered;
 
@@ -36,9 +38,15 @@ public final class Exchange {
     return route;
   }
 
-  /** Runs the route's handler. The exchange takes ownership of {@code requestBody}. */
-  void dispatch(byte[] requestBody) {
-    body = requestBody;
+  /** Reserves memory for a part of the answer, until the answer is sent. */
+  boolean tryReserveBytes(int byteCount) {
+    return answerMemory.test(byteCount);
+  }
+
+  /** Runs the route's handler. The exchange takes ownership of the bytes of {@code requestBody}. */
+  void dispatch(RequestBody requestBody) {
+    body = requestBody.toByteArray();
+    answerMemory = requestBody::tryReserveForAnswer;
     runGuarded(route.handler(), this);
   }
 
@@ -85,6 +93,7 @@ public final class Exchange {
   }
 
   public JsonBody parseJsonBody(String... allowedFields) {
+    Payloads.checkEncoding(this);
     return JsonBody.parse(body, List.of(allowedFields));
   }
 

@@ -3,10 +3,12 @@ package dev.mailrun.server.http;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.transport.netty.Channels;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -38,6 +40,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** How long a client has to read the answer to a request that cannot be read to its end. */
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A refusal in place of a response up to this size, such as a health check's, saves nothing. */
+  private static final int MAX_REFUSAL_BYTES = 512;
+
   private enum State {
     IDLE,
     READING_BODY,
@@ -59,6 +64,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean responseWritten;
   private boolean draining;
   private boolean longPollAdmitted;
+  private boolean hasToken;
+  private boolean inputEnded;
+  private int responseBytes;
 
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
@@ -73,11 +81,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       handleMessage((HttpObject) message);
       return;
     }
+    server.getBudget().setEvictable(this, false);
     pipelinedMessages.add((HttpObject) message);
     // Dropped requests have no effect; closing after the current answer makes the client repeat
     // them.
     keepAlive &= !pipelinedMessages.isClosed();
     channel.config().setAutoRead(pipelinedMessages.isClosed());
+    updateEvictable();
+  }
+
+  /** An executing request of a public route has passed that route's own check of its sender. */
+  private void updateEvictable() {
+    boolean holdsMemory =
+        responseBytes > 0 || !pipelinedMessages.isEmpty() || (body != null && body.holdsMemory());
+    server
+        .getBudget()
+        .setEvictable(
+            this, holdsMemory && !hasToken && state != State.EXECUTING && state != State.CLOSED);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      closeIfInputEnded();
+    }
+    context.fireUserEventTriggered(event);
+  }
+
+  /** A client that has closed its output still gets answers, except to a long poll. */
+  private void closeIfInputEnded() {
+    boolean owesAnswer =
+        state == State.EXECUTING
+            ? !longPollAdmitted
+            : state == State.RESPONDING && !responseWritten;
+    if (inputEnded && !owesAnswer && !draining) {
+      close();
+    }
   }
 
   @Override
@@ -95,6 +135,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     state = State.CLOSED;
     pipelinedMessages.close();
+    releaseResponse();
     server.removeConnection(this);
     if (exchange != null) {
       exchange.cancel();
@@ -111,7 +152,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closes the connection, and stops counting it before the channel reports that. */
   void evict() {
     markClosed();
-    close();
+    Channels.abortChannel(channel);
   }
 
   void checkTimeout(long nowNanos) {
@@ -146,6 +187,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleMessage(HttpObject message) {
+    server.getBudget().setEvictable(this, false);
     try {
       if (message.decoderResult().isFailure()) {
         abortRequest(describeDecoderFailure(message.decoderResult().cause()));
@@ -161,12 +203,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       refuseRequest(problem);
     } finally {
       ReferenceCountUtil.release(message);
+      updateEvictable();
     }
   }
 
   private void beginRequest(HttpRequest head) {
     state = State.READING_BODY;
     request = head;
+    hasToken = false;
     keepAlive = HttpUtil.isKeepAlive(head);
     setTimeout(server.getSettings().transferTimeout());
     String transferEncoding = head.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
@@ -176,6 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     server.admitRequest(this, head.uri());
     exchange = server.getRouter().openExchange(head, this::sendResponse);
+    hasToken = exchange.getRoute().right() != null;
     if (exchange.isLongPoll()) {
       server.admitLongPoll();
       longPollAdmitted = true;
@@ -199,7 +244,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (inputComplete) {
       state = State.EXECUTING;
       server.markExecuting(this);
-      exchange.dispatch(body.toByteArray());
+      exchange.dispatch(body);
     }
   }
 
@@ -242,8 +287,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.markWaiting(this);
     keepAlive &= !server.hasExcessConnections();
     setTimeout(server.getSettings().transferTimeout());
+    server.getBudget().setEvictable(this, false);
     Response reserved = reserveResponse(response);
-    int byteCount = reserved.getBodyBytes();
+    responseBytes = reserved.getBodyBytes();
     server.countResponse(reserved.getStatus());
     server.adviseRetry(reserved);
     reserved.addHeader(HttpHeaderNames.DATE, server.getDate());
@@ -256,12 +302,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var _ =
         channel
             .writeAndFlush(reserved.encodeMessage(channel.alloc(), includesBody))
-            .addListener(write -> onResponseWritten(byteCount, write.isSuccess()));
+            .addListener(write -> onResponseWritten(write.isSuccess()));
+    updateEvictable();
   }
 
   /** Only the answer to a read may be replaced by a refusal, since a read has no effect. */
   private Response reserveResponse(Response response) {
-    if (request != null && request.method().equals(HttpMethod.GET)) {
+    if (request != null
+        && request.method().equals(HttpMethod.GET)
+        && response.getBodyBytes() > MAX_REFUSAL_BYTES) {
       if (server.getBudget().tryReserve(response.getBodyBytes(), response.getBodyBytes())) {
         return response;
       }
@@ -272,8 +321,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return response;
   }
 
-  private void onResponseWritten(int byteCount, boolean success) {
-    server.getBudget().release(byteCount);
+  private void releaseResponse() {
+    server.getBudget().release(responseBytes);
+    responseBytes = 0;
+    updateEvictable();
+  }
+
+  private void onResponseWritten(boolean success) {
+    releaseResponse();
     if (!success) {
       close();
       return;
@@ -281,6 +336,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     responseWritten = true;
     finishRequestIfComplete();
     drainMessages();
+    closeIfInputEnded();
   }
 
   private void finishRequestIfComplete() {
@@ -325,7 +381,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           new Problem(
               HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
               "headers_too_large",
-              "The request headers exceed " + HttpServer.MAX_HEADER_BYTES + " bytes");
+              "The request headers exceed "
+                  + HttpServer.MAX_HEADER_BYTES
+                  + " bytes or "
+                  + LimitedHeaders.MAX_COUNT
+                  + " fields");
       default -> createMalformedProblem(String.valueOf(cause.getMessage()));
     };
   }

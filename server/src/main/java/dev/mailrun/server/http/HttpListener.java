@@ -85,6 +85,7 @@ final class HttpListener implements Closeable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(4_096, 4_096, MAX_READ_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_POLL))
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(initializer);
     return NettyEventLoop.bindServer(bootstrap, address);
   }

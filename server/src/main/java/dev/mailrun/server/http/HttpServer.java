@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -86,6 +87,8 @@ final class HttpServer {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setHeadersFactory(new LimitedHeaders(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(new LimitedHeaders(DefaultHttpHeadersFactory.trailersFactory()))
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     channel.pipeline().addLast(new HttpRequestDecoder(limits), connection);
   }

@@ -1,5 +1,6 @@
 package dev.mailrun.server.http;
 
+import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Fills one page of a cluster-wide list from consecutive partitions. The work for a page is
  * bounded, so a page may be short or empty although a later one follows.
  */
-final class ListingPage<T> {
+final class ListingPage<T extends MessageLite> {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_QUERY_COUNT = 128;
+  private static final int ITEM_OVERHEAD_BYTES = 256;
 
   /**
    * One kind of list.
@@ -44,7 +46,8 @@ final class ListingPage<T> {
     this.pageSize = Paging.getPageSize(exchange, DEFAULT_PAGE_SIZE);
   }
 
-  static <T> void answerRequest(RunService runs, Exchange exchange, Listing<T> listing) {
+  static <T extends MessageLite> void answerRequest(
+      RunService runs, Exchange exchange, Listing<T> listing) {
     new ListingPage<>(runs, exchange, listing).readFrom(Paging.getCursor(exchange));
   }
 
@@ -57,13 +60,18 @@ final class ListingPage<T> {
 
   private void addResult(ListCursor cursor, QueryResult result) {
     if (result.getCode() != ResultCode.RESULT_CODE_OK) {
-      if (items.isEmpty()) {
-        throw Problem.fromResult(result.getCode(), result.getMessage());
-      }
-      sendPage(cursor);
+      endPageEarly(cursor, result.getCode(), result.getMessage());
       return;
     }
-    items.addAll(listing.itemReader().apply(result));
+    List<T> newItems = listing.itemReader().apply(result);
+    int byteCount =
+        newItems.stream().mapToInt(item -> ITEM_OVERHEAD_BYTES + item.getSerializedSize()).sum();
+    if (!exchange.tryReserveBytes(byteCount)) {
+      endPageEarly(
+          cursor, ResultCode.RESULT_CODE_OVERLOADED, "The node has no buffer space for the list");
+      return;
+    }
+    items.addAll(newItems);
     if (!result.hasNextCursor()) {
       sendPage(null);
     } else if (items.size() >= pageSize || queryCount == MAX_QUERY_COUNT) {
@@ -71,6 +79,13 @@ final class ListingPage<T> {
     } else {
       readFrom(result.getNextCursor());
     }
+  }
+
+  private void endPageEarly(ListCursor cursor, ResultCode code, String message) {
+    if (items.isEmpty()) {
+      throw Problem.fromResult(code, message);
+    }
+    sendPage(cursor);
   }
 
   private void sendPage(@Nullable ListCursor nextCursor) {

@@ -22,7 +22,7 @@ final class Payloads {
     return Json.decodeDocument(exchange.getBody());
   }
 
-  private static void checkEncoding(Exchange exchange) {
+  static void checkEncoding(Exchange exchange) {
     String encoding = exchange.getRawHeader(HttpHeaderNames.CONTENT_ENCODING);
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new Problem(

@@ -2,6 +2,8 @@ package dev.mailrun.server.http;
 
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -54,7 +56,16 @@ final class PipelineQueue {
   }
 
   private static int estimateSize(HttpObject message) {
-    return MESSAGE_OVERHEAD_BYTES
-        + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+    int byteCount = MESSAGE_OVERHEAD_BYTES;
+    if (message instanceof HttpRequest head) {
+      byteCount += head.uri().length() + LimitedHeaders.estimateSize(head.headers());
+    }
+    if (message instanceof HttpContent content) {
+      byteCount += content.content().readableBytes();
+    }
+    if (message instanceof LastHttpContent last) {
+      byteCount += LimitedHeaders.estimateSize(last.trailingHeaders());
+    }
+    return byteCount;
   }
 }

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * Collects one request body. Memory is reserved as bytes arrive, not as the client announces them,
- * and stays reserved until {@link #release}.
+ * and stays reserved until {@link #release}, like the memory for the parts of its answer.
  */
 final class RequestBody {
   private static final byte[] EMPTY = {};
@@ -16,6 +16,7 @@ final class RequestBody {
   private final int expectedBytes;
   private byte[] bytes = EMPTY;
   private int length;
+  private int answerBytes;
 
   /** {@code contentLength} is negative for a chunked body. */
   RequestBody(BufferBudget budget, int maxBytes, long contentLength) {
@@ -48,8 +49,19 @@ final class RequestBody {
     return bytes;
   }
 
+  boolean tryReserveForAnswer(int byteCount) {
+    boolean reserved = budget.tryReserve(byteCount, answerBytes + byteCount);
+    answerBytes += reserved ? byteCount : 0;
+    return reserved;
+  }
+
+  boolean holdsMemory() {
+    return bytes.length > 0;
+  }
+
   void release() {
-    budget.release(bytes.length);
+    budget.release(bytes.length + answerBytes);
+    answerBytes = 0;
     bytes = EMPTY;
     length = 0;
   }

@@ -17,6 +17,17 @@ final class RunJson {
 
   private RunJson() {}
 
+  /** Returns only the fields that {@link #writeSummary} reads. */
+  static RunDescription selectSummary(RunDescription run) {
+    return RunDescription.newBuilder()
+        .setRunId(run.getRunId())
+        .setWorkflow(run.getWorkflow())
+        .setStatus(run.getStatus())
+        .setStartedAt(run.getStartedAt())
+        .setClosedAt(run.getClosedAt())
+        .build();
+  }
+
   static void writeSummary(JsonGenerator json, RunDescription run) throws IOException {
     json.writeStringField("runId", run.getRunId());
     json.writeStringField("workflow", run.getWorkflow());

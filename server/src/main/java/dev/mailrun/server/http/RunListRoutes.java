@@ -2,7 +2,6 @@ package dev.mailrun.server.http;
 
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
-import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpMethod;
@@ -36,7 +35,7 @@ final class RunListRoutes {
             "runs",
             (cursor, limit) ->
                 Query.newBuilder().setListRuns(filter.setCursor(cursor).setLimit(limit)).build(),
-            QueryResult::getRunsList,
+            result -> result.getRunsList().stream().map(RunJson::selectSummary).toList(),
             RunJson::writeSummary));
   }
 

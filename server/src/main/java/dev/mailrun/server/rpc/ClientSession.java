@@ -81,22 +81,31 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
     lastFrameNanos = service.getNanoTime();
-    FieldLimit.check(bytes, ClientFrame.getDescriptor());
-    // Payloads are copied: a slice would keep the whole frame on the heap while its command waits.
-    ClientFrame frame = ClientFrame.parseFrom(bytes);
     if (!closed && rights.isEmpty()) {
-      clientHello = frame.getHello();
+      clientHello = ClientFrames.parseHello(bytes);
       authenticate(clientHello);
     }
-    if (dialBack != null) {
+    if (closed || dialBack != null) {
       return; // A node sends only pings before the first answer.
     }
-    if (!closed && frame.hasWorkerHello() && worker == null) {
+    ClientFrame frame = ClientFrames.parseFrame(bytes);
+    if (frame.hasWorkerHello() && worker == null) {
       attachWorker(frame.getWorkerHello());
     }
     if (!closed) {
       handleFrame(frame);
     }
+  }
+
+  @Override
+  public boolean isFailureFatal() {
+    return false;
+  }
+
+  /** Returns whether a query or a relayed request with {@code requestId} awaits its answer. */
+  boolean isUnanswered(long requestId) {
+    return queriesByRequestId.containsKey(requestId)
+        || (relay != null && relay.isUnanswered(requestId));
   }
 
   /** Returns false if {@code request} was not passed on to the leader that it names. */
@@ -160,6 +169,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
+    } else if (!hello.getNodeHello().isEmpty() && !rights.contains(Right.NODE)) {
+      reject(RequestHandler.createDenial(Right.NODE));
     } else if (!hello.getNodeHello().isEmpty()) {
       dialBack =
           service

@@ -35,6 +35,16 @@ public final class RequestHandler {
   private static final CommandResult EXPIRED =
       Results.create(ResultCode.RESULT_CODE_NOT_LEADER, "The request arrived after its timeout");
 
+  private static final CommandResult REPEATED_ID =
+      Results.create(
+          ResultCode.RESULT_CODE_INVALID_ARGUMENT, "An unanswered request has the same ID");
+
+  /** The longest valid query has a few names. */
+  private static final int MAX_QUERY_BYTES = 4 << 10;
+
+  /** Leaves room in a frame for the requests that a relay sends together with this one. */
+  private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_COMMIT_BYTES;
+
   private final PartitionContext context;
   private final Partitions partitions;
   private final Dispatcher dispatcher;
@@ -56,37 +66,58 @@ public final class RequestHandler {
   }
 
   void handle(ClientSession session, Request request) {
-    if (namesLeaderAsUnreachable(request) && session.relayRequest(request)) {
-      return;
+    CommandResult refusal = checkRequest(session, request);
+    if (refusal == null && !(isRelayable(session, request) && session.relayRequest(request))) {
+      refusal = executeRequest(session, request);
     }
-    CommandResult refusal =
-        switch (request.getCommand().getKindCase()) {
-          case KIND_NOT_SET ->
-              request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
-          case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
-          case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
-          case START,
-              SEND,
-              CANCEL,
-              TERMINATE,
-              RESUME,
-              SET_TIMEOUT_HOLD,
-              ACKNOWLEDGE_DEAD_LETTER,
-              RESEND_DEAD_LETTER,
-              RESTORE ->
-              handleCommand(session, request);
-        };
     if (refusal != null) {
       new Responder(session, request).accept(refusal);
     }
   }
 
-  private boolean namesLeaderAsUnreachable(Request request) {
-    Partition partition =
-        request.getUnreachableNodeId() == 0
-                || (request.hasQuery() && CommandValidator.validate(request.getQuery()) != null)
-            ? null
-            : partitions.findPartition(computeSlot(request));
+  private static @Nullable CommandResult checkRequest(ClientSession session, Request request) {
+    int maxBytes = request.hasQuery() ? MAX_QUERY_BYTES : MAX_REQUEST_BYTES;
+    if (request.getSerializedSize() > maxBytes) {
+      return Results.create(
+          request.hasQuery()
+              ? ResultCode.RESULT_CODE_INVALID_ARGUMENT
+              : ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE,
+          "The request has %d bytes, and the limit is %d bytes"
+              .formatted(request.getSerializedSize(), maxBytes));
+    }
+    return session.isUnanswered(request.getId()) ? REPEATED_ID : null;
+  }
+
+  private @Nullable CommandResult executeRequest(ClientSession session, Request request) {
+    return switch (request.getCommand().getKindCase()) {
+      case KIND_NOT_SET ->
+          request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
+      case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
+      case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
+      case START,
+          SEND,
+          CANCEL,
+          TERMINATE,
+          RESUME,
+          SET_TIMEOUT_HOLD,
+          ACKNOWLEDGE_DEAD_LETTER,
+          RESEND_DEAD_LETTER,
+          RESTORE ->
+          handleCommand(session, request);
+    };
+  }
+
+  /** Returns whether {@code request} is permitted, and names its leader as unreachable. */
+  private boolean isRelayable(ClientSession session, Request request) {
+    // A task's commands are valid only on the connection that delivered its token.
+    if (request.getUnreachableNodeId() == 0 || request.getCommand().hasCommit()) {
+      return false;
+    }
+    CommandResult refusal =
+        request.hasQuery()
+            ? checkQuery(session, request.getQuery())
+            : checkCommand(session, request.getCommand());
+    Partition partition = refusal == null ? partitions.findPartition(computeSlot(request)) : null;
     return partition != null
         && partition.getReplica().getLeaderNodeId() == request.getUnreachableNodeId();
   }
@@ -103,6 +134,7 @@ public final class RequestHandler {
       context.turns().recordAwaitedTurn();
       context.turns().expediteTurn();
     }
+    var responder = new Responder(session, request);
     SendGroup.submitSends(
         request,
         (command, callback) -> {
@@ -113,7 +145,7 @@ public final class RequestHandler {
         },
         results ->
             session.respond(
-                new Responder(session, request)
+                responder
                     .createResponse(results.getFirst())
                     .addAllFollowingResults(results.subList(1, results.size()))
                     .build()));
@@ -213,12 +245,15 @@ public final class RequestHandler {
         : createDenial(right);
   }
 
+  private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {
+    return session.getRights().stream().anyMatch(right -> right.permits(query))
+        ? CommandValidator.validate(query)
+        : createDenial(Right.READ);
+  }
+
   private @Nullable CommandResult handleQuery(ClientSession session, Request request) {
     Query query = request.getQuery();
-    if (session.getRights().stream().noneMatch(right -> right.permits(query))) {
-      return createDenial(Right.READ);
-    }
-    CommandResult refusal = CommandValidator.validate(query);
+    CommandResult refusal = checkQuery(session, query);
     if (refusal != null) {
       return refusal;
     }
@@ -231,20 +266,22 @@ public final class RequestHandler {
     if (!admission.admitRead(waitsForClose)) {
       return NodeResults.OVERLOADED;
     }
+    // The callback must not keep the request, of which only the query is needed.
+    long requestId = request.getId();
+    var responder = new Responder(session, request);
     Consumer<QueryResult> onResult =
         result -> {
-          session.endQuery(request.getId());
+          session.endQuery(requestId);
           admission.releaseRead(waitsForClose);
           if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
-            new Responder(session, request).accept(NodeResults.NOT_LEADER);
+            responder.accept(NodeResults.NOT_LEADER);
           } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
-            new Responder(session, request).accept(NodeResults.OVERLOADED);
+            responder.accept(NodeResults.OVERLOADED);
           } else {
-            session.respond(
-                Response.newBuilder().setId(request.getId()).setQueryResult(result).build());
+            session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());
           }
         };
-    session.startQuery(request.getId(), new QueryExecution(leadership, query, session, onResult));
+    session.startQuery(requestId, new QueryExecution(leadership, query, session, onResult));
     return null;
   }
 

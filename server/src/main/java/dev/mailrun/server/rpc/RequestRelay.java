@@ -31,6 +31,7 @@ final class RequestRelay implements NodeConnection.Listener {
   }
 
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+  private static final int FOLLOWING_SEND_OVERHEAD_BYTES = 256;
 
   private final NodeConnection.Context context;
   private final Budget budget;
@@ -63,6 +64,10 @@ final class RequestRelay implements NodeConnection.Listener {
     requestsById.put(request.getId(), relayed);
     relayed.send();
     return true;
+  }
+
+  boolean isUnanswered(long requestId) {
+    return requestsById.containsKey(requestId);
   }
 
   void cancelRequest(long requestId) {
@@ -115,12 +120,18 @@ final class RequestRelay implements NodeConnection.Listener {
     }
 
     void send() {
-      budget.freeBytes -= request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+      budget.freeBytes -= estimateBytes();
       relayedId = connection.send(request.toBuilder().clearUnreachableNodeId(), this);
     }
 
+    private int estimateBytes() {
+      return request.getSerializedSize()
+          + REQUEST_OVERHEAD_BYTES
+          + request.getFollowingSendsCount() * FOLLOWING_SEND_OVERHEAD_BYTES;
+    }
+
     void release() {
-      budget.freeBytes += request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+      budget.freeBytes += estimateBytes();
       requestsById.remove(request.getId(), this);
     }
 

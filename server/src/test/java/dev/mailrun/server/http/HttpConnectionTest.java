@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.ListCursor;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.server.security.NodeSecurity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +145,10 @@ class HttpConnectionTest {
             SEND_HEAD + "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\nzz\r\n",
             "400 malformed_request"),
         Arguments.of(SEND_HEAD + "Bad Name: 1\r\n\r\n", "400 malformed_request"),
+        Arguments.of(SEND_HEAD + "a:\r\n".repeat(4_000) + "\r\n", "431 headers_too_large"),
+        Arguments.of(
+            SEND_HEAD + "Transfer-Encoding: chunked\r\n\r\n0\r\n" + "a:\r\n".repeat(3_000) + "\r\n",
+            "431 headers_too_large"),
         Arguments.of("GET /" + "a".repeat(9_000) + " HTTP/1.1\r\n\r\n", "414 uri_too_long"),
         Arguments.of(
             SEND_HEAD + "A: " + "a".repeat(200_000) + "\r\n\r\n", "431 headers_too_large"));
@@ -257,10 +267,100 @@ class HttpConnectionTest {
       harness.holdCommands = true;
       RawClient client = harness.connect().writeRequest(SEND, "12345");
       Runnable answer = harness.takeHeldCommand();
-      client.close();
+      client.resetConnection();
       harness.waitForGauge("mailrun.http.connections", count -> count == 0);
       harness.waitForGauge("mailrun.http.buffered.bytes", byteCount -> byteCount == 5);
       answer.run();
+    }
+  }
+
+  @Test
+  void stalledBodiesWithoutATokenAreEvictedForOtherRequests() throws Exception {
+    var settings = new HttpSettings(1_000, 16 << 20, LONG, LONG, LONG, Set.of());
+    try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
+      fillBudget(harness, "POST /v1/webhooks/any");
+
+      assertThat(harness.request(SEND, "x".repeat(1_000)).status()).isEqualTo(202);
+      assertThat(harness.request(SEND, LARGEST_PAYLOAD).status()).isEqualTo(202);
+    }
+  }
+
+  @Test
+  void healthChecksNeedNoBufferSpace() throws Exception {
+    var settings = new HttpSettings(1_000, 16 << 20, LONG, LONG, LONG, Set.of());
+    try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
+      fillBudget(harness, SEND);
+      String padding = RawClient.formatRequest(SEND, "xx");
+      while (harness.request(SEND, "x").status() == 202) {
+        harness.connect().write(padding.substring(0, padding.length() - 1));
+      }
+
+      assertThat(harness.request("GET /health/live", "").status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void listingsCountTheirItemsAgainstTheBudget() throws Exception {
+    var settings = new HttpSettings(1_000, 16 << 20, LONG, LONG, LONG, Set.of());
+    try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
+      var queryCount = new AtomicInteger();
+      harness.queryResults =
+          _ -> {
+            queryCount.incrementAndGet();
+            return QueryResult.newBuilder()
+                .setCode(ResultCode.RESULT_CODE_OK)
+                .addRuns(
+                    RunDescription.newBuilder()
+                        .setRunId("x".repeat(500))
+                        .setStatus(RunStatus.RUN_STATUS_RUNNING))
+                .setNextCursor(ListCursor.getDefaultInstance())
+                .build();
+          };
+      fillBudget(harness, SEND);
+
+      assertThat(harness.request("GET /v1/runs", "").summary()).isEqualTo("429 overloaded");
+      assertThat(queryCount).hasValue(1);
+    }
+  }
+
+  /** Leaves bodies of 16 MiB in all without their last byte. */
+  private static void fillBudget(HttpHarness harness, String requestLine) throws Exception {
+    long totalBytes = 0;
+    for (int index = 0; index < 12 + 256; index++) {
+      int byteCount = index < 12 ? 1 << 20 : 16 << 10;
+      String request = RawClient.formatRequest(requestLine, "x".repeat(byteCount));
+      harness.connect().write(request.substring(0, request.length() - 1));
+      totalBytes += byteCount;
+      long expectedBytes = totalBytes - index - 1;
+      harness.waitForGauge("mailrun.http.buffered.bytes", usedBytes -> usedBytes >= expectedBytes);
+    }
+  }
+
+  @Test
+  void aClientThatClosesItsOutputGetsTheAnswersToItsCompleteRequests() throws Exception {
+    try (var harness = new HttpHarness()) {
+      harness.holdCommands = true;
+      String request = RawClient.formatRequest(SEND, "body");
+      RawClient client = harness.connect().write(request.repeat(2) + SEND_HEAD).closeOutput();
+      Runnable firstAnswer = harness.takeHeldCommand();
+      assertThat(harness.connect().closeOutput().readToEnd()).isEmpty();
+      firstAnswer.run();
+      assertThat(client.readReply().status()).isEqualTo(202);
+      harness.takeHeldCommand().run();
+
+      assertThat(client.readToEnd()).containsOnlyOnce("202 Accepted");
+      assertThat(harness.commands).hasSize(2);
+    }
+  }
+
+  @Test
+  void aJsonBodyWithAContentEncodingIsRefused() throws Exception {
+    try (var harness = new HttpHarness()) {
+      assertThat(
+              harness
+                  .request("PUT /v1/runs/r", "{\"workflow\":\"w\"}", "Content-Encoding: gzip")
+                  .summary())
+          .isEqualTo("415 unsupported_encoding");
     }
   }
 }

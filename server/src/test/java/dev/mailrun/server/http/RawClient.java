@@ -82,6 +82,17 @@ final class RawClient implements AutoCloseable {
     return new String(input.readAllBytes(), ISO_8859_1);
   }
 
+  RawClient closeOutput() throws IOException {
+    socket.shutdownOutput();
+    return this;
+  }
+
+  /** Closes the connection with a TCP reset, which unlike a FIN shows that nobody reads. */
+  void resetConnection() throws IOException {
+    socket.setSoLinger(true, 0);
+    socket.close();
+  }
+
   @Override
   public void close() throws IOException {
     socket.close();

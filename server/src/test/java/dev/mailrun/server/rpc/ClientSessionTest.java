@@ -4,16 +4,23 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnknownFieldSet;
 import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
@@ -21,7 +28,10 @@ import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.ManualConnection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +42,7 @@ class ClientSessionTest {
   private static final String LONGEST_NAME = "é".repeat(Limits.MAX_NAME_BYTES / 2);
 
   private final LeaderHarness harness = new LeaderHarness();
+  private Set<Right> rights = EnumSet.allOf(Right.class);
   private final ConnectionHandler session =
       new ClientService(
               harness.partitions.getContext(),
@@ -41,10 +52,10 @@ class ClientSessionTest {
                   new AdmissionControl(harness.partitions.getContext()),
                   () -> 0),
               harness.dispatcher,
-              Authorizer.OPEN,
+              _ -> rights,
               ClusterMap::getDefaultInstance,
               () -> {
-                throw new AssertionError("A client without node_hello needs no dial back");
+                throw new AssertionError("Only a node may cause a dial back");
               })
           .createSession();
   private final RecordingConnection connection = new RecordingConnection();
@@ -109,6 +120,106 @@ class ClientSessionTest {
 
     assertThat(connection.frames.getLast().getRejection().getCode())
         .isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
+  }
+
+  @Test
+  void nodeHelloNeedsTheNodeRight() throws Exception {
+    rights = Set.of(Right.SEND);
+
+    sendFrame(
+        ClientFrame.newBuilder()
+            .setHello(ClientHello.newBuilder().setNodeHello(ByteString.copyFromUtf8("hello"))));
+
+    assertThat(connection.frames.getLast().getRejection().getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_PERMISSION_DENIED);
+  }
+
+  @Test
+  void requestsOfAClientWithoutATokenAreNotParsed() throws Exception {
+    rights = Set.of();
+    byte[] frameWithMalformedRequest = {0x12, 0x01, (byte) 0xff};
+
+    session.onFrame(connection, frameWithMalformedRequest);
+
+    assertThat(connection.frames.getLast().getRejection().getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_UNAUTHENTICATED);
+  }
+
+  @Test
+  void frameWithTooManyRequestsOrAnOversizedHelloIsMalformed() {
+    var hello = ClientHello.newBuilder().setAccessToken("x".repeat(1 << 20));
+    List<Request> requests = Collections.nCopies(400_000, Request.getDefaultInstance());
+
+    assertThatThrownBy(() -> sendFrame(ClientFrame.newBuilder().setHello(hello)))
+        .isInstanceOf(InvalidProtocolBufferException.class);
+    assertThatThrownBy(() -> sendFrame(ClientFrame.newBuilder().addAllRequests(requests)))
+        .isInstanceOf(InvalidProtocolBufferException.class);
+  }
+
+  @Test
+  void unknownFieldsAreNotRetained() throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    Command send = TestCommands.createSend("run");
+    var padding =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[1 << 20]));
+    var padded =
+        send.toBuilder()
+            .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, padding.build()).build());
+
+    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(padded)));
+
+    assertThat(harness.appliedCommands.getLast().getSerializedSize())
+        .isEqualTo(send.getSerializedSize());
+  }
+
+  @Test
+  void oversizedRequestsAreRefusedBeforeTheyAreHeldOrRelayed() throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    var largeSend = TestCommands.createSend("run").getSend().toBuilder();
+    largeSend.getPayloadBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+    var group =
+        Request.newBuilder()
+            .setId(2)
+            .setCommand(TestCommands.createSend("run"))
+            .addAllFollowingSends(Collections.nCopies(15, largeSend.build()));
+
+    sendFrame(
+        ClientFrame.newBuilder()
+            .addRequests(createLongPoll().addFollowingSends(largeSend))
+            .addRequests(group));
+
+    assertThat(listResultCodes())
+        .containsExactly(RESULT_CODE_INVALID_ARGUMENT, ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE);
+  }
+
+  @Test
+  void longPollWithAnUnansweredIdIsRefused() throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    harness.advanceMillis(50);
+
+    sendFrame(ClientFrame.newBuilder().addRequests(createLongPoll()).addRequests(createLongPoll()));
+
+    assertThat(listResultCodes()).containsExactly(RESULT_CODE_INVALID_ARGUMENT);
+  }
+
+  private static Request.Builder createLongPoll() {
+    var describe = DescribeRun.newBuilder().setWaitMs(60_000);
+    return Request.newBuilder()
+        .setId(1)
+        .setQuery(Query.newBuilder().setRunId("run").setDescribe(describe));
+  }
+
+  private List<ResultCode> listResultCodes() {
+    return connection.frames.stream()
+        .flatMap(frame -> frame.getResponsesList().stream())
+        .map(response -> response.getResult().getCode())
+        .toList();
+  }
+
+  private void sendFrame(ClientFrame.Builder frame) throws InvalidProtocolBufferException {
+    session.onFrame(connection, frame.build().toByteArray());
+    harness.advanceMillis(50);
   }
 
   private void sendWorkerHello(String workerId, String workflow) throws Exception {

@@ -5,13 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Bounds the memory that incomplete frames hold over all connections of a network. At the limit it
- * evicts the frame that began first, so stalled senders cannot lock out active ones.
+ * Bounds the memory that partly transferred frames hold over the connections of a network. At the
+ * limit it evicts the oldest reservation, so stalled peers cannot lock out active ones.
  */
 final class FrameMemory {
-  /** The owner of an incomplete frame. */
+  /** The owner of partly transferred frames. */
   interface Holder {
-    /** Drops the frame, whose reservation has already been released. */
+    /** Drops the frames, whose reservation has already been released. */
     void evict();
   }
 
@@ -32,6 +32,15 @@ final class FrameMemory {
       Holder oldest = holders.next();
       release(oldest);
       oldest.evict();
+    }
+  }
+
+  /** Releases part of the reservation of {@code holder}, and makes the rest the newest. */
+  void releasePart(Holder holder, int byteCount) {
+    int remainingBytes = reservations.getOrDefault(holder, 0) - byteCount;
+    release(holder);
+    if (remainingBytes > 0) {
+      reserve(holder, remainingBytes);
     }
   }
 

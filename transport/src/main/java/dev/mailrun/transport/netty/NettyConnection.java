@@ -9,6 +9,8 @@ import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop.ScheduledTask;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -36,6 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final ConnectionHandler handler;
   private final FrameEncoder encoder;
   private final FrameDecoder decoder;
+  private final @Nullable FrameMemory outputMemory;
   private final ScheduledTask openTimeout;
   private final List<ByteBuf> earlyFrames = new ArrayList<>();
   private long earlyByteCount;
@@ -44,8 +47,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean closed;
   private boolean reading = true;
 
+  /** Without {@code outputMemory}, only the handler limits the unsent frames. */
   NettyConnection(
-      NettyEventLoop loop, ConnectionHandler handler, FrameEncoder encoder, FrameMemory memory) {
+      NettyEventLoop loop,
+      ConnectionHandler handler,
+      FrameEncoder encoder,
+      FrameMemory memory,
+      @Nullable FrameMemory outputMemory) {
+    this.outputMemory = outputMemory;
     this.loop = loop;
     this.handler = handler;
     this.encoder = encoder;
@@ -60,10 +69,23 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
     ByteBuf bytes = encoder.encodeFrame(frame);
     if (open && channel != null) {
-      channel.writeAndFlush(bytes, channel.voidPromise());
+      writeFrame(channel, bytes);
     } else {
       earlyByteCount += bytes.readableBytes();
       earlyFrames.add(bytes);
+    }
+  }
+
+  private void writeFrame(Channel openChannel, ByteBuf bytes) {
+    int byteCount = bytes.readableBytes();
+    ChannelFuture write =
+        openChannel
+            .writeAndFlush(bytes)
+            .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    FrameMemory memory = outputMemory;
+    if (memory != null && !write.isDone()) {
+      write.addListener(result -> memory.releasePart(this, byteCount));
+      memory.reserve(this, byteCount);
     }
   }
 
@@ -96,7 +118,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void evict() {
-    closeWithCause(new IOException("Incomplete frames exceed the memory limit of the network"));
+    closeWithCause(
+        new IOException("Partly transferred frames exceed the memory limit of the network"));
+    if (channel != null) {
+      Channels.abortChannel(channel);
+    }
   }
 
   boolean isClosed() {
@@ -149,7 +175,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       closeWithCause(malformed);
     } catch (Throwable failure) {
       closeWithCause(failure);
-      loop.reportFailure(failure);
+      if (failure instanceof Error || handler.isFailureFatal()) {
+        loop.reportFailure(failure);
+      } else {
+        logger.error("A frame from {} failed", context.channel().remoteAddress(), failure);
+      }
     } finally {
       input.release();
     }

@@ -46,6 +46,10 @@ public final class NettyNetwork implements Network {
           2L * Limits.MAX_FRAME_BYTES,
           8L * Limits.MAX_FRAME_BYTES);
 
+  /** For accepted connections. The JVM's default limit of direct memory is the size of the heap. */
+  private static final long UNSENT_FRAME_LIMIT_BYTES =
+      Math.max(Runtime.getRuntime().maxMemory() / 4, 2L * Limits.MAX_FRAME_BYTES);
+
   private static final int MAX_RESOLVER_THREADS = 64;
 
   /** A client's first requests may open a connection to every node of the largest cluster. */
@@ -63,11 +67,21 @@ public final class NettyNetwork implements Network {
   private final HostResolver hostResolver;
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
+  private final FrameMemory outputMemory;
   private final Executor resolver = createResolver();
 
   /** A null context means plain text for outgoing or incoming connections respectively. */
   public NettyNetwork(
       NettyEventLoop loop, @Nullable SslContext clientContext, @Nullable SslContext serverContext) {
+    this(loop, clientContext, serverContext, UNSENT_FRAME_LIMIT_BYTES);
+  }
+
+  NettyNetwork(
+      NettyEventLoop loop,
+      @Nullable SslContext clientContext,
+      @Nullable SslContext serverContext,
+      long maxUnsentBytes) {
+    this.outputMemory = new FrameMemory(maxUnsentBytes);
     this.loop = loop;
     this.clientContext = clientContext;
     this.serverContext = serverContext;
@@ -90,7 +104,7 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(String address, ConnectionHandler handler) {
-    var connection = new NettyConnection(loop, handler, encoder, memory);
+    var connection = new NettyConnection(loop, handler, encoder, memory, null);
     try {
       InetSocketAddress target = Addresses.parse(address);
       InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.getHostString());
@@ -161,7 +175,9 @@ public final class NettyNetwork implements Network {
     if (serverContext != null) {
       handshakeLimiter.addTlsHandlers(channel, serverContext);
     }
-    channel.pipeline().addLast(new NettyConnection(loop, handlerFactory.get(), encoder, memory));
+    channel
+        .pipeline()
+        .addLast(new NettyConnection(loop, handlerFactory.get(), encoder, memory, outputMemory));
   }
 
   private ChannelHandler createInitializer(Consumer<SocketChannel> pipelineBuilder) {

@@ -231,4 +231,47 @@ class NettyNetworkTest {
     loop.execute(() -> loop.schedule(1_000_000, () -> timerRan.complete(null)));
     assertThat(timerRan).succeedsWithin(30, SECONDS);
   }
+
+  @Test
+  void exceptionOfANonFatalHandlerClosesOnlyItsConnection() throws Exception {
+    listen(
+        new Recorder() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            throw new IllegalStateException("unexpected input");
+          }
+
+          @Override
+          public boolean isFailureFatal() {
+            return false;
+          }
+        });
+    connectAndSend("127.0.0.1", client, List.of(createFrame(1)));
+    assertThat(client.events.take()).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void outputLimitClosesThePeerThatDoesNotRead() throws Exception {
+    Payload largeFrame = createFrame(15 << 20);
+    var opened = new LinkedBlockingQueue<Connection>();
+    var server =
+        new Recorder() {
+          @Override
+          public void onOpen(Connection connection) {
+            connection.send(largeFrame);
+            connection.send(largeFrame);
+            opened.add(connection);
+          }
+        };
+    new NettyNetwork(loop, null, null, 50 << 20).listen("127.0.0.1:" + port, () -> server);
+    try (var stalled = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      stalled.getOutputStream().write("MRUN\0\0\0\1".getBytes(US_ASCII));
+      opened.take();
+      connectAndSend("127.0.0.1", client, List.of());
+
+      assertThat(server.events.poll(30, SECONDS)).asString().contains("memory limit");
+      assertThat(client.events.take()).isEqualTo(largeFrame);
+      assertThat(client.events.take()).isEqualTo(largeFrame);
+    }
+  }
 }
