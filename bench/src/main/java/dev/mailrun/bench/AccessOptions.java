@@ -1,7 +1,7 @@
 package dev.mailrun.bench;
 
+import dev.mailrun.protocol.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -26,7 +26,7 @@ public final class AccessOptions {
   public String readToken() throws IOException {
     String text =
         tokenFile != null
-            ? Files.readString(tokenFile)
+            ? TextFiles.readText(tokenFile)
             : System.getenv().getOrDefault("MAILRUN_TOKEN", "");
     String token = text.strip();
     if (!token.matches("[!-~]*")) {

@@ -79,7 +79,18 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    CommandLine commandLine = createCommandLine(arguments);
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM replaces the bytes that it cannot decode, which would make distinct IDs equal.
+      if (arguments[index].contains("\uFFFD")) {
+        printError(
+            commandLine,
+            "Argument %d is not valid text in the locale's encoding, %s"
+                .formatted(index + 1, System.getProperty("native.encoding")));
+        System.exit(ExitCode.USAGE);
+      }
+    }
+    System.exit(commandLine.execute(arguments));
   }
 
   /** Returns the parser for {@code arguments}. */

@@ -9,11 +9,11 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TextFiles;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ public final class HistoryReplayer {
 
   /** Does the same as {@link #replayJson} for the contents of {@code exportFile}. */
   public void replay(Path exportFile) throws IOException {
-    replayJson(Files.readString(exportFile));
+    replayJson(TextFiles.readText(exportFile));
   }
 
   /**

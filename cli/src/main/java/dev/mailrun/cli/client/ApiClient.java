@@ -28,6 +28,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -39,11 +40,12 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the HTTP API of the first node that accepts a connection. A request that may have reached a
- * node is never repeated, so that a lost answer is reported as unknown and not as a later refusal.
+ * Calls the HTTP API of the first node that answers. A change that may have reached a node is never
+ * repeated, so that a lost answer is reported as unknown and not as a later refusal.
  */
 public final class ApiClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(40);
 
   /** Above the node's limit for a payload, which a response nests a few levels deeper. */
@@ -71,6 +73,8 @@ public final class ApiClient implements AutoCloseable {
   private final List<String> urls;
   private final String token;
   private final Duration responseTimeout;
+  private @Nullable List<String> orderedUrls;
+  private volatile boolean hasSentChange;
 
   /** {@code token} may be empty. Without {@code caFile}, HTTPS trusts the system's CAs. */
   public ApiClient(List<String> urls, String token, @Nullable Path caFile) throws IOException {
@@ -106,24 +110,60 @@ public final class ApiClient implements AutoCloseable {
 
   public byte[] callForBytes(ApiRequest request) throws InterruptedException {
     var failures = new ArrayList<String>();
-    for (String url : urls) {
+    var messages = new ArrayList<String>();
+    boolean isRead = request.method().equals("GET");
+    if (!isRead) {
+      hasSentChange = true;
+    }
+    for (String url : orderUrls()) {
       try {
-        return checkResponse(sendRequest(url, request));
+        return checkResponse(sendRequest(url, request, responseTimeout.plus(request.serverWait())));
       } catch (ConnectException | HttpConnectTimeoutException e) {
         failures.add(url);
       } catch (SSLHandshakeException e) {
         failures.add(url + " (TLS: " + e.getMessage() + "; check --ca-file and the host name)");
       } catch (IOException e) {
         String hint = url.startsWith("http:") ? " If the node uses TLS, use https." : "";
-        throw new ApiException(
-            request.method().equals("GET")
-                ? ApiException.UNREACHABLE
-                : ApiException.OUTCOME_UNKNOWN,
-            "No answer from " + url + ": " + e.getMessage() + "." + hint);
+        String message = "No answer from " + url + ": " + e.getMessage() + "." + hint;
+        if (!isRead) {
+          throw new ApiException(ApiException.OUTCOME_UNKNOWN, message);
+        }
+        messages.add(message);
       }
     }
-    throw new ApiException(
-        ApiException.UNREACHABLE, "Cannot connect to " + String.join(", ", failures));
+    if (!failures.isEmpty()) {
+      messages.add("Cannot connect to " + String.join(", ", failures));
+    }
+    throw new ApiException(ApiException.UNREACHABLE, String.join(" ", messages));
+  }
+
+  /** Returns whether a request other than a read was attempted. */
+  boolean hasSentChange() {
+    return hasSentChange;
+  }
+
+  /**
+   * Returns the URLs, starting with the first node that answered a health check. The kernel accepts
+   * connections for a process that hangs, so a connection alone shows nothing.
+   */
+  private synchronized List<String> orderUrls() throws InterruptedException {
+    if (orderedUrls == null) {
+      var rotated = new ArrayList<>(urls);
+      for (int count = 1; count < urls.size() && !isResponsive(rotated.getFirst()); count++) {
+        Collections.rotate(rotated, -1);
+      }
+      orderedUrls = rotated;
+    }
+    return orderedUrls;
+  }
+
+  private boolean isResponsive(String url) throws InterruptedException {
+    try {
+      sendRequest(url, ApiRequest.of("GET", "health", "live"), PROBE_TIMEOUT);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Also closes the clients from {@link #selectNode}. An open client delays the JVM's exit. */
@@ -149,9 +189,8 @@ public final class ApiClient implements AutoCloseable {
   }
 
   /** {@link HttpRequest#timeout} is not used, because it ends when the response's head arrives. */
-  private HttpResponse<byte[]> sendRequest(String url, ApiRequest request)
+  private HttpResponse<byte[]> sendRequest(String url, ApiRequest request, Duration timeout)
       throws IOException, InterruptedException {
-    Duration timeout = responseTimeout.plus(request.serverWait());
     Future<HttpResponse<byte[]>> response =
         http.sendAsync(createRequest(url, request), HttpResponse.BodyHandlers.ofByteArray());
     try {

@@ -48,6 +48,11 @@ abstract class ClientCommand implements Callable<Integer> {
       } else {
         printText(answer, output);
       }
+      // Both layers suppress their exceptions.
+      if (output.checkError() || System.out.checkError()) {
+        printNotice("mailrun: The request succeeded, but its output could not be written");
+        return client.hasSentChange() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.FAILED;
+      }
       return ExitCode.OK;
     } catch (ApiException e) {
       if (isJsonOutput()) {

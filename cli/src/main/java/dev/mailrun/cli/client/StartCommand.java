@@ -1,13 +1,11 @@
 package dev.mailrun.cli.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.mailrun.protocol.PrintableText;
+import dev.mailrun.protocol.TextFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,12 +30,12 @@ public final class StartCommand extends ClientCommand {
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     byte[] payload = PayloadSource.readPayload(input, file);
+    String source = TextFiles.decodeText(payload, "The input");
     PayloadSource.checkJson(payload, "The input", "");
-    String source = UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString();
     JsonNode body =
         ApiClient.createObject()
             .put("workflow", workflow)
-            .putRawValue("input", new RawValue(source.replaceFirst("^\uFEFF", "")));
+            .putRawValue("input", new RawValue(source));
     return client.call(ApiRequest.of("PUT", "v1", "runs", runId).withJson(body));
   }
 

@@ -1,5 +1,6 @@
 package dev.mailrun.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,18 +10,27 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.TestCluster;
+import dev.mailrun.cli.TestInstallation;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the CLI's client against a server with scripted answers. */
 @Timeout(60)
@@ -123,5 +133,88 @@ class ApiClientTest {
         });
     var result = TestCluster.runInProcess("resume", "--all", "--url=" + url);
     assertThat(result.output()).as(result.error()).isEqualToIgnoringNewLines("Resumed runs: 3");
+  }
+
+  @Test
+  void skipsANodeThatAcceptsConnectionsAndHangs() throws Exception {
+    server.createContext("/", exchange -> sendJson(exchange, 200, "{\"outcome\":\"done\"}"));
+    try (var hanging = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"));
+        var client =
+            new ApiClient(
+                HttpClient.newHttpClient(),
+                List.of("http://127.0.0.1:" + hanging.getLocalPort(), url),
+                "",
+                Duration.ofSeconds(20))) {
+      assertThat(
+              client
+                  .call(ApiRequest.of("POST", "v1", "runs", "a", "cancel"))
+                  .path("outcome")
+                  .asText())
+          .isEqualTo("done");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"history run --export, 1", "cancel run, 4"})
+  void failsIfItsOutputCannotBeWritten(
+      String arguments, int expectedStatus, @TempDir Path directory) throws Exception {
+    server.createContext("/", exchange -> sendJson(exchange, 200, "{}"));
+    Process process =
+        new TestInstallation(directory)
+            .createProcess((arguments + " --url=" + url).split(" ", -1))
+            .redirectOutput(new File("/dev/full"))
+            .start();
+
+    assertThat(process.getErrorStream()).asString(UTF_8).contains("could not be written");
+    assertThat(process.waitFor()).isEqualTo(expectedStatus);
+  }
+
+  /** The shell creates the argument, because the encoding of this JVM's arguments is unknown. */
+  @ParameterizedTest
+  @CsvSource({
+    "LANG=xx_XX.UTF-8, M\\303\\274nchen, 0, /v1/runs/M%C3%BCnchen/cancel",
+    "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8, M\\303\\274nchen, 0, /v1/runs/M%C3%BCnchen/cancel",
+    "LANG=C.UTF-8, M\\374nchen, 2,"
+  })
+  void anArgumentArrivesIntactOrIsRefusedInEveryLocale(
+      String variables,
+      String escapedRunId,
+      int expectedStatus,
+      String expectedPath,
+      @TempDir Path directory)
+      throws Exception {
+    var paths = new CopyOnWriteArrayList<String>();
+    server.createContext(
+        "/",
+        exchange -> {
+          paths.add(exchange.getRequestURI().getRawPath());
+          sendJson(exchange, 200, "{}");
+        });
+    ProcessBuilder builder = new TestInstallation(directory).createProcess();
+    builder.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+    String script = variables + " bin/mailrun cancel \"$(printf \"$0\")\" --url=" + url;
+
+    assertThat(builder.command("bash", "-c", script, escapedRunId).start().waitFor())
+        .isEqualTo(expectedStatus);
+    assertThat(paths).isEqualTo(Stream.ofNullable(expectedPath).toList());
+  }
+
+  @Test
+  void filesAreUtf8WithAnOptionalByteOrderMark(@TempDir Path directory) throws Exception {
+    server.createContext("/", exchange -> sendJson(exchange, 200, "{}"));
+    Path utf16 = Files.writeString(directory.resolve("utf16"), "{}", UTF_16);
+    Path marked = Files.writeString(directory.resolve("marked"), "\uFEFFtoken\r\n");
+
+    assertThat(
+            TestCluster.runInProcess("start", "a", "b", "--file=" + utf16, "--url=" + url).error())
+        .contains("not UTF-8");
+    assertThat(
+            TestCluster.runInProcess("start", "a", "b", "--token-file=" + utf16, "--url=" + url)
+                .error())
+        .contains("not UTF-8");
+    assertThat(
+            TestCluster.runInProcess("start", "a", "b", "--token-file=" + marked, "--url=" + url)
+                .exitCode())
+        .isZero();
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.server.security;
 
+import dev.mailrun.protocol.TextFiles;
 import dev.mailrun.server.rpc.Authorizer;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -15,13 +16,18 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,33 +57,37 @@ public record NodeSecurity(
   @SuppressWarnings("JavaUtilDate") // X509Certificate returns no other type.
   public static NodeSecurity load(Path directory) throws IOException {
     File authority = requireFile(directory, CredentialsDirectory.CA_CERTIFICATE).toFile();
-    X509Certificate certificate =
-        readCertificate(requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE));
-    PrivateKey key = readKey(requireFile(directory, CredentialsDirectory.NODE_KEY));
+    X509Certificate[] chain =
+        readCertificateChain(requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE));
+    PrivateKey key = readKey(requireFile(directory, CredentialsDirectory.NODE_KEY), chain[0]);
     String nodeToken =
-        Files.readString(requireFile(directory, CredentialsDirectory.NODE_TOKEN)).strip();
+        TextFiles.readText(requireFile(directory, CredentialsDirectory.NODE_TOKEN)).strip();
     return new NodeSecurity(
-        SslContextBuilder.forServer(key, certificate)
+        SslContextBuilder.forServer(key, chain)
             .protocols(TLS_VERSIONS)
             // The default engines have finalizers, which lengthen the collections of short
             // connections.
             .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : null)
             .build(),
-        SslContextBuilder.forServer(key, certificate)
+        SslContextBuilder.forServer(key, chain)
             .protocols(TLS_VERSIONS)
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
             .build(),
         SslContextBuilder.forClient()
             .protocols(TLS_VERSIONS)
-            .keyManager(key, certificate)
+            .keyManager(key, chain)
             .trustManager(authority)
             .endpointIdentificationAlgorithm("HTTPS")
             .build(),
         TokenTable.load(requireFile(directory, CredentialsDirectory.TOKEN_TABLE), nodeToken),
         nodeToken,
         Map.of(),
-        certificate.getNotAfter().toInstant());
+        Stream.of(chain)
+            .map(X509Certificate::getNotAfter)
+            .min(Comparator.naturalOrder())
+            .orElseThrow()
+            .toInstant());
   }
 
   public NodeSecurity withWebhooks(Map<String, Webhook> newWebhooks) {
@@ -98,19 +108,44 @@ public record NodeSecurity(
   }
 
   /** Netty's reader would load and verify Bouncy Castle, which costs a second of start-up. */
-  private static PrivateKey readKey(Path file) throws IOException {
-    String base64 = Files.readString(file).replaceAll("-----(BEGIN|END) PRIVATE KEY-----|\\s", "");
+  private static PrivateKey readKey(Path file, X509Certificate certificate) throws IOException {
+    String base64 =
+        TextFiles.readText(file).replaceAll("-----(BEGIN|END) PRIVATE KEY-----|\\s", "");
     try {
-      return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(base64)));
+      PrivateKey key =
+          KeyFactory.getInstance("EC")
+              .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(base64)));
+      if (!isKeyOf(key, certificate)) {
+        throw new IOException(file + " is not the key of " + CredentialsDirectory.NODE_CERTIFICATE);
+      }
+      return key;
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not an EC key in PKCS #8 PEM form", e);
     }
   }
 
-  private static X509Certificate readCertificate(Path file) throws IOException {
+  private static boolean isKeyOf(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signature = Signature.getInstance("SHA256withECDSA");
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signed);
+  }
+
+  private static X509Certificate[] readCertificateChain(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      X509Certificate[] chain =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(input)
+              .toArray(X509Certificate[]::new);
+      if (chain.length == 0) {
+        throw new IOException(file + " has no certificate");
+      }
+      chain[0].checkValidity();
+      return chain;
+    } catch (CertificateExpiredException | CertificateNotYetValidException e) {
+      throw new IOException(file + " has expired or is not yet valid (" + e.getMessage() + ")", e);
     } catch (CertificateException e) {
       throw new IOException(file + " is not a PEM certificate", e);
     }

@@ -1,8 +1,7 @@
 package dev.mailrun.server.security;
 
+import dev.mailrun.protocol.TextFiles;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,12 +29,7 @@ public final class SettingsFile {
   private SettingsFile() {}
 
   public static List<Entry> read(Path file) throws IOException {
-    List<String> lines;
-    try {
-      lines = Files.readAllLines(file);
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(file + " is not UTF-8 text", e);
-    }
+    List<String> lines = TextFiles.readText(file).lines().toList();
     var entries = new ArrayList<Entry>();
     Set<String> names = new HashSet<>();
     for (int index = 0; index < lines.size(); index++) {
@@ -46,23 +40,24 @@ public final class SettingsFile {
       }
       int separator = line.indexOf('=');
       String name = line.substring(0, Math.max(separator, 0)).strip();
-      var entry = new Entry(file, index + 1, name, unquote(line.substring(separator + 1).strip()));
+      String text = line.substring(separator + 1).strip();
+      boolean quoted = text.matches("\"[^\"]*\"");
+      var entry =
+          new Entry(file, index + 1, name, quoted ? text.substring(1, text.length() - 1) : text);
       if (name.isEmpty()) {
         throw entry.createError("expected 'name = value'");
       }
       if (!names.add(name)) {
         throw entry.createError("'" + name + "' is set twice");
       }
-      if (!line.endsWith("\"") && (line.contains(" #") || line.contains("\t#"))) {
+      if (!quoted && (line.contains(" #") || line.contains("\t#"))) {
         throw entry.createError("put a comment on its own line, or the value in double quotes");
+      }
+      if (!quoted && text.startsWith("\"")) {
+        throw entry.createError("a quoted value has one pair of double quotes, around all of it");
       }
       entries.add(entry);
     }
     return entries;
-  }
-
-  private static String unquote(String value) {
-    boolean quoted = value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"");
-    return quoted ? value.substring(1, value.length() - 1) : value;
   }
 }

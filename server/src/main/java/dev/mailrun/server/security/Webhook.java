@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,11 @@ public record Webhook(
     Source referenceId,
     @Nullable String startWorkflow) {
   private static final String ALL_TYPES = "*";
+
+  /** The quotes, brackets, separators and arrows of other list syntaxes. */
+  private static final Pattern FOREIGN_SYNTAX =
+      Pattern.compile("[\"'`\\p{Pi}\\p{Pf}\\p{Ps}\\p{Pe};|=>\u2192\uFF0C\u3001]");
+
   private static final int MIN_SECRET_LENGTH = 16;
   private static final List<String> SETTINGS =
       List.of(
@@ -121,6 +127,13 @@ public record Webhook(
             || namesByType.put(parts.getFirst(), parts.getLast()) != null) {
           throw entry.createError(
               "expected distinct types without wildcards, as in 'payment_succeeded -> payment, refund'");
+        }
+        // A type that no request has would make the node ignore the intended ones.
+        boolean keepsName = parts.size() == 2 && parts.getFirst().equals(parts.getLast());
+        if (parts.stream().anyMatch(FOREIGN_SYNTAX.asPredicate())
+            || (!keepsName && parts.getLast().chars().anyMatch(Character::isWhitespace))) {
+          throw entry.createError(
+              "separate types with commas, without quotes or brackets; write a type with a space as 'Order Paid -> paid'");
         }
       }
       return Map.copyOf(namesByType);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The signatures were computed with {@code openssl dgst -sha256 -hmac}. */
 class WebhookRoutesTest {
@@ -121,6 +122,33 @@ class WebhookRoutesTest {
     assertThatThrownBy(() -> load(SETTINGS.replace(original, replacement)))
         .hasMessageContaining(error)
         .hasMessageNotContainingAny("0123456789abcdef", "hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"payment\", \"refund\"",
+        "refund, \"payment\"",
+        "'payment', 'refund'",
+        "\u201cpayment\u201d",
+        "[payment, refund]",
+        "payment; refund",
+        "payment refund",
+        "paid=>payment",
+        "paid -> payment refund"
+      })
+  void eventTypesInAnotherListSyntaxAreRefused(String types) {
+    assertThatThrownBy(() -> load(SETTINGS + "shop.event-types = " + types))
+        .hasMessageContaining("line 8: ");
+  }
+
+  @Test
+  void aQuotedListAndAMappedTypeWithASpaceAreAccepted() throws Exception {
+    assertThat(
+            load(SETTINGS + "shop.event-types = \"Order Paid -> paid, a b -> a b, c.d:e/f\"")
+                .get("shop")
+                .eventNamesByType())
+        .isEqualTo(Map.of("Order Paid", "paid", "a b", "a b", "c.d:e/f", "c.d:e/f"));
   }
 
   private Map<String, Webhook> load(String settings) throws IOException {

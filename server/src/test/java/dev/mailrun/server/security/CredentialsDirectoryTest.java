@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.server.rpc.Authorizer;
 import dev.mailrun.server.rpc.Right;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -96,6 +101,45 @@ class CredentialsDirectoryTest {
     assertThatThrownBy(() -> NodeSecurity.load(node)).hasMessageContaining("line 1: Unknown right");
     Files.writeString(node.resolve("node.token"), "");
     assertThatThrownBy(() -> NodeSecurity.load(node)).hasMessageContaining("node.token");
+  }
+
+  @Test
+  void theKeyOfAnotherCertificateAndAnExpiredCertificateAreRefused() throws Exception {
+    Path node = credentials.getNodeDirectory();
+    CertificateAuthority.Pem expired =
+        CertificateAuthority.generate().issueNodeCertificate(List.of("a"), Duration.ofDays(-1));
+
+    Files.writeString(node.resolve("node.key"), expired.key());
+    assertThatThrownBy(() -> NodeSecurity.load(node))
+        .hasMessageContaining("node.key is not the key of node.crt");
+    Files.writeString(node.resolve("node.crt"), expired.certificate());
+    assertThatThrownBy(() -> NodeSecurity.load(node)).hasMessageContaining("node.crt has expired");
+  }
+
+  @Test
+  void theWholeChainIsPresented() throws Exception {
+    Path node = credentials.getNodeDirectory();
+    Files.writeString(
+        node.resolve("node.crt"),
+        Files.readString(credentials.getCaFile()),
+        StandardOpenOption.APPEND);
+    NodeSecurity security = NodeSecurity.load(node);
+    SslHandler clientTls =
+        security.outboundTls().newHandler(ByteBufAllocator.DEFAULT, "mailrun", 1);
+    var server = new EmbeddedChannel(security.serverTls().newHandler(ByteBufAllocator.DEFAULT));
+    var client = new EmbeddedChannel(clientTls);
+    for (int round = 0; round < 10; round++) {
+      for (Object bytes; (bytes = client.readOutbound()) != null; ) {
+        server.writeInbound(bytes);
+      }
+      for (Object bytes; (bytes = server.readOutbound()) != null; ) {
+        client.writeInbound(bytes);
+      }
+    }
+
+    assertThat(clientTls.engine().getSession().getPeerCertificates()).hasSize(2);
+    client.finishAndReleaseAll();
+    server.finishAndReleaseAll();
   }
 
   private String readToken(String name) throws Exception {

@@ -1,9 +1,9 @@
 package dev.mailrun.verification.workload;
 
+import dev.mailrun.protocol.TextFiles;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.transport.netty.Addresses;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ public record ClusterAccess(
   }
 
   String readToken() throws IOException {
-    return tokenFile == null ? "" : Files.readString(tokenFile).strip();
+    return tokenFile == null ? "" : TextFiles.readText(tokenFile).strip();
   }
 
   /** Returns the command-line options that give another process the same access. */

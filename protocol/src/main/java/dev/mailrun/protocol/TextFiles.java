@@ -1,0 +1,31 @@
+package dev.mailrun.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads text that a user saved: UTF-8, with or without a byte order mark. */
+public final class TextFiles {
+  private TextFiles() {}
+
+  public static String readText(Path file) throws IOException {
+    return decodeText(Files.readAllBytes(file), file.toString());
+  }
+
+  /** Throws an {@link IllegalArgumentException} that names {@code source} for other encodings. */
+  public static String decodeText(byte[] bytes, String source) {
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(source + " is not UTF-8 text", e);
+    }
+  }
+}
