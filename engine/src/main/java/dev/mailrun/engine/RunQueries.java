@@ -137,7 +137,8 @@ final class RunQueries {
             : run.history.readPage(fromPosition, maxEntryCount, request.getIncludePayloads());
     result
         .setRun(describeRun(run, request.getIncludePayloads() && fromPosition == 0))
-        .addAllHistory(page)
+        .addAllHistory(
+            request.getAcceptsPlainBlocks() ? page : HistoryBlocks.expandPlainBlocks(page))
         .setHasMore(fromPosition + HistoryBlocks.expand(page).size() < run.history.getLength());
   }
 }

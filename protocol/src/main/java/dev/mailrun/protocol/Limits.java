@@ -30,7 +30,7 @@ public final class Limits {
   public static final String CHILD_EVENT_PREFIX = "mailrun:child:";
 
   /** The version of the task protocol and of the history entries that this SDK understands. */
-  public static final int WORKER_PROTOCOL_VERSION = 2;
+  public static final int WORKER_PROTOCOL_VERSION = 3;
 
   /** The most sends that one request carries after its first. */
   public static final int MAX_FOLLOWING_SENDS = 767;

@@ -149,7 +149,7 @@ public final class NodeProcess implements AutoCloseable {
         .getClusterMember()
         .addMapListener(
             map -> {
-              if (map.getStateMachineVersion() >= 2) {
+              if (map.getStateMachineVersion() >= 3) {
                 storeDirectory.allowRecordLog();
               }
             });

@@ -46,7 +46,7 @@ final class StoreDirectory {
     return RecordLogStore.openOnRocksDb(directory, settings, () -> recordLogAllowed);
   }
 
-  /** Lets the store start a record log. Until then, the node can be rolled back to 0.1.0. */
+  /** Lets the store start a record log. Until then, the node can be rolled back. */
   void allowRecordLog() {
     recordLogAllowed = true;
   }

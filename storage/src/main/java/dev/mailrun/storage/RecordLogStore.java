@@ -96,7 +96,7 @@ public class RecordLogStore implements StateStore {
     this.ordered = ordered;
     this.settings = settings;
     this.tryActivate = tryActivate;
-    ordered.flush();
+    LegacyRecordLog.migrateRecords(ordered, disk);
     log = new RecordLog(ordered, disk, settings.segmentBytes(), random);
     files = log.manifest.files;
     router = new BatchRouter(log, ordered, this, settings);
@@ -126,8 +126,10 @@ public class RecordLogStore implements StateStore {
           return isAllowed;
         };
     try {
-      return new RecordLogStore(
-          ordered, new FileSystemDisk(directory), logSettings, tryActivate, new SecureRandom());
+      var disk = new FileSystemDisk(directory);
+      var store = new RecordLogStore(ordered, disk, logSettings, tryActivate, new SecureRandom());
+      ordered.dropLegacyLogMarker();
+      return store;
     } catch (RuntimeException e) {
       try (ordered) {
         throw e;

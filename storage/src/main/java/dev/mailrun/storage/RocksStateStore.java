@@ -41,6 +41,9 @@ public final class RocksStateStore implements StateStore {
   /** An empty column family. RocksDB refuses to open a database without naming all of them. */
   private static final byte[] RECORD_LOG_MARKER = "record-log".getBytes(UTF_8);
 
+  /** The same for a {@link LegacyRecordLog}. */
+  private static final byte[] LEGACY_LOG_MARKER = "record-log-1".getBytes(UTF_8);
+
   private final NativeGuard guard = new NativeGuard();
   private final RocksOptions options;
   private final RocksDB database;
@@ -52,13 +55,21 @@ public final class RocksStateStore implements StateStore {
   private final AtomicBoolean reclamationDue = new AtomicBoolean(true);
 
   private @Nullable ColumnFamilyHandle recordLogMarker;
+  private @Nullable ColumnFamilyHandle legacyLogMarker;
 
   private RocksStateStore(
-      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families, Disk disk) {
+      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families, Disk disk)
+      throws RocksDBException {
     this.options = options;
     this.database = database;
     this.families = families.subList(0, ColumnFamilies.COUNT);
-    this.recordLogMarker = families.size() > ColumnFamilies.COUNT ? families.getLast() : null;
+    for (ColumnFamilyHandle marker : families.subList(ColumnFamilies.COUNT, families.size())) {
+      if (Arrays.equals(marker.getName(), RECORD_LOG_MARKER)) {
+        recordLogMarker = marker;
+      } else {
+        legacyLogMarker = marker;
+      }
+    }
     this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     this.compactor =
         new RangeCompactor(database, options, disk::getFreeBytes, () -> reclamationDue.set(true));
@@ -76,8 +87,10 @@ public final class RocksStateStore implements StateStore {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
       List<ColumnFamilyDescriptor> descriptors = new ArrayList<>(options.families);
-      if (disk.exists(CURRENT_FILE) && hasRecordLogMarker(directory)) {
-        descriptors.add(new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
+      if (disk.exists(CURRENT_FILE)) {
+        for (byte[] name : listMarkers(directory)) {
+          descriptors.add(new ColumnFamilyDescriptor(name, options.emptyFamily));
+        }
       }
       RocksDB database =
           RocksDB.open(options.database, directory.toString(), descriptors, families);
@@ -88,10 +101,13 @@ public final class RocksStateStore implements StateStore {
     }
   }
 
-  private static boolean hasRecordLogMarker(Path directory) throws RocksDBException {
+  private static List<byte[]> listMarkers(Path directory) throws RocksDBException {
     try (var defaults = new Options()) {
       return RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
-          .anyMatch(name -> Arrays.equals(name, RECORD_LOG_MARKER));
+          .filter(
+              name ->
+                  Arrays.equals(name, RECORD_LOG_MARKER) || Arrays.equals(name, LEGACY_LOG_MARKER))
+          .toList();
     }
   }
 
@@ -106,6 +122,17 @@ public final class RocksStateStore implements StateStore {
             recordLogMarker =
                 database.createColumnFamily(
                     new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
+          }
+        });
+  }
+
+  /** Durably records that no {@link LegacyRecordLog} holds a run. */
+  void dropLegacyLogMarker() {
+    guard.run(
+        () -> {
+          if (legacyLogMarker != null) {
+            database.dropColumnFamily(legacyLogMarker);
+            legacyLogMarker = null;
           }
         });
   }

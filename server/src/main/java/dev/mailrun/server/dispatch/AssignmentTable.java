@@ -88,7 +88,7 @@ final class AssignmentTable {
     }
     Task.Builder builder = router.buildTask(run, worker, createToken());
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
-    Task task = builder.build();
+    Task task = (worker.usesProtocol2() ? Protocol2Adapter.adaptTask(builder) : builder).build();
     Assignment assignment =
         addAssignment(run, worker, task.getToken(), HistoryBlocks.computeExpandedSize(task));
     assignment.build = build;
@@ -143,7 +143,10 @@ final class AssignmentTable {
 
   /** Proposes the CommitTask or FailTask of {@code request}, if the worker holds that task. */
   void submit(WorkerSession worker, Request request, Consumer<CommandResult> callback) {
-    Command command = request.getCommand();
+    Command command =
+        worker.usesProtocol2() && leadership.getEngine().getPolicy().getStateMachineVersion() >= 3
+            ? Protocol2Adapter.adaptCommand(request.getCommand())
+            : request.getCommand();
     Assignment assignment = findHeld(worker, request.getTaskToken());
     if (assignment == null) {
       // A split starts a new leadership in the same term, from which earlier tasks are reclaimed.

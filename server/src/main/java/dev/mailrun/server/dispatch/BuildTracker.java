@@ -150,8 +150,8 @@ final class BuildTracker {
               : UNLISTED_HOLDER_ID;
       wasDetached = false;
       detachedHolderIds.remove(holderId);
-      // A worker of protocol 1 does not reclaim, so no leader waits for it.
-      boolean isNewHolder = record.getProtocolVersion() >= 2 && !hasHolder(holderId);
+      // Earlier protocols have no instance ID.
+      boolean isNewHolder = record.getProtocolVersion() >= 3 && !hasHolder(holderId);
       if ((isNewHolder || !record.getActive())
           && engine.getPolicy().getStateMachineVersion() >= 2) {
         BuildRecord.Builder changed = record.toBuilder().setActive(true);

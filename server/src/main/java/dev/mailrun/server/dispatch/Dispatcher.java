@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.TextFormat;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -194,10 +195,10 @@ public final class Dispatcher {
     for (TaskToken token : frame.getReleasedTasksList()) {
       withAssignments(token, table -> table.release(session, token));
     }
-    for (TaskToken token : frame.getReclaimReportsList()) {
-      PartitionDispatcher partition = findPartition(token);
+    for (ReclaimReport report : frame.getReclaimReportsList()) {
+      PartitionDispatcher partition = findPartition(report.getToken());
       if (partition != null) {
-        partition.getReclaimWindow().onReport(session, token);
+        partition.getReclaimWindow().onReport(session, report.getToken());
       }
     }
     if (frame.getCredits() != 0 || frame.getCreditBytes() != 0) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.replication.Replica;
@@ -66,10 +67,13 @@ final class ReclaimWindow {
             .setFirstSlot(replica.getSlots().firstSlot())
             .setEndSlot(replica.getSlots().endSlot())
             .build();
-    engine
-        .getBuilds()
-        .listRecords()
-        .forEach(build -> unreportedHolderIds.addAll(build.getHolderIdsList()));
+    for (BuildRecord build : engine.getBuilds().listRecords()) {
+      unreportedHolderIds.addAll(build.getHolderIdsList());
+      // Workers of protocol 2 reclaim, but have no instance ID. Those of protocol 1 do neither.
+      if (build.getActive() && build.getProtocolVersion() == 2) {
+        unreportedHolderIds.add(BuildTracker.UNLISTED_HOLDER_ID);
+      }
+    }
     open = !unreportedHolderIds.isEmpty();
     context.loop().schedule(MILLISECONDS.toNanos(MAX_DURATION_MILLIS), this::close);
   }

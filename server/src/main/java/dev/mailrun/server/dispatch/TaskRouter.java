@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.partition.Leadership;
@@ -23,7 +24,8 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** Returns false for a worker whose commits the partition's version cannot apply. */
   boolean supportsWorker(WorkerSession worker) {
     return worker.usesProtocol1()
-        || leadership.getEngine().getPolicy().getStateMachineVersion() >= 2;
+        || leadership.getEngine().getPolicy().getStateMachineVersion()
+            >= Math.min(worker.hello.getProtocolVersion(), Limits.WORKER_PROTOCOL_VERSION);
   }
 
   /**

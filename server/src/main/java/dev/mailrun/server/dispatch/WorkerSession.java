@@ -80,6 +80,11 @@ public final class WorkerSession {
     return hello.getProtocolVersion() < 2;
   }
 
+  /** Returns whether the worker needs the {@link Protocol2Adapter}. */
+  boolean usesProtocol2() {
+    return hello.getProtocolVersion() == 2;
+  }
+
   void markDetached() {
     attached = false;
   }

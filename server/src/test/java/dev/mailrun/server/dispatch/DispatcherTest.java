@@ -14,6 +14,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -495,7 +496,9 @@ class DispatcherTest {
 
   private static void reportReclaimed(TestWorker worker) {
     worker.sendFrame(
-        ClientFrame.newBuilder().addReclaimReports(worker.notices.getLast().getToken()));
+        ClientFrame.newBuilder()
+            .addReclaimReports(
+                ReclaimReport.newBuilder().setToken(worker.notices.getLast().getToken())));
   }
 
   private Response reclaim(TestWorker worker, Task task) {

@@ -134,7 +134,7 @@ public final class LeaderHarness implements Replica {
     return read(Query.newBuilder().setRunId(runId).setDescribe(describe).build());
   }
 
-  AtomicReference<QueryResult> read(Query query) {
+  public AtomicReference<QueryResult> read(Query query) {
     var result = new AtomicReference<QueryResult>();
     new QueryExecution(getLeadership(), query, new WritableCaller(), result::set).start();
     return result;

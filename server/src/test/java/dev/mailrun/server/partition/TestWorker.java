@@ -31,9 +31,10 @@ public final class TestWorker implements WorkerSession.Link {
   /** Attaches a worker that has granted no credits in bytes. */
   public TestWorker(LeaderHarness harness, WorkerHello.Builder hello, int credits) {
     this.harness = harness;
-    session =
-        harness.dispatcher.attach(
-            this, hello.setInstanceId(LAST_INSTANCE_ID.incrementAndGet()).build());
+    if (hello.getProtocolVersion() >= 3) {
+      hello.setInstanceId(LAST_INSTANCE_ID.incrementAndGet());
+    }
+    session = harness.dispatcher.attach(this, hello.build());
     addCredits(credits);
   }
 

@@ -9,8 +9,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A new value, described by the ranges that it copies from the previous value of its key. Only
- * release 0.1.0 and tests create patches.
+ * A new value, described by the ranges that it copies from the previous value of its key. Only the
+ * first two releases and tests create patches.
  *
  * <p>The format is part of the store's and of a checkpoint's: the result's CRC-32C and length, then
  * literals (length, bytes) with a copy (offset, length) between each two. Lengths and offsets are

@@ -107,7 +107,8 @@ final class HistoryPager {
             .setFromPosition(fromPosition)
             .setLimit(Math.min(MAX_PAGE_ENTRIES, historyLength - fromPosition))
             .setIncludePayloads(true)
-            .setAcceptsBlocks(true);
+            .setAcceptsBlocks(true)
+            .setAcceptsPlainBlocks(true);
     var query = Query.newBuilder().setRunId(task.getRunId()).setReadHistory(read);
     var request = new PageRequest(session, fromPosition);
     session.sendRequest(Request.newBuilder().setQuery(query), request::setResponse);

@@ -194,7 +194,7 @@ final class NodeSession implements NodeConnection.Listener {
   }
 
   void reportReclaimed(TaskToken leadership) {
-    connection.editNextFrame().addReclaimReports(leadership);
+    connection.editNextFrame().addReclaimReportsBuilder().setToken(leadership);
   }
 
   void requestMap(long knownVersion) {

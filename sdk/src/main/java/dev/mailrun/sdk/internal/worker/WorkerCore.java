@@ -41,7 +41,7 @@ public final class WorkerCore {
   private static final int TICKS_PER_MAP_REQUEST = 4;
   private static final int MAX_BACKOFF_TICKS = 4;
   private static final int TICKS_PER_VERSION_WARNING = 240;
-  private static final int MIN_STATE_MACHINE_VERSION = 2;
+  private static final int MIN_STATE_MACHINE_VERSION = 3;
 
   private record Backoff(int failureCount, long retryTick) {}
 
