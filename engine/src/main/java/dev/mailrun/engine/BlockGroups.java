@@ -107,23 +107,35 @@ final class BlockGroups {
             .setFirstPosition(countClosedEntries(record))
             .mergeFrom(addition);
     record.getSealedBuilder().setEntryCount(getEndPosition(group));
+    boolean isJoined = RecordCodec.hasJoinedFormat(record);
+    if (!isJoined && addition.getBlocksCount() > 0) {
+      group.setBlocks(blockCount, HistoryBlocks.compressReproducibly(addition.getBlocks(0)));
+    }
     if (isFull(group)) {
       closeGroup(group);
-    } else {
+    } else if (isJoined) {
       record.setOpenGroup(
           group.setBlocks(blockCount, HistoryBlocks.compressBlocks(addition.getBlocksList())));
+    } else {
+      record.setOpenGroup(group);
     }
   }
 
   private boolean isFull(BlockGroup.Builder group) {
+    if (!group.getLastEntry().isEmpty()) {
+      return true;
+    }
+    // Large groups save the reads of tasks, and the tasks of a run with skipped ranges read few.
+    int divisor = record.getSkippedBoundsCount() == 0 ? 1 : 3;
+    if (!RecordCodec.hasJoinedFormat(record)) {
+      return group.build().getSerializedSize() >= limits.getCompressedGroupBytes() / divisor;
+    }
     int contentBytes = 0;
     for (int index = 0; index < group.getBlocksCount(); index++) {
       contentBytes += group.getBlocks(index).getContentBytes();
     }
-    // Large groups save the reads of tasks, and the tasks of a run with skipped ranges read few.
-    return contentBytes >= limits.groupBytes() / (record.getSkippedBoundsCount() == 0 ? 1 : 3)
-        || getEntryCount() - group.getFirstPosition() >= limits.getMaxEntryCount()
-        || !group.getLastEntry().isEmpty();
+    return contentBytes >= limits.groupBytes() / divisor
+        || getEntryCount() - group.getFirstPosition() >= limits.getMaxEntryCount();
   }
 
   /** Discards all groups, which then await {@link #removeDiscarded}. */
@@ -162,7 +174,7 @@ final class BlockGroups {
   }
 
   private void closeGroup(BlockGroup.Builder group) {
-    if (group.getBlocksCount() > 0) {
+    if (group.getBlocksCount() > 0 && RecordCodec.hasJoinedFormat(record)) {
       // Consecutive events are alike, so one block takes less space than several.
       HistoryBlock joined = HistoryBlocks.compressBlocks(group.getBlocksList());
       group.clearBlocks().addBlocks(joined);

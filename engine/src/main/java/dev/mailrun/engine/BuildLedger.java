@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.EarlierBuilds;
 import java.util.ArrayList;
@@ -14,26 +15,44 @@ public final class BuildLedger {
   static final int MAX_INACTIVE_BUILDS = 64;
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
+
+  /** A run that was runnable at this index time may have lost a task on any build. */
   private long unknownUntil;
-  private long protocol1ActiveAt;
-  private boolean hasActiveProtocol1Build;
+
   private long updateCount;
 
-  /**
-   * Creates a ledger.
-   *
-   * @param unknownUntil a run that was runnable at this index time may have lost a task on any
-   *     build
-   */
-  public BuildLedger(List<BuildRecord> records, long unknownUntil, long protocol1ActiveAt) {
-    records.forEach(record -> getRecords(record.getWorkflow()).add(record));
-    this.unknownUntil = unknownUntil;
-    this.protocol1ActiveAt = protocol1ActiveAt;
-    this.hasActiveProtocol1Build = records.stream().anyMatch(BuildLedger::isActiveProtocol1Build);
+  /** From version 3 on it is true, and {@link #protocol1ActiveAt} takes its place. */
+  private boolean unknownBuildsUseOccurrenceKeys;
+
+  private boolean isVersion3;
+  private long protocol1ActiveAt;
+  private boolean hasActiveProtocol1Build;
+
+  BuildLedger(PartitionMetadata stored) {
+    int version = stored.getPolicy().getStateMachineVersion();
+    stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
+    unknownUntil = version >= 2 ? stored.getBuildsUnknownUntil() : stored.getLogTime();
+    isVersion3 = version >= 3;
+    unknownBuildsUseOccurrenceKeys = isVersion3 || stored.getUnknownBuildsUseOccurrenceKeys();
+    protocol1ActiveAt = stored.getProtocol1ActiveAt();
+    hasActiveProtocol1Build = listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
   }
 
   public BuildLedger createCopy() {
-    return new BuildLedger(listRecords(), unknownUntil, protocol1ActiveAt);
+    PartitionMetadata.Builder metadata = PartitionMetadata.newBuilder();
+    metadata.getPolicyBuilder().setStateMachineVersion(isVersion3 ? 3 : 2);
+    writeTo(metadata);
+    return new BuildLedger(metadata.build());
+  }
+
+  /** Adds the fields of the state machine version in the policy of {@code metadata}. */
+  void writeTo(PartitionMetadata.Builder metadata) {
+    metadata
+        .addAllBuilds(listRecords())
+        .setBuildsUnknownUntil(
+            metadata.getPolicy().getStateMachineVersion() >= 2 ? unknownUntil : 0)
+        .setUnknownBuildsUseOccurrenceKeys(!isVersion3 && unknownBuildsUseOccurrenceKeys)
+        .setProtocol1ActiveAt(protocol1ActiveAt);
   }
 
   /** Returns the last index time at which a worker of protocol version 1 could get tasks, or 0. */
@@ -41,9 +60,29 @@ public final class BuildLedger {
     return protocol1ActiveAt;
   }
 
+  /** Derives {@link #getProtocol1ActiveAt} from what the earlier versions have recorded. */
+  void switchToVersion3() {
+    isVersion3 = true;
+    protocol1ActiveAt = unknownBuildsUseOccurrenceKeys ? 0 : unknownUntil;
+    unknownBuildsUseOccurrenceKeys = true;
+    listRecords().forEach(this::recordProtocol1Loss);
+  }
+
+  /**
+   * Makes a restored run without a history select the key scheme that it selected in the backup's
+   * cluster, where its steps may have run after the backup.
+   */
+  void setBackupVersion(int stateMachineVersion, long indexTime) {
+    if (isVersion3) {
+      protocol1ActiveAt = stateMachineVersion >= 2 ? 0 : indexTime;
+    } else {
+      unknownBuildsUseOccurrenceKeys = stateMachineVersion >= 2;
+    }
+  }
+
   /** Records a log entry. State machine version 1 lists no builds, and all have protocol 1. */
   void recordActivity(long indexTime, boolean followsVersion1) {
-    if (followsVersion1 || hasActiveProtocol1Build) {
+    if (isVersion3 && (followsVersion1 || hasActiveProtocol1Build)) {
       protocol1ActiveAt = Math.max(protocol1ActiveAt, indexTime);
     }
   }
@@ -81,7 +120,7 @@ public final class BuildLedger {
       getRecords(record.getWorkflow()).add(record);
     }
     if (record.getProtocolVersion() < 2) {
-      protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
+      recordProtocol1Loss(record);
       hasActiveProtocol1Build =
           listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
     }
@@ -93,6 +132,7 @@ public final class BuildLedger {
           .forEach(
               oldest -> {
                 markUnknownUntil(oldest.getTaskLostAt());
+                unknownBuildsUseOccurrenceKeys &= isVersion3 || oldest.getProtocolVersion() >= 2;
                 remove(oldest);
               });
     }
@@ -104,7 +144,9 @@ public final class BuildLedger {
    */
   public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, long runnableSince) {
     if (runnableSince <= unknownUntil) {
-      return EarlierBuilds.newBuilder().setPositionKeys(runnableSince <= protocol1ActiveAt).build();
+      return EarlierBuilds.newBuilder()
+          .setPositionKeys(!unknownBuildsUseOccurrenceKeys || runnableSince <= protocol1ActiveAt)
+          .build();
     }
     List<String> changeIds = null;
     boolean positionKeys = false;
@@ -123,6 +165,12 @@ public final class BuildLedger {
             .addAllChangeIds(changeIds)
             .setPositionKeys(positionKeys)
             .build();
+  }
+
+  private void recordProtocol1Loss(BuildRecord record) {
+    if (isVersion3 && record.getProtocolVersion() < 2) {
+      protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
+    }
   }
 
   private List<BuildRecord> getRecords(String workflow) {

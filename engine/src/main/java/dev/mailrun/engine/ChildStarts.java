@@ -97,11 +97,13 @@ final class ChildStarts {
             .setParentInstanceId(instanceId);
     if (context.isVersionAtLeast(2)) {
       start
-          .setDeliveryStamp(run.record.getDeliveryStamp())
-          .setOccurrenceKeysAllowed(KeySchemes.allowsOccurrence(run))
           .setParentGeneration(run.record.getGeneration())
           .setInstanceId(Children.computeNextInstanceId(run, child.getRunId()));
     }
+    if (context.isVersionAtLeast(3)) {
+      start.setDeliveryStamp(run.record.getDeliveryStamp());
+    }
+    KeySchemes.setInheritedScheme(start, run, context);
     return Command.newBuilder().setRunId(child.getRunId()).setStart(start).build();
   }
 }

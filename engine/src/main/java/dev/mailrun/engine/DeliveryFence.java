@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That also fences deliveries which got no answer. Their senders record a higher stamp in place
  * of an answer, and try again. Stamps are close to cluster time only so that this is rare.
+ *
+ * <p>Before state machine version 3 a stamp is never renewed. A receiver instead delays its
+ * refusal, or repeats it, until log time has passed the stamp.
  */
 final class DeliveryFence {
   /** Lets the next attempt arrive before other deliveries have raised the fence past its stamp. */
@@ -43,7 +46,7 @@ final class DeliveryFence {
   /** Returns the answer to a fenced attempt, or null if {@code command} may take effect. */
   static @Nullable CommandResult checkStamp(Command command, long fence, LogContext context) {
     long stamp = getStamp(command);
-    if (stamp == 0 || stamp > fence) {
+    if (stamp == 0 || stamp > fence || !context.isVersionAtLeast(3)) {
       return null;
     }
     // With a margin above the retention, purges would keep the fence ahead of all new stamps.
@@ -66,24 +69,24 @@ final class DeliveryFence {
   /** Records that {@code run} has answered {@code command}. Returns whether that modified it. */
   static boolean recordAnswer(Run run, Command command, LogContext context) {
     long stamp = getStamp(command);
-    if (stamp <= run.record.getHighestAnsweredStamp() || !context.isVersionAtLeast(2)) {
+    if (stamp <= run.record.getHighestAnsweredStamp() || !context.isVersionAtLeast(3)) {
       return false;
     }
     run.record.setHighestAnsweredStamp(stamp);
     return true;
   }
 
-  /** Version 1 stores no fence, and waits until the start time of every later run is one. */
+  /** Versions 1 and 2 store no fence, and wait until the start time of every later run is one. */
   CommandResult refuseForAbsentRun(Command command, LogContext context) {
     onRefusalWithoutRun(command, context);
     long stamp = getStamp(command);
-    return context.isVersionAtLeast(2) || stamp == 0 || stamp < context.now()
+    return context.isVersionAtLeast(3) || stamp == 0 || stamp < context.now()
         ? RunResults.RUN_NOT_FOUND
         : ABSENCE_NOT_FINAL;
   }
 
   void onRefusalWithoutRun(Command command, LogContext context) {
-    if (context.isVersionAtLeast(2)) {
+    if (context.isVersionAtLeast(3)) {
       absentRunFence = Math.max(absentRunFence, getStamp(command));
     }
   }

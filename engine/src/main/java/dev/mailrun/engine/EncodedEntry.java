@@ -70,6 +70,12 @@ final class EncodedEntry {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  /** Returns this entry with the bytes that protobuf would serialize, as format 2 stores them. */
+  EncodedEntry toCanonicalEntry() {
+    return new EncodedEntry(
+        StoredMessages.parse(HistoryEntry.parser(), toByteString()).toByteString(), List.of());
+  }
+
   private void writeTo(CodedOutputStream output, boolean isInBlock) {
     try {
       if (isInBlock) {

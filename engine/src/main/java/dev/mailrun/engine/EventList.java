@@ -131,8 +131,7 @@ final class EventList {
     int inlineCount = unpaged.getInlineCount();
     long pagedCount = getPagedCount();
     List<ByteString> events = unpaged.removeFirst(state.getPageEventCount());
-    boolean fingerprinted =
-        pagedCount == fingerprints.getCount() && pagedCount < limits.getMaxFingerprintCount();
+    boolean fingerprinted = pagedCount == fingerprints.getCount() && fingerprints.hasSpace();
     List<String> referenceIds = new ArrayList<>(events.size());
     for (int index = 0; index < events.size(); index++) {
       StoredEvent event = parseEvent(events.get(index));
@@ -162,8 +161,8 @@ final class EventList {
     }
   }
 
-  /** Deletes about {@code maxItemCount} items, and returns whether none remains. */
-  boolean deleteAll(int maxItemCount) {
+  /** Deletes about {@code maxItemCount} items. Returns the unused count, or 0 if any may remain. */
+  int deleteAll(int maxItemCount) {
     for (ByteString item : unpaged.discardAll()) {
       deleteReferencedItems(item, false);
     }
@@ -174,10 +173,10 @@ final class EventList {
         itemCount += deleteLastPage();
       } else {
         fingerprints.deleteAll();
-        return true;
+        return maxItemCount - itemCount;
       }
     }
-    return false;
+    return 0;
   }
 
   /** Returns the number of events that it had to read. */

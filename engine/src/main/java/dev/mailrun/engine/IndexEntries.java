@@ -34,7 +34,17 @@ record IndexEntries(
 
   /** The entries of a run that does not exist. */
   static final IndexEntries NONE =
-      new IndexEntries("", RUN_STATUS_UNSPECIFIED, 0, 0, null, 0, ABSENT, ABSENT, ABSENT, ABSENT);
+      new IndexEntries(
+          "",
+          RUN_STATUS_UNSPECIFIED,
+          0,
+          0,
+          null,
+          TimerEntry.NO_GROUP,
+          ABSENT,
+          ABSENT,
+          ABSENT,
+          ABSENT);
 
   private static final byte[] EMPTY_VALUE = {};
 
@@ -48,7 +58,7 @@ record IndexEntries(
         run.record.getStartedAt(),
         run.record.getDeadLetterCount(),
         DeadLetterIndex.encodeValue(run),
-        run.record.getTimerGroup(),
+        TimerEntry.getGroup(run),
         Rewinds.toIndexTime(run, TimerEntry.getDueTime(run)),
         run.hasHandlerWork() ? Rewinds.toIndexTime(run, run.record.getDispatchAt()) : ABSENT,
         Outbox.hasMessage(run) ? Rewinds.toIndexTime(run, run.record.getOutboxSince()) : ABSENT,
@@ -81,7 +91,10 @@ record IndexEntries(
       if (replaced
           || stored.getDueTime(index) != getDueTime(index)
           || (isTimer && stored.timerGroup != timerGroup)) {
-        byte[] value = isTimer && timerGroup != 0 ? new byte[] {(byte) timerGroup} : EMPTY_VALUE;
+        byte[] value =
+            isTimer && timerGroup != TimerEntry.NO_GROUP
+                ? new byte[] {(byte) timerGroup}
+                : EMPTY_VALUE;
         replaceKey(
             index, stored.encodeDueKey(index, runKey), encodeDueKey(index, runKey), value, batch);
       }

@@ -22,11 +22,12 @@ public record InlineLimits(
   }
 
   /**
-   * Returns what replaces {@code listBytes} in record format 2, where all payloads count. Events
-   * get more, because rewriting a backlog of a few dozen costs less than their three keys each.
+   * Returns what replaces {@code listBytes} in a sealed record, where all payloads count. In format
+   * 3 events get more, because rewriting a backlog of a few dozen costs less than their three keys
+   * each.
    */
-  int getSealedListBytes(RunItems.Kind kind) {
-    int blockCount = kind == RunItems.Kind.EVENT ? 16 : 3;
+  int getSealedListBytes(RunItems.Kind kind, boolean hasJoinedFormat) {
+    int blockCount = kind == RunItems.Kind.EVENT && hasJoinedFormat ? 16 : 3;
     return listBytes + blockCount * seal.blockBytes() + getMaxInlineValueBytes();
   }
 }

@@ -82,7 +82,7 @@ final class ItemList {
       inlineBytes += list.getInlineItems(index).size();
     }
     return getInlineCount() < limits.seal().getMaxInlineItemCount()
-        && inlineBytes <= limits.getSealedListBytes(kind);
+        && inlineBytes <= limits.getSealedListBytes(kind, RecordCodec.hasJoinedFormat(record));
   }
 
   /** Removes and returns the first {@code itemCount} items. The list has no discarded item. */

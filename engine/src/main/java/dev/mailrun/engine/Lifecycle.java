@@ -5,6 +5,7 @@ import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
 import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
@@ -14,6 +15,7 @@ import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
@@ -21,6 +23,8 @@ import java.util.List;
 
 /** Starts, cancels and closes runs. */
 final class Lifecycle {
+  private static final long MAX_START_DELAY_MILLIS = 120_000;
+
   private Lifecycle() {}
 
   static void initializeRun(Run run, StartRun start, long instanceId, long now) {
@@ -44,11 +48,29 @@ final class Lifecycle {
   static CommandResult repeatStart(Run run, StartRun start, LogContext context) {
     boolean isRetry =
         start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
+    boolean isUnstampedChild = !start.getParentRunId().isEmpty() && start.getDeliveryStamp() == 0;
+    if (!isRetry && isUnstampedChild && isAboutToExpire(run, context)) {
+      return Results.create(RESULT_CODE_UNAVAILABLE, "A run with this ID is about to expire");
+    }
     return isRetry
         ? createStarted(run, start)
         : RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
             .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start))
             .build();
+  }
+
+  /**
+   * A parent records a refusal, so a delayed attempt of that start must not find the ID free. A
+   * parent of state machine version 2 sends no stamp that a {@link DeliveryFence} could refuse.
+   */
+  private static boolean isAboutToExpire(Run run, LogContext context) {
+    long retentionMillis = context.policy().getRunRetentionMs();
+    long marginMillis = Math.min(MAX_START_DELAY_MILLIS, retentionMillis / 2);
+    return context.isVersionAtLeast(2)
+        && run.isClosed()
+        && run.record.getDeadLetterCount() == 0
+        && run.record.getOutboxSince() == 0
+        && context.now() - run.record.getClosedAt() >= retentionMillis - marginMillis;
   }
 
   /** Answers the start that created {@code run}. */
@@ -113,7 +135,7 @@ final class Lifecycle {
       return;
     }
     long now = context.now();
-    KeySchemes.recordContinueAsNew(run);
+    KeySchemes.recordContinueAsNew(run, context);
     if (context.isVersionAtLeast(2)) {
       LastReads.recordContinueAsNew(run);
       Children.recordContinueAsNew(run);

@@ -217,12 +217,12 @@ final class Mailbox {
 
   /**
    * Deletes about {@code maxItemCount} events and as many queues, and returns whether none remains.
+   * In state machine version 1, events and queues share that limit.
    */
-  boolean deleteAll(int maxItemCount) {
-    if (!events.deleteAll(maxItemCount)) {
-      return false;
-    }
-    for (int itemCount = 0; itemCount < maxItemCount; itemCount++) {
+  boolean deleteAll(int maxItemCount, LogContext context) {
+    int unusedCount = events.deleteAll(maxItemCount);
+    int maxQueueCount = unusedCount > 0 && context.isVersionAtLeast(2) ? maxItemCount : unusedCount;
+    for (int itemCount = 0; itemCount < maxQueueCount; itemCount++) {
       if (!queues.deleteSpilledQueue()) {
         return true;
       }

@@ -53,7 +53,9 @@ final class Outbox {
     }
     if (!hasDerivedMessage(run)) {
       return new Delivery(
-          run.record.getInstanceId(), Resends.getDeliveryId(run), Resends.buildCommand(run));
+          run.record.getInstanceId(),
+          Resends.getDeliveryId(run),
+          Resends.buildCommand(run, context));
     }
     Command.Builder command;
     if (run.record.hasOpenDelivery()) {
@@ -170,17 +172,17 @@ final class Outbox {
             .setReferenceId(event.getReferenceId())
             .setPayload(run.payloads.load(event.getPayload()))
             .setRemainingForwardCount(forwarding.getRemainingCount());
-    if (context.isVersionAtLeast(2)) {
+    if (context.isVersionAtLeast(3)) {
       send.setDeliveryStamp(Math.max(run.record.getClosedAt(), run.record.getDeliveryStamp()));
     }
     if (!forwarding.getFollowUpStarted()) {
       send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
       if (context.isVersionAtLeast(2)) {
         send.getStartBuilder()
-            .setOccurrenceKeysAllowed(KeySchemes.allowsOccurrence(run))
             .setInstanceId(
                 Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
       }
+      KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
       if (run.record.hasInput()) {
         send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));
       }

@@ -19,6 +19,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
@@ -98,11 +99,7 @@ public final class PartitionEngine {
     long logTime = stored.getLogTime();
     this.context =
         new LogContext(logTime, logTime, 0, catchUp.getTotalMillis(), stored.getRewinds(), policy);
-    this.builds =
-        new BuildLedger(
-            stored.getBuildsList(),
-            context.isVersionAtLeast(2) ? stored.getBuildsUnknownUntil() : logTime,
-            context.isVersionAtLeast(2) ? stored.getProtocol1ActiveAt() : logTime);
+    this.builds = new BuildLedger(stored);
     this.deliveryFence = new DeliveryFence(stored.getDeliveryFence());
     this.startedRunCount = stored.getStartedRunCount();
     this.sweptEndSlot = stored.getSweptEndSlot();
@@ -138,13 +135,16 @@ public final class PartitionEngine {
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(batch, now - context.now(), latest + lagMillis - now, lagMillis);
     boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
+    if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
+      builds.switchToVersion3();
+    }
     context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy);
     if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
       builds.markUnknownUntil(now + getTotalRewindMillis());
     }
     batch.getBuildsList().forEach(builds::update);
     builds.recordActivity(now + getTotalRewindMillis(), followsVersion1);
-    if (context.isVersionAtLeast(2) && startedRunCount == 0 && !restore.hasBegun()) {
+    if (context.isVersionAtLeast(3) && startedRunCount == 0 && !restore.hasBegun()) {
       sweptEndSlot = Slots.COUNT;
     }
   }
@@ -212,7 +212,7 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     CommandResult result;
     if (command.hasRestore()) {
-      result = restore.applyStep(handle, command.getRestore(), startedRunCount > 0, context);
+      result = applyRestoreStep(handle, command.getRestore());
     } else if (restore.isInProgress()) {
       result = Restore.IN_PROGRESS;
     } else if (run != null && command.hasPurge()) {
@@ -227,6 +227,16 @@ public final class PartitionEngine {
     sweptEndSlot =
         restore.isInProgress() ? 0 : Math.max(sweptEndSlot, command.getPurge().getSweptEndSlot());
     return deriveEffects(previous, handle.getIndexEntries(), command, result);
+  }
+
+  private CommandResult applyRestoreStep(RunHandle handle, RestoreStep step) {
+    boolean wasInProgress = restore.isInProgress();
+    CommandResult result = restore.applyStep(handle, step, startedRunCount > 0, context);
+    if (!wasInProgress && restore.isInProgress()) {
+      builds.setBackupVersion(
+          step.getStateMachineVersion(), context.now() + getTotalRewindMillis());
+    }
+    return result;
   }
 
   private void purgeRun(RunHandle handle, Run run) {
@@ -259,6 +269,7 @@ public final class PartitionEngine {
     return run == null || !run.hasHandlerWork()
         ? null
         : Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition))
+            .setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, builds, context))
             .setStateMachineVersion(context.policy().getStateMachineVersion());
   }
 
@@ -317,7 +328,7 @@ public final class PartitionEngine {
 
   /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
   public ByteString drainWrites(WriteBatch batch) {
-    if (context.isVersionAtLeast(2)) {
+    if (context.isVersionAtLeast(3)) {
       batch.allowCompression();
     }
     cache.drainWrites(batch);
@@ -329,10 +340,8 @@ public final class PartitionEngine {
             .setSweptEndSlot(sweptEndSlot)
             .setRestore(restore.getProgress())
             .setCatchUp(catchUp.getState())
-            .addAllBuilds(builds.listRecords())
-            .setDeliveryFence(deliveryFence.getAbsentRunFence())
-            .setProtocol1ActiveAt(context.isVersionAtLeast(2) ? builds.getProtocol1ActiveAt() : 0)
-            .setBuildsUnknownUntil(context.isVersionAtLeast(2) ? builds.getUnknownUntil() : 0);
+            .setDeliveryFence(deliveryFence.getAbsentRunFence());
+    builds.writeTo(metadata);
     if (getTotalRewindMillis() > 0) {
       metadata.setRewinds(context.rewinds());
     }

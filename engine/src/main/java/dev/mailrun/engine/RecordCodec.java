@@ -9,13 +9,19 @@ import java.io.IOException;
 
 /**
  * The encoding of the values in RUNS. A run starts in format 1, and {@link Sealer} converts it to
- * format 2 when it becomes long.
+ * the sealed format of the state machine version when it becomes long.
  */
 final class RecordCodec {
   static final int INITIAL_FORMAT = 1;
 
   /** The record has a {@code SealedState}, and its lists hold only the later items. */
   static final int SEALED_FORMAT = 2;
+
+  /**
+   * Extends format 2 with joined blocks, longer fingerprints and more inline events. It requires
+   * state machine version 3.
+   */
+  static final int JOINED_FORMAT = 3;
 
   private RecordCodec() {}
 
@@ -34,7 +40,7 @@ final class RecordCodec {
               + " is not supported; expected "
               + INITIAL_FORMAT
               + " to "
-              + SEALED_FORMAT);
+              + JOINED_FORMAT);
     }
     return record;
   }
@@ -65,10 +71,14 @@ final class RecordCodec {
 
   /** Reads the format without decoding: it is the first field, with a tag of one byte. */
   static boolean hasSealedFormat(byte[] encoded) {
-    return encoded[1] == SEALED_FORMAT;
+    return encoded[1] >= SEALED_FORMAT;
+  }
+
+  static boolean hasJoinedFormat(RunRecord.Builder record) {
+    return record.getFormatVersion() >= JOINED_FORMAT;
   }
 
   private static boolean isSupportedFormat(int format) {
-    return format == INITIAL_FORMAT || format == SEALED_FORMAT;
+    return format >= INITIAL_FORMAT && format <= JOINED_FORMAT;
   }
 }

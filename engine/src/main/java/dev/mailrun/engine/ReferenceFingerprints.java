@@ -16,6 +16,9 @@ import java.util.List;
  * many, a purge distributes them over buckets, of which a lookup reads one. An entry of a bucket
  * has two bytes of the fingerprint and two of the sequence. Buckets are immutable: each purge
  * replaces all of them, under new numbers.
+ *
+ * <p>Record format 2 has only the first two bytes of each fingerprint. Those stay in the record,
+ * and cover the first events.
  */
 final class ReferenceFingerprints {
   private static final int FINGERPRINT_BYTES = 3;
@@ -32,19 +35,39 @@ final class ReferenceFingerprints {
   }
 
   int getCount() {
-    return getBucketedCount() + getInlineCount();
+    return getShortCount() + getBucketedCount() + getInlineCount();
+  }
+
+  boolean hasSpace() {
+    return getCount()
+        < (RecordCodec.hasJoinedFormat(record)
+            ? limits.getMaxFingerprintCount()
+            : limits.fingerprintCount());
   }
 
   /** Adds the fingerprints of the events that follow the first {@link #getCount}. */
   void addAll(List<String> referenceIds) {
+    if (RecordCodec.hasJoinedFormat(record)) {
+      record.setReferenceFingerprints(
+          appendFingerprints(record.getReferenceFingerprints(), referenceIds, FINGERPRINT_BYTES));
+    } else {
+      record.setShortFingerprints(
+          appendFingerprints(record.getShortFingerprints(), referenceIds, Character.BYTES));
+    }
+  }
+
+  private ByteString appendFingerprints(
+      ByteString previous, List<String> referenceIds, int fingerprintBytes) {
     ByteBuffer inline =
-        ByteBuffer.allocate((getInlineCount() + referenceIds.size()) * FINGERPRINT_BYTES);
-    record.getReferenceFingerprints().copyTo(inline);
+        ByteBuffer.allocate(previous.size() + referenceIds.size() * fingerprintBytes);
+    previous.copyTo(inline);
     for (String referenceId : referenceIds) {
       int fingerprint = computeFingerprint(referenceId);
-      inline.putShort((short) (fingerprint >>> Byte.SIZE)).put((byte) fingerprint);
+      for (int index = 1; index <= fingerprintBytes; index++) {
+        inline.put((byte) (fingerprint >>> ((FINGERPRINT_BYTES - index) * Byte.SIZE)));
+      }
     }
-    record.setReferenceFingerprints(UnsafeByteOperations.unsafeWrap(inline.array()));
+    return UnsafeByteOperations.unsafeWrap(inline.array());
   }
 
   /** Returns false if the record alone shows that no event matches. */
@@ -68,7 +91,13 @@ final class ReferenceFingerprints {
     ByteBuffer inline = toBuffer(record.getReferenceFingerprints());
     for (int index = getInlineCount() - 1; index >= 0; index--) {
       if (readFingerprint(inline, index) == fingerprint) {
-        sequences.add(getBucketedCount() + index + 1);
+        sequences.add(toSequence(index));
+      }
+    }
+    ByteBuffer prefixes = toBuffer(record.getShortFingerprints());
+    for (int index = getShortCount() - 1; index >= 0; index--) {
+      if (prefixes.getChar(index * Character.BYTES) == fingerprint >>> Byte.SIZE) {
+        sequences.add(index + 1);
       }
     }
     return sequences;
@@ -81,7 +110,7 @@ final class ReferenceFingerprints {
 
   void moveToBuckets() {
     ByteBuffer inline = toBuffer(record.getReferenceFingerprints());
-    int count = getCount();
+    int count = getBucketedCount() + getInlineCount();
     for (int bucketIndex = 0; bucketIndex < BUCKET_COUNT; bucketIndex++) {
       ByteString previous = loadBucket(bucketIndex);
       ByteBuffer bucket = ByteBuffer.allocate(previous.size() + getInlineCount() * Integer.BYTES);
@@ -89,9 +118,7 @@ final class ReferenceFingerprints {
       for (int index = 0; index < getInlineCount(); index++) {
         int fingerprint = readFingerprint(inline, index);
         if (fingerprint % BUCKET_COUNT == bucketIndex) {
-          bucket
-              .putChar((char) (fingerprint >>> Byte.SIZE))
-              .putChar((char) (getBucketedCount() + index + 1));
+          bucket.putChar((char) (fingerprint >>> Byte.SIZE)).putChar((char) toSequence(index));
         }
       }
       items.put(
@@ -103,6 +130,7 @@ final class ReferenceFingerprints {
     record.getSealedBuilder().setBucketedEventCount(count);
   }
 
+  /** Deletes all but the short fingerprints. */
   void deleteAll() {
     if (getBucketedCount() > 0) {
       for (int bucketIndex = 0; bucketIndex < BUCKET_COUNT; bucketIndex++) {
@@ -129,6 +157,14 @@ final class ReferenceFingerprints {
       hash ^= hash >>> Integer.SIZE;
     }
     return (int) (hash >>> (Long.SIZE - FINGERPRINT_BYTES * Byte.SIZE));
+  }
+
+  private int toSequence(int inlineIndex) {
+    return getShortCount() + getBucketedCount() + inlineIndex + 1;
+  }
+
+  private int getShortCount() {
+    return record.getShortFingerprints().size() / Character.BYTES;
   }
 
   private int getInlineCount() {

@@ -79,7 +79,7 @@ final class Resends {
   }
 
   /** Returns the command of the first pending re-send. */
-  static Command buildCommand(Run run) {
+  static Command buildCommand(Run run, LogContext context) {
     PendingResend pending = run.record.getPendingResends(0);
     ResendDeadLetter request = pending.getRequest();
     long instanceId = run.record.getInstanceId();
@@ -96,10 +96,10 @@ final class Resends {
     if (!request.getStartWorkflow().isEmpty()) {
       send.getStartBuilder()
           .setWorkflow(request.getStartWorkflow())
-          .setOccurrenceKeysAllowed(KeySchemes.allowsOccurrence(run))
           .setInstanceId(
               Identifiers.deriveInstanceId(
                   instanceId, request.getTargetRunId(), -request.getSequence()));
+      KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
     }
     return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
   }

@@ -36,7 +36,9 @@ final class Retention {
   /** Does the work that is due, and returns whether only the record remains to be deleted. */
   static boolean purgeRun(Run run, LogContext context) {
     RunRecord.Builder record = run.record;
-    if (run.hasOnlyRecordKey() && context.now() >= computeExpiryTime(run, true, context)) {
+    if (context.isVersionAtLeast(3)
+        && run.hasOnlyRecordKey()
+        && context.now() >= computeExpiryTime(run, true, context)) {
       return true;
     }
     UnreadEvents.findNextForward(run);
@@ -59,7 +61,7 @@ final class Retention {
       purgePayloads(run);
       return false;
     }
-    return deleteItems(run);
+    return deleteItems(run, context);
   }
 
   private static boolean hasUnfinishedWork(Run run) {
@@ -114,9 +116,9 @@ final class Retention {
     }
   }
 
-  private static boolean deleteItems(Run run) {
+  private static boolean deleteItems(Run run, LogContext context) {
     run.record.setDeleting(true);
-    if (!run.mailbox.deleteAll(MAX_ITEMS_PER_STAGE)) {
+    if (!run.mailbox.deleteAll(MAX_ITEMS_PER_STAGE, context)) {
       return false;
     }
     run.payloads.release(run.record.getResult());

@@ -57,6 +57,11 @@ final class Rewinds {
         .clearEarlyTimerAt()
         .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
         .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis));
+    if (!context.isVersionAtLeast(3)) {
+      record
+          .setPrecedesRewind(true)
+          .setDeliveryFence(Math.min(record.getDeliveryFence(), rewoundAt));
+    }
     WaitEntry wait = record.getOpenWait();
     // The wait opened before the rewind, but log time does not tell how long before.
     long deadline = LogContext.addSaturated(rewoundAt, wait.getTimeoutMs());

@@ -120,7 +120,7 @@ public final class RunHandle {
   }
 
   public int getTimerGroup() {
-    return getIndexEntries().timerGroup();
+    return Math.max(getIndexEntries().timerGroup(), 0);
   }
 
   /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. TIMERS may be due sooner. */

@@ -19,6 +19,11 @@ public record SealLimits(
     return 8 * minEntryCount;
   }
 
+  /** Returns the compressed size at which a group leaves a record of format 2. */
+  int getCompressedGroupBytes() {
+    return groupBytes * 4 / 9;
+  }
+
   /** Returns the number of paged events without a REFERENCE key. It must fit 16 bits. */
   int getMaxFingerprintCount() {
     return 32 * fingerprintCount;

@@ -17,7 +17,8 @@ import java.util.List;
  * <p>A command moves what the record alone holds, so it never waits for a read. Anything else, such
  * as a backlog of events or a history from format 1, is left to the paced purges.
  *
- * <p>Replicas may have different compressors, so every decision goes by uncompressed sizes.
+ * <p>Replicas may have different compressors, so every decision in format 3 goes by uncompressed
+ * sizes. Format 2 depends on the output of the compressor that is written in Java.
  */
 final class Sealer {
   private static final int MAX_PAGES_PER_COMMAND = 16;
@@ -59,6 +60,9 @@ final class Sealer {
     if (context.isVersionAtLeast(2) && isConversionDue(run.record, run.limits)) {
       convertRun(run);
     }
+    if (context.isVersionAtLeast(3) && run.record.hasSealed()) {
+      run.record.setFormatVersion(RecordCodec.JOINED_FORMAT);
+    }
     moveDueItems(run, false);
   }
 
@@ -67,7 +71,7 @@ final class Sealer {
    * store outside the record, from where each task would have to read it.
    */
   static void convertForEntry(Run run, int sizeBytes, LogContext context) {
-    if (context.isVersionAtLeast(2)
+    if (context.isVersionAtLeast(3)
         && !run.record.hasSealed()
         && !run.payloads.fitsInList(sizeBytes)) {
       convertRun(run);
@@ -216,7 +220,8 @@ final class Sealer {
       // Only the last entry can be too large, because that size ends the block.
       boolean copied = loaded.computeMaxPayloadSize() <= run.limits.seal().getMaxBlockBytes();
       if (copied) {
-        content.add(loaded.encode(run.mailbox));
+        EncodedEntry entry = loaded.encode(run.mailbox);
+        content.add(RecordCodec.hasJoinedFormat(run.record) ? entry : entry.toCanonicalEntry());
         run.history.release(stored);
       } else {
         sealed.setLastEntry(stored.toByteString());

@@ -38,7 +38,9 @@ final class Sends {
       return RunResults.RUN_NOT_FOUND;
     }
     if (isRunToRun(send)
-        && !context.isVersionAtLeast(2)
+        && !context.isVersionAtLeast(3)
+        && !send.hasStart()
+        && !run.record.getPrecedesRewind()
         && run.record.getStartedAt() > send.getDeliveryStamp()) {
       return RunResults.RUN_NOT_FOUND;
     }
@@ -112,7 +114,7 @@ final class Sends {
               RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
     }
     if (isRunToRun(send)
-        && !context.isVersionAtLeast(2)
+        && !context.isVersionAtLeast(3)
         && send.getDeliveryStamp() <= record.getDeliveryFence()) {
       return Results.create(
           RESULT_CODE_QUOTA_EXCEEDED, "The run was at its quota when the event was sent");

@@ -56,9 +56,6 @@ final class Tasks {
             .addAllHistory(
                 run.history.readTaskPage(
                     firstPosition, MAX_TASK_ENTRIES, Scopes.getSkippedRanges(run)));
-    if (run.history.getLength() == 0 && !KeySchemes.allowsOccurrence(run)) {
-      task.setInheritsPositionKeys(true);
-    }
     if (record.getSkippedBoundsCount() > 0) {
       task.addAllSkippedBounds(record.getSkippedBoundsList());
     }

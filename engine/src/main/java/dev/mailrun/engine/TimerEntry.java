@@ -10,6 +10,8 @@ import dev.mailrun.protocol.WaitEntry;
  * due before the deadline, the leader's ExpireWait only moves it (journal/storage-layout.md).
  */
 final class TimerEntry {
+  static final int NO_GROUP = -1;
+
   /** An entry that is due sooner would cost a command while the handler is still running. */
   private static final long MIN_REMAINING_MILLIS = 250;
 
@@ -41,10 +43,20 @@ final class TimerEntry {
       run.record.clearEarlyTimerAt();
     }
     if (!context.isVersionAtLeast(2) || getDueTime(run) == Long.MAX_VALUE) {
-      run.record.clearTimerGroup();
+      run.record.clearTimerGroup().clearTimerHasWorkflowHash();
+    } else if (!context.isVersionAtLeast(3)) {
+      run.record.setTimerHasWorkflowHash(true);
     } else if (!isEarly(run)) {
-      run.record.setTimerGroup(computeGroup(run));
+      run.record.setTimerGroup(computeGroup(run)).clearTimerHasWorkflowHash();
     }
+  }
+
+  /** Returns the byte that the entry has as its value, or {@link #NO_GROUP}. */
+  static int getGroup(Run run) {
+    if (run.record.getTimerHasWorkflowHash()) {
+      return run.record.getWorkflow().hashCode() & 0xFF;
+    }
+    return run.record.getTimerGroup() == 0 ? NO_GROUP : run.record.getTimerGroup();
   }
 
   /**

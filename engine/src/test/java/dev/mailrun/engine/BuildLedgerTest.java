@@ -2,12 +2,14 @@ package dev.mailrun.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.protocol.BuildRecord;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BuildLedgerTest {
-  private final BuildLedger ledger = new BuildLedger(List.of(), 0, 0);
+  private final BuildLedger ledger =
+      new BuildLedger(
+          PartitionMetadata.newBuilder().setPolicy(PartitionEngine.DEFAULT_POLICY).build());
   private final BuildRecord current = createBuild("current", 500).build();
 
   @Test

@@ -132,7 +132,11 @@ class OutboxTest extends EngineTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, RESULT_CODE_QUOTA_EXCEEDED", "2, RESULT_CODE_TASK_LOST"})
+  @CsvSource({
+    "1, RESULT_CODE_QUOTA_EXCEEDED",
+    "2, RESULT_CODE_QUOTA_EXCEEDED",
+    "3, RESULT_CODE_TASK_LOST"
+  })
   void sendRefusedForTheQuotaIsNeverAcceptedLater(int version, ResultCode expectedCode) {
     useVersion(version);
     TestRun receiver = partition.startRun("receiver");

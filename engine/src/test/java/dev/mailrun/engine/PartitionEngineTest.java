@@ -115,8 +115,8 @@ class PartitionEngineTest {
         .hasMessageContaining("state machine version 99");
 
     RunHandle handle = partition.engine.pinRun("a");
-    handle.completeLoad(RunRecord.newBuilder().setFormatVersion(3).build().toByteArray());
-    assertThatThrownBy(handle::exists).hasMessageContaining("format 3");
+    handle.completeLoad(RunRecord.newBuilder().setFormatVersion(4).build().toByteArray());
+    assertThatThrownBy(handle::exists).hasMessageContaining("format 4");
   }
 
   @Test

@@ -140,8 +140,8 @@ class SealingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "2, 0"})
-  void largeFirstStepResultStaysInTheRecordFromVersion2(int version, int expectedKeyCount) {
+  @CsvSource({"1, 1", "2, 1", "3, 0"})
+  void largeFirstStepResultStaysInTheRecordFromVersion3(int version, int expectedKeyCount) {
     partition = new TestPartition(InlineLimits.DEFAULT, version);
     TestRun run = partition.startRun("run");
 

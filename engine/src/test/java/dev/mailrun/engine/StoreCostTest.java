@@ -64,7 +64,7 @@ class StoreCostTest {
   }
 
   @Test
-  void onlyVersion2CompressesRecords() {
+  void onlyVersion3CompressesRecords() {
     assertThat(measureSendOfRepeatedBytes()).isLessThan(600);
     startRunOfVersion1();
     assertThat(measureSendOfRepeatedBytes()).isGreaterThan(2000);

@@ -10,6 +10,13 @@ import java.util.stream.Stream;
 public final class HistoryBlocks {
   private HistoryBlocks() {}
 
+  /** Compresses the uncompressed {@code block} to the same bytes on every node. */
+  public static HistoryBlock compressReproducibly(HistoryBlock block) {
+    return block.toBuilder()
+        .setLz4Content(Lz4.PURE_JAVA.compress(block.getPlainContent().toByteArray()))
+        .build();
+  }
+
   /** Returns one compressed block with the entries of all {@code blocks}. */
   public static HistoryBlock compressBlocks(List<HistoryBlock> blocks) {
     int entryCount = 0;

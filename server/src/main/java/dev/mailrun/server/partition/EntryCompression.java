@@ -18,7 +18,7 @@ final class EntryCompression {
 
   private EntryCompression() {}
 
-  /** Returns the data of an entry of state machine version 2 for a serialized {@code batch}. */
+  /** Returns the data of an entry of state machine version 3 for a serialized {@code batch}. */
   static ByteString compressEntry(byte[] batch) {
     if (batch.length < MIN_ENTRY_BYTES) {
       return UnsafeByteOperations.unsafeWrap(batch);

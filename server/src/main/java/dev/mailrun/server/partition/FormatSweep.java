@@ -46,7 +46,7 @@ final class FormatSweep implements Leadership.Service {
   @Override
   public void poll() {
     if (leadership.getEngine().countUnsweptSlots() > 0
-        && leadership.getEngine().getPolicy().getStateMachineVersion() >= 2) {
+        && leadership.getEngine().getPolicy().getStateMachineVersion() >= 3) {
       leadership.getScheduler().offerFlow(flow);
     }
   }

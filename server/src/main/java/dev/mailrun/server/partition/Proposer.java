@@ -95,7 +95,7 @@ final class Proposer {
   }
 
   void enqueue(Command command, Consumer<CommandResult> callback) {
-    if (CommandVersions.getRequiredVersion(command) > getNextPolicy().getStateMachineVersion()) {
+    if (!CommandVersions.isSupported(command, getNextPolicy().getStateMachineVersion())) {
       callback.accept(UPGRADE_IN_PROGRESS);
       return;
     }
@@ -184,7 +184,7 @@ final class Proposer {
     if (!policy.equals(engine.getPolicy())) {
       builder.setPolicy(policy);
     }
-    if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 2) {
+    if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 3) {
       batchTimer.setElapsedTime(builder);
     }
     CommandBatch batch = builder.addAllBuilds(queuedBuilds).build();
@@ -192,7 +192,7 @@ final class Proposer {
     byte[] data = proposal.commands.encodeEntry(batch);
     long index =
         replica.propose(
-            engine.getPolicy().getStateMachineVersion() >= 2
+            engine.getPolicy().getStateMachineVersion() >= 3
                 ? EntryCompression.compressEntry(data)
                 : UnsafeByteOperations.unsafeWrap(data));
     if (index == 0) {

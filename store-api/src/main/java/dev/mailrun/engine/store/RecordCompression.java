@@ -4,7 +4,7 @@ import dev.mailrun.protocol.Lz4;
 import java.nio.ByteBuffer;
 
 /**
- * The compressed form that a value of {@link Table#RUNS} may have from state machine version 2: a
+ * The compressed form that a value of {@link Table#RUNS} may have from state machine version 3: a
  * zero byte, with which no record starts, the record's size as one of the {@link Varints}, and an
  * LZ4 block. The replica that executes a command compresses the record, and the others copy it.
  */
