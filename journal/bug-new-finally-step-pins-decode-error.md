@@ -1,0 +1,34 @@
+# A step in a finally block makes an uncaught decoding error permanent
+
+Found by an independent tester, a model, at e02860d.
+
+Status: open
+
+## Promise broken
+
+A `PayloadDecodeException` that the handler does not catch parks the run, and fixed code can still decode the event
+(VALUE-6; docs/values.md, Decoding errors).
+
+## How it showed
+
+The handler decodes an event in `try`, has no `catch`, and executes a step in `finally`. The run parks. A fixed build, whose
+type fits the payload, gets the old build's error on every replay, so the run stays parked after `resume`.
+
+## Runs
+
+`journal/reproductions/finally-step-pins-decode-error.py` takes `MAILRUN_HOME`, `BASE_PORT` and `CONTROL=1`.
+
+| The step is | Runs | Under the fixed build |
+|---|---|---|
+| In `finally` | 2 | Parked |
+| After the decoding (control) | 2 | Completed |
+
+## Cause
+
+`EventDecoder.replayOrDecode` buffers the error's marker at once. `CommitBuffer.drainWithFailure` drops it only if it is the
+last entry, but the step commits it first. The SDK cannot tell `finally` from `catch`.
+
+## Proposed fix
+
+The step has run under the error, so replaying the error is the safe choice. State in docs/values.md that any recorded
+call after the error, also in `finally`, makes it permanent, and that the fixed code must then catch it. This is untested.
