@@ -500,6 +500,8 @@ public final class PartitionEngine {
     return switch (index) {
       case RUNNABLE, PARKED ->
           command.hasFailTask() || (command.hasCommit() && !result.getTaskContinues());
+      // The leader dropped the entry if it fell due during the hold.
+      case TIMERS -> command.hasSetTimeoutHold();
       case OUTBOX -> command.hasCompleteDelivery();
       case RETENTION -> command.hasPurge();
       default -> false;

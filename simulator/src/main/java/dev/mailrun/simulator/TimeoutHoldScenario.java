@@ -93,6 +93,7 @@ final class TimeoutHoldScenario {
     List<String> otherRunIds =
         heldRunIds.stream().filter(runId -> !singleRunIds.contains(runId)).toList();
     operator.setRunHolds(singleRunIds, true);
+    releaseOverlappingHolds(otherRunIds);
     heldRunIds.retainAll(singleRunIds);
     operator.setClusterHold(false);
     waitUntil(
@@ -105,6 +106,17 @@ final class TimeoutHoldScenario {
     operator.setRunHolds(singleRunIds, false);
     waitUntil(
         "the released runs time out", () -> orders.getCancelledRunIds().containsAll(singleRunIds));
+  }
+
+  /** The leaders first skip the timeouts for the runs' holds, which end during the cluster's. */
+  private void releaseOverlappingHolds(List<String> runIds) {
+    if (simulation.random.nextBoolean()) {
+      operator.setRunHolds(runIds, true);
+      operator.setClusterHold(false);
+      simulation.scheduler.runFor(Duration.ofSeconds(1));
+      operator.setClusterHold(true);
+      operator.setRunHolds(runIds, false);
+    }
   }
 
   private List<String> drawHeldRunIds() {

@@ -14,8 +14,8 @@ import java.util.TreeMap;
  * deadline; the commands proposed here only write the outcomes, and so can be paced. The queue has
  * a group for each workflow and magnitude of duration.
  *
- * <p>A held timeout is dropped from memory. The release of a run records its timeout itself, and
- * the release of the cluster starts a new scan of the index.
+ * <p>A held timeout is dropped from memory. The release of a run announces its entry again, and the
+ * release of the cluster starts a new scan of the index.
  */
 final class TimerService extends DueIndexService {
   /** Decision times are kept for the lateness metric at this resolution. */

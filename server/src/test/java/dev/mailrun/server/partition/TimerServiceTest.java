@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.List;
@@ -156,5 +157,46 @@ class TimerServiceTest {
 
     assertThat(worker.takeTasksAfter(10_000)).hasSize(1);
     assertThat(harness.appliedCommands).noneMatch(Command::hasExpire);
+  }
+
+  @Test
+  void timeoutFiresAfterOverlappingHoldsOfTheRunAndTheCluster() {
+    worker.openWaits(1, deadline);
+    setRunHold(true);
+    assertThat(worker.takeTasksAfter(deadline - harness.getTime() + 1_000)).isEmpty();
+    setClusterHold(true);
+    setRunHold(false);
+    assertThat(worker.takeTasksAfter(1_000)).isEmpty();
+
+    setClusterHold(false);
+
+    assertThat(worker.takeTasksAfter(1_000)).hasSize(1);
+  }
+
+  @Test
+  void timeoutFiresAfterAReleaseThatCommitsAcrossTheDeadline() {
+    worker.openWaits(1, deadline);
+    setRunHold(true);
+    harness.advanceMillis(deadline - harness.getTime() - 100);
+    harness.setCommitDelayMillis(200);
+
+    setRunHold(false);
+
+    assertThat(worker.takeTasksAfter(2_000)).hasSize(1);
+  }
+
+  private void setRunHold(boolean held) {
+    var hold = SetTimeoutHold.newBuilder().setHeld(held).setRequestToken(held ? 1 : 2);
+    harness.submit(Command.newBuilder().setRunId("run-0").setSetTimeoutHold(hold).build());
+  }
+
+  private void setClusterHold(boolean held) {
+    harness.policy =
+        harness.policy.toBuilder()
+            .setTimeoutsHeld(held)
+            .setSettingsRevision(harness.policy.getSettingsRevision() + 1)
+            .build();
+    harness.turns.requestTurn();
+    harness.advanceMillis(1_000);
   }
 }

@@ -49,6 +49,12 @@ interface Call {
       return Request.newBuilder().setCommand(command);
     }
 
+    /** A delayed attempt could otherwise reach a later run with the same ID. */
+    @Override
+    public boolean expiresAtDeadline() {
+      return true;
+    }
+
     /** OK means that a re-send is in the outbox. A later attempt gets the answer of its target. */
     @Override
     public boolean isFinal(Response response, boolean inDoubt) {

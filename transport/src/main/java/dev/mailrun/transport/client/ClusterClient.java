@@ -359,9 +359,10 @@ public final class ClusterClient {
         getWindow(operation.slot).recordAnswer();
         router.confirmLeader(operation);
         if (operation.call.isFinal(response, operation.inDoubt)) {
+          operation.resultPending &= Results.isRetryable(response.getResult());
           complete(operation, response);
         } else {
-          operation.inDoubt |= response.getResult().getCode() == ResultCode.RESULT_CODE_OK;
+          operation.resultPending |= response.getResult().getCode() == ResultCode.RESULT_CODE_OK;
           operation.lastFailure = response.getResult().getMessage();
           backOff(operation);
         }
@@ -393,7 +394,7 @@ public final class ClusterClient {
     if (!(operation.call instanceof Call.OfQuery)) {
       getWindow(operation.slot).recordRefusal(loop.getNanoTime());
     }
-    if (operation.inDoubt) {
+    if (operation.inDoubt || operation.resultPending) {
       // The caller could only repeat the command, so giving up would not reduce the load.
       backOff(operation);
     } else {
@@ -452,7 +453,7 @@ public final class ClusterClient {
 
       operation.cancelTimer();
       operation.detach();
-      operation.call.complete(response, operation.inDoubt);
+      operation.call.complete(response, operation.inDoubt || operation.resultPending);
     }
   }
 

@@ -46,6 +46,22 @@ final class ConnectionPool {
     return endpoint.findConnection(address);
   }
 
+  /**
+   * Returns a node's refusal of the access token, if none of {@code addresses} has a connection or
+   * is making one. Otherwise some node may still accept the token.
+   */
+  @Nullable CommandResult findDenial(List<String> addresses) {
+    CommandResult denial = null;
+    for (String address : addresses) {
+      Endpoint endpoint = endpoints.get(address);
+      if (endpoint == null || endpoint.connection != null) {
+        return null;
+      }
+      denial = denial == null ? endpoint.denial : denial;
+    }
+    return denial;
+  }
+
   void closeConnections() {
     for (Endpoint endpoint : List.copyOf(endpoints.values())) {
       if (endpoint.connection != null) {
@@ -56,6 +72,7 @@ final class ConnectionPool {
 
   private final class Endpoint implements NodeConnection.Listener {
     private @Nullable NodeConnection connection;
+    private @Nullable CommandResult denial;
     private boolean failed;
     private long failedAtNanos;
     private int timeoutFactor = 1;
@@ -88,6 +105,7 @@ final class ConnectionPool {
     public void onClose(NodeConnection source, CommandResult reason) {
       connection = null;
       failed = true;
+      denial = ClusterClient.isAccessDenied(reason.getCode()) ? reason : null;
       failedAtNanos = context.loop().getNanoTime();
       if (source.hasTimedOut()) {
         timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);

@@ -35,11 +35,6 @@ final class Idempotency {
    * attempt may have been applied before the retry, or may still be applied after it.
    */
   static boolean settlesEarlierAttempt(Command command, ResultCode code) {
-    // The outcome of a re-send is recorded under its request token.
-    if (command.hasResendDeadLetter()) {
-      return code.getNumber() < ResultCode.RESULT_CODE_NOT_LEADER_VALUE
-          && !ClusterClient.isAccessDenied(code);
-    }
     return switch (code) {
       case RESULT_CODE_OK,
           RESULT_CODE_STARTED,

@@ -19,6 +19,9 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
   /** Whether some attempt may have been applied, or may still be, without a known result. */
   boolean inDoubt;
 
+  /** Whether a leader has begun the command, and a later attempt is to fetch its result. */
+  boolean resultPending;
+
   int attemptCount;
   int lastNodeId;
   String lastFailure = "";

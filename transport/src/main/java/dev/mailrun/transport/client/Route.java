@@ -110,6 +110,10 @@ final class Route {
     return connection;
   }
 
+  List<Integer> getReplicaNodeIds() {
+    return replicaNodeIds;
+  }
+
   int getReplicaCount() {
     return replicaNodeIds.size();
   }

@@ -219,7 +219,22 @@ final class Router implements NodeConnection.Listener {
       route.selectNextReplica();
     }
     suspendRoute(route);
+    failOperationsIfDenied(route);
     refreshMap();
+  }
+
+  private void failOperationsIfDenied(Route route) {
+    List<String> addresses = new ArrayList<>();
+    for (int nodeId : route.getReplicaNodeIds()) {
+      NodeInfo node = table == null ? null : table.findNode(nodeId);
+      if (node != null) {
+        addresses.add(node.getClientAddress());
+      }
+    }
+    CommandResult denial = pool.findDenial(addresses);
+    if (denial != null) {
+      List.copyOf(route.waitingOperations).forEach(operation -> client.fail(operation, denial));
+    }
   }
 
   /** Asks the node behind {@code connection} for its map if {@code mapVersion} is news. */

@@ -41,6 +41,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final @Nullable FrameMemory outputMemory;
   private final ScheduledTask openTimeout;
   private final List<ByteBuf> earlyFrames = new ArrayList<>();
+  private Runnable openFailureListener = () -> {};
   private long earlyByteCount;
   private @Nullable Channel channel;
   private boolean open;
@@ -125,6 +126,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /** Sets the action for a close before the connection has opened. */
+  void setOpenFailureListener(Runnable listener) {
+    openFailureListener = listener;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -134,6 +140,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     closed = true;
+    if (!open) {
+      openFailureListener.run();
+    }
     openTimeout.cancel();
     decoder.releaseFrame();
     earlyFrames.forEach(ByteBuf::release);

@@ -21,6 +21,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -68,24 +73,34 @@ public final class NettyNetwork implements Network {
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
   private final FrameMemory outputMemory;
+
+  /** The index of the address to try next, for each target with several addresses. */
+  private final Map<InetSocketAddress, Integer> addressIndexes = new HashMap<>();
+
   private final Executor resolver = createResolver();
 
   /** A null context means plain text for outgoing or incoming connections respectively. */
   public NettyNetwork(
       NettyEventLoop loop, @Nullable SslContext clientContext, @Nullable SslContext serverContext) {
-    this(loop, clientContext, serverContext, UNSENT_FRAME_LIMIT_BYTES);
+    this(
+        loop,
+        clientContext,
+        serverContext,
+        UNSENT_FRAME_LIMIT_BYTES,
+        HostResolver.createDefault(loop));
   }
 
   NettyNetwork(
       NettyEventLoop loop,
       @Nullable SslContext clientContext,
       @Nullable SslContext serverContext,
-      long maxUnsentBytes) {
+      long maxUnsentBytes,
+      HostResolver hostResolver) {
     this.outputMemory = new FrameMemory(maxUnsentBytes);
     this.loop = loop;
     this.clientContext = clientContext;
     this.serverContext = serverContext;
-    this.hostResolver = HostResolver.createDefault(loop);
+    this.hostResolver = hostResolver;
     this.handshakeLimiter = new HandshakeLimiter(loop);
   }
 
@@ -121,11 +136,30 @@ public final class NettyNetwork implements Network {
 
   private void resolveAndOpenChannel(NettyConnection connection, InetSocketAddress target) {
     try {
-      InetAddress resolved = hostResolver.resolve(target.getHostString());
-      loop.execute(() -> openChannel(connection, target, resolved));
+      List<InetAddress> resolved = hostResolver.resolve(target.getHostString());
+      loop.execute(
+          () -> openChannel(connection, target, selectAddress(connection, target, resolved)));
     } catch (UnknownHostException e) {
       loop.execute(() -> connection.closeWithCause(e));
     }
+  }
+
+  /** Keeps to one address until a connection to it fails to open, by refusal or by silence. */
+  private InetAddress selectAddress(
+      NettyConnection connection, InetSocketAddress target, List<InetAddress> addresses) {
+    if (addresses.size() == 1) {
+      return addresses.getFirst();
+    }
+    // Name servers rotate their answers, which would make an index meaningless.
+    List<InetAddress> sorted =
+        addresses.stream()
+            .sorted(Comparator.comparing(InetAddress::getAddress, Arrays::compareUnsigned))
+            .toList();
+    int index =
+        addressIndexes.computeIfAbsent(target, key -> sorted.indexOf(addresses.getFirst()))
+            % sorted.size();
+    connection.setOpenFailureListener(() -> addressIndexes.put(target, index + 1));
+    return sorted.get(index);
   }
 
   private void openChannel(NettyConnection connection, InetSocketAddress target, InetAddress ip) {

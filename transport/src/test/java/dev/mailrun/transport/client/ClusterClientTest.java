@@ -22,6 +22,7 @@ import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
@@ -39,6 +40,11 @@ class ClusterClientTest {
   private static final int MAX_PENDING_COUNT = 40_000;
   private static final Command SEND =
       Command.newBuilder().setRunId("run").setSend(SendEvent.newBuilder().setName("a")).build();
+  private static final Command RESEND =
+      Command.newBuilder()
+          .setRunId("run")
+          .setResendDeadLetter(ResendDeadLetter.newBuilder().setRequestToken(1))
+          .build();
 
   private final FakeCluster cluster = new FakeCluster();
   private final FakeCluster.Node first = cluster.getNode(1);
@@ -486,6 +492,72 @@ class ClusterClientTest {
     submit(SEND);
     cluster.advanceMillis(3_000);
 
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RUN_NOT_FOUND, UNKNOWN",
+    "EVENT_NOT_FOUND, UNKNOWN",
+    "FORCE_REQUIRED, UNKNOWN",
+    "RUN_CLOSED, UNKNOWN",
+    "DEAD_LETTER_RESOLVED, UNKNOWN",
+    "ACCEPTED, ACCEPTED",
+    "DUPLICATE, DUPLICATE"
+  })
+  void refusalOfAResendDoesNotSettleALostAttempt(String retryAnswer, String expected) {
+    submitWithLostReply(RESEND);
+    second.answerWith(ResultCode.valueOf("RESULT_CODE_" + retryAnswer));
+    third.responder = second.responder;
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(ResultCode.valueOf("RESULT_CODE_" + expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RUN_NOT_FOUND, RUN_NOT_FOUND",
+    "OK, UNKNOWN",
+    "OVERLOADED, UNKNOWN",
+    "DISK_FULL, UNKNOWN"
+  })
+  void pendingResendEndsWithTheAnswerOfItsTargetOrAsUnknown(String laterAnswer, String expected) {
+    connect();
+    first.responder =
+        request ->
+            FakeCluster.answer(
+                ResultCode.valueOf(
+                    "RESULT_CODE_" + (first.requests.size() == 1 ? "OK" : laterAnswer)));
+    submit(RESEND);
+    cluster.advanceMillis(11_000);
+    assertThat(results).containsExactly(ResultCode.valueOf("RESULT_CODE_" + expected));
+  }
+
+  @Test
+  void everyCommandExpiresAtItsDeadline() {
+    var command =
+        Command.newBuilder().setRunId("run").setTerminate(TerminateRun.getDefaultInstance());
+    var call = new Call.OfCommand(command.build(), result -> {});
+    assertThat(new Operation(client, call, 42).getExpiryNanos()).hasValue(42);
+  }
+
+  @Test
+  void reportsATokenThatIsRevokedLaterAndRecoversOnceItIsValid() {
+    connect();
+    for (FakeCluster.Node node : List.of(first, second, third)) {
+      node.rejection = CommandResult.newBuilder().setCode(RESULT_CODE_UNAUTHENTICATED).build();
+      node.dropConnections();
+    }
+    for (int count = 0; count < 5; count++) {
+      cluster.advanceMillis(10);
+      submit(SEND);
+      cluster.advanceMillis(1_000);
+      assertThat(results).containsExactly(RESULT_CODE_UNAUTHENTICATED);
+      results.clear();
+    }
+
+    List.of(first, second, third).forEach(node -> node.rejection = null);
+    submit(SEND);
+    cluster.advanceMillis(1_000);
     assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
   }
 }

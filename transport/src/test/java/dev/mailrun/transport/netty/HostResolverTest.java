@@ -44,7 +44,7 @@ class HostResolverTest {
             loop,
             hostsFile.toFile(),
             configFile.toFile(),
-            host -> InetAddress.getByName(FALLBACK_ADDRESS));
+            host -> InetAddress.getAllByName(FALLBACK_ADDRESS));
   }
 
   @AfterEach
@@ -80,8 +80,27 @@ class HostResolverTest {
     assertThat(resolveName()).isEqualTo(FALLBACK_ADDRESS);
   }
 
+  /** The best of several lookups counts, so that a busy machine does not fail the test. */
+  @Test
+  void aSilentNameServerDelaysALookupByLessThanItsTimeout() throws IOException {
+    hostNumber = 2;
+    try (var silent = new DatagramSocket(0, NetUtil.LOCALHOST4)) {
+      Files.writeString(
+          configFile,
+          "nameserver 127.0.0.1." + silent.getLocalPort() + "\n" + Files.readString(configFile));
+      long shortestMillis = Long.MAX_VALUE;
+      for (int count = 0; count < 20 && shortestMillis >= 900; count++) {
+        long startNanos = System.nanoTime();
+        if (resolveName().equals("127.0.0.2")) {
+          shortestMillis = Math.min(shortestMillis, (System.nanoTime() - startNanos) / 1_000_000);
+        }
+      }
+      assertThat(shortestMillis).isLessThan(900);
+    }
+  }
+
   private String resolveName() throws IOException {
-    return resolver.resolve(NAME).getHostAddress();
+    return resolver.resolve(NAME).getFirst().getHostAddress();
   }
 
   private void answerQueries() {

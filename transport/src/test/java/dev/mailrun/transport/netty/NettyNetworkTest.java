@@ -16,6 +16,9 @@ import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class NettyNetworkTest {
@@ -263,7 +267,8 @@ class NettyNetworkTest {
             opened.add(connection);
           }
         };
-    new NettyNetwork(loop, null, null, 50 << 20).listen("127.0.0.1:" + port, () -> server);
+    new NettyNetwork(loop, null, null, 50 << 20, HostResolver.createDefault(loop))
+        .listen("127.0.0.1:" + port, () -> server);
     try (var stalled = new Socket(InetAddress.getLoopbackAddress(), port)) {
       stalled.getOutputStream().write("MRUN\0\0\0\1".getBytes(US_ASCII));
       opened.take();
@@ -272,6 +277,31 @@ class NettyNetworkTest {
       assertThat(server.events.poll(30, SECONDS)).asString().contains("memory limit");
       assertThat(client.events.take()).isEqualTo(largeFrame);
       assertThat(client.events.take()).isEqualTo(largeFrame);
+    }
+  }
+
+  @Test
+  void movesToTheNextAddressOfANameAndStaysThere(@TempDir Path directory) throws Exception {
+    Path hosts =
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 nodes.test\n127.0.0.1 nodes.test");
+    var resolver =
+        new HostResolver(
+            loop,
+            hosts.toFile(),
+            null,
+            host -> {
+              throw new UnknownHostException(host);
+            });
+    var named = new NettyNetwork(loop, null, null, 1 << 20, resolver);
+    var server = new Recorder();
+    listen(server);
+    Runnable connect = () -> named.connect("nodes.test:" + port, client).send(createFrame(1));
+
+    loop.execute(connect);
+    assertThat(client.events.take()).isInstanceOf(ConnectException.class);
+    for (int count = 0; count < 2; count++) {
+      loop.execute(connect);
+      assertThat(server.events.poll(20, SECONDS)).isEqualTo(createFrame(1));
     }
   }
 }
