@@ -1,0 +1,49 @@
+# A restored backup of the second release gives steps new idempotency keys
+
+Found by an independent tester, a model, at b5529c9.
+
+Status: open
+
+## Promise
+
+BACKUP-5 and STEP-2: a step that runs again after a restore has the same idempotency key, and so do the
+steps of a child that a restored run starts again (docs/backup.md, Consistency). None of the exceptions
+there applies: all nodes and workers had left 0.1.0 before the backup.
+
+## How it showed
+
+Two runs begin under 0.1.0 and wait for an event. Nodes and workers are upgraded to the second release,
+which takes a backup. The event then arrives: one run starts a child, the other continues as new, and
+both execute the steps `quote` and `charge`. The backup is restored, and the event is repeated.
+
+```sh
+MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT MAILRUN_SECOND_HOME=EA95F00_CHECKOUT \
+  BASE_PORT=21000 journal/reproductions/restore-changes-inherited-keys.py
+```
+
+| Restored with | Runs | Keys of `charge`, begun under 0.1.0 | Begun under the second release |
+|---|---|---|---|
+| This release | 2 of 2 | 2 in the child, 2 in the next generation | 1 in each |
+| The second release (`CONTROL=1`) | 1 of 1 | 1 in each | 1 in each |
+
+The payment provider sees a new key, so the customer is charged twice. No fault is needed. The backup
+that an operator takes just before the upgrade to this release is such a backup.
+
+## Cause
+
+Versions 2 and 3 choose different key schemes for the descendants of a run with position keys.
+
+| Descendant | Version 2 | Version 3 |
+|---|---|---|
+| Child, follow-up run, target of a re-send | `OCCURRENCE`, chosen by the first worker | `INHERITED_POSITION`: `KeySchemes.setInheritedScheme` passes `allowsOccurrence(sender)`, which is false |
+| Next generation | `OCCURRENCE` | `INHERITED_POSITION`, by `inheritsPositionKeys` (`generation > 0`) or `recordContinueAsNew` |
+
+`BuildLedger.setBackupVersion` makes up for this only for restored runs without a history in their first
+generation. Follow-up runs and re-sends are from reading, and were not run.
+
+## Proposed fix
+
+When `Restore.loadRow` loads a record from a backup of version 2, mark it so that its children and later
+generations choose as version 2 did. That is right for what ran at version 2 after the backup, and wrong
+for what ran after the source switched to version 3. To cover both, let version 3 keep the choice of
+version 2 for runs that existed at the switch.
