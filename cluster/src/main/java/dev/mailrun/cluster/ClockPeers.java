@@ -15,7 +15,8 @@ final class ClockPeers {
   private ClockPeers() {}
 
   /**
-   * Chooses the nodes that share a partition with {@code nodeId}, plus successors if too few do.
+   * Chooses the nodes that share a partition with {@code nodeId}, plus successors if too few do. A
+   * banned node stays in the map until its replicas are rebuilt, but never votes again.
    */
   static ClockMembers choosePeers(Topology topology, int nodeId) {
     SortedSet<Integer> peers = new TreeSet<>();
@@ -26,7 +27,13 @@ final class ClockPeers {
       }
     }
     peers.remove(nodeId);
-    List<Integer> nodeIds = topology.getMap().getNodesList().stream().map(NodeInfo::getId).toList();
+    List<Integer> bannedIds = topology.getMap().getBannedNodeIdsList();
+    peers.removeAll(bannedIds);
+    List<Integer> nodeIds =
+        topology.getMap().getNodesList().stream()
+            .map(NodeInfo::getId)
+            .filter(id -> !bannedIds.contains(id))
+            .toList();
     int ownIndex = nodeIds.indexOf(nodeId);
     for (int distance = 1; distance <= nodeIds.size() && peers.size() < MIN_PEERS; distance++) {
       int candidate = nodeIds.get((ownIndex + distance) % nodeIds.size());

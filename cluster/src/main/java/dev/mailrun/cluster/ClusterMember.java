@@ -56,6 +56,7 @@ public final class ClusterMember {
   private final Joiner joiner;
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private LoadSource loadSource = _ -> 0;
+  private ClientProber clientProber = (_, _) -> () -> {};
   private @Nullable Topology topology;
   private @Nullable JoinedMember joined;
   private @Nullable ForwarderVerifier forwarderVerifier;
@@ -188,6 +189,15 @@ public final class ClusterMember {
     loadSource = newLoadSource;
   }
 
+  public void setClientProber(ClientProber newClientProber) {
+    clientProber = newClientProber;
+  }
+
+  /** Returns the banned nodes that the map still lists. */
+  public List<NodeInfo> listBannedNodes() {
+    return store.getMap().getNodesList().stream().filter(n -> store.isBanned(n.getId())).toList();
+  }
+
   /** Hands over every leadership, closes the peer port, and runs {@code onStopped} on the loop. */
   public void shutDown(Runnable onStopped) {
     stopping = true;
@@ -259,6 +269,7 @@ public final class ClusterMember {
                 store,
                 messenger,
                 () -> loadSource,
+                () -> clientProber,
                 this::installTopology),
             storedTopology,
             replicaManagerFactory,

@@ -40,6 +40,7 @@ final class JoinedMember {
       MembershipStore store,
       ConnectionMessenger messenger,
       Supplier<LoadSource> loadSource,
+      Supplier<ClientProber> clientProber,
       Consumer<Topology> onTopology) {}
 
   private final Context context;
@@ -91,7 +92,8 @@ final class JoinedMember {
                 clock,
                 history,
                 replicas,
-                context.loadSource()),
+                context.loadSource(),
+                context.clientProber()),
             controllerHost);
   }
 

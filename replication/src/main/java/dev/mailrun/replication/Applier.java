@@ -155,7 +155,9 @@ final class Applier implements Replica {
     if (closed || leader == null) {
       return;
     }
-    if (leadingTerm == 0 && appliedIndex >= leader.getLeaderFirstIndex()) {
+    if (leadingTerm == 0
+        && appliedIndex >= leader.getLeaderFirstIndex()
+        && context.mayServe.test(getGroupId())) {
       leadingTerm = leader.getTerm();
       machine.onLeadershipStart(leadingTerm);
     }

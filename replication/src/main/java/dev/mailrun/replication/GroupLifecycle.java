@@ -170,7 +170,8 @@ final class GroupLifecycle {
             .setConfigurationVersion(Applier.computeConfigurationVersion(entry));
     applier.close();
     AppliedState lower = withSlots(state, slots.firstSlot(), split.getSplitSlot());
-    AppliedState upper = withSlots(state, split.getSplitSlot(), slots.endSlot());
+    AppliedState upper =
+        withSlots(startChildState(state, split), split.getSplitSlot(), slots.endSlot());
     Records.putReplica(batch, parent.id, ReplicaRecord.newBuilder().setState(lower).build());
     Records.putReplica(batch, child.id, createStartRecord(child, upper));
     context.writeStore(
@@ -183,8 +184,20 @@ final class GroupLifecycle {
           parent.onStored(entry.index());
           parent.replaceApplier(lower);
           child.attachState(upper);
-          prepareStart(child, leader != null);
+          prepareStart(child, leader != null && !split.getDormant());
         });
+  }
+
+  /** Returns the first state of the new group, given that of the parent at {@code split}. */
+  static AppliedState.Builder startChildState(AppliedState.Builder parentState, Split split) {
+    return split.getDormant()
+        ? parentState
+            .clone()
+            .setIndex(Records.INITIAL_VERSION)
+            .setTerm(Records.INITIAL_VERSION)
+            .setConfigurationVersion(Records.INITIAL_VERSION)
+            .setMembership(Membership.EMPTY.encode())
+        : parentState;
   }
 
   private Group prepareChild(Group parent, int childId, long splitIndex) {

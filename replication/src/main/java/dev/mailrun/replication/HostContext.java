@@ -25,6 +25,9 @@ final class HostContext {
   /** Whether the suspect member of a group ID may campaign. */
   IntPredicate isSuspectCandidate = _ -> true;
 
+  /** Whether the leader of a group ID may tell its state machine that it leads. */
+  IntPredicate mayServe = _ -> true;
+
   /** Whether the host starts no new work. */
   boolean shuttingDown;
 

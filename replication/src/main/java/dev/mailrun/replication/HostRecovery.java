@@ -180,13 +180,14 @@ final class HostRecovery {
   private void findPendingSplits(DurableGroupState parent, long appliedIndex) {
     for (Entry entry :
         parent.log.findEntries(Entry.Type.HOST, appliedIndex, parent.getCommitIndex())) {
-      int childId = Records.parse(Split.parser(), entry.data()).getNewGroupId();
+      Split split = Records.parse(Split.parser(), entry.data());
+      int childId = split.getNewGroupId();
       DurableGroupState child = groups.get(childId);
       if (child != null && awaitingSplit.add(childId)) {
-        AppliedState start =
-            AppliedState.newBuilder().setIndex(entry.index()).setTerm(entry.term()).build();
+        var parentState = AppliedState.newBuilder().setIndex(entry.index()).setTerm(entry.term());
+        AppliedState start = GroupLifecycle.startChildState(parentState, split).build();
         if (child.log.continues(start)) {
-          findPendingSplits(child, entry.index());
+          findPendingSplits(child, start.getIndex());
         }
       }
     }

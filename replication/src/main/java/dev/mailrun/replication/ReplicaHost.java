@@ -312,7 +312,26 @@ public final class ReplicaHost implements ReplicaManager {
 
   @Override
   public boolean splitGroup(int groupId, int splitSlot, int newGroupId) {
-    Split split = Split.newBuilder().setSplitSlot(splitSlot).setNewGroupId(newGroupId).build();
+    return proposeSplit(groupId, splitSlot, newGroupId, /* dormant= */ false);
+  }
+
+  @Override
+  public boolean splitOffDormantReplica(int groupId, int splitSlot, int newGroupId) {
+    return proposeSplit(groupId, splitSlot, newGroupId, /* dormant= */ true);
+  }
+
+  @Override
+  public void restrictServingLeaders(IntPredicate mayServe) {
+    context.mayServe = mayServe;
+  }
+
+  private boolean proposeSplit(int groupId, int splitSlot, int newGroupId, boolean dormant) {
+    Split split =
+        Split.newBuilder()
+            .setSplitSlot(splitSlot)
+            .setNewGroupId(newGroupId)
+            .setDormant(dormant)
+            .build();
     Group child = groups.get(newGroupId);
     return startChange(
         groupId,

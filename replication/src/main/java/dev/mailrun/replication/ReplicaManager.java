@@ -74,6 +74,19 @@ public interface ReplicaManager {
   boolean splitGroup(int groupId, int splitSlot, int newGroupId);
 
   /**
+   * Like {@link #splitGroup}, for a {@code newGroupId} that may have replicas elsewhere. The new
+   * replica has no members and is older than any other, so only {@link #forceSingleVoter} makes it
+   * lead.
+   */
+  boolean splitOffDormantReplica(int groupId, int splitSlot, int newGroupId);
+
+  /**
+   * Delays {@link StateMachine#onLeadershipStart} until the group ID passes {@code mayServe}. Such
+   * a leader still applies its log and can split.
+   */
+  void restrictServingLeaders(IntPredicate mayServe);
+
+  /**
    * Deletes the local replica of a group that has removed this node. It needs no leadership.
    *
    * @param configurationVersion the version of a committed configuration that lacks this node; the

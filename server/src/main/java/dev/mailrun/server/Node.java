@@ -132,6 +132,7 @@ public final class Node {
     checkFreeDiskSpace();
     member.addMapListener(this::adoptMap);
     member.start();
+    clientService.enableProbes(member, environment);
     openClientPortAfterReplay(onServing);
   }
 

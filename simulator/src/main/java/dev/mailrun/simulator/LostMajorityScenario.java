@@ -42,7 +42,7 @@ final class LostMajorityScenario {
   private final Simulation simulation;
   private final List<Integer> lostNodeIds;
 
-  private LostMajorityScenario(Simulation simulation, List<SimulatedNode> lostNodes) {
+  LostMajorityScenario(Simulation simulation, List<SimulatedNode> lostNodes) {
     this.simulation = simulation;
     this.lostNodeIds = lostNodes.stream().map(SimulatedNode::getLastNodeId).toList();
   }
@@ -71,7 +71,7 @@ final class LostMajorityScenario {
     return nodes.stream().filter(node -> voters.contains(node.getLastNodeId())).limit(2).toList();
   }
 
-  private void recoverGroups() {
+  void recoverGroups() {
     simulation.cluster.waitUntil(
         "every group has a majority again",
         () -> {

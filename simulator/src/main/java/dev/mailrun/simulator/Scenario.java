@@ -33,6 +33,8 @@ enum Scenario {
   CORRECTED_CLOCKS(ClockScenarios::runCorrectedClocks),
   SUSPENDED_SURVIVOR(ClockScenarios::runSuspendedSurvivor),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
+  MISSED_SPLIT(RecoveryScenarios::recoverAfterMissedSplit, ClusterShape::drawMedium),
+  CUT_OFF_NODES(RecoveryScenarios::recoverWhileCutOff, ClusterShape::drawMedium),
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),

@@ -103,6 +103,10 @@ public final class ApiClient implements AutoCloseable {
     return new ApiClient(http, List.of(checkUrl(scheme + "://" + address)), token, responseTimeout);
   }
 
+  ApiClient withTimeout(Duration newResponseTimeout) {
+    return new ApiClient(http, urls, token, newResponseTimeout);
+  }
+
   /** Returns the JSON body of a successful answer, or throws an {@link ApiException}. */
   public JsonNode call(ApiRequest request) throws IOException, InterruptedException {
     return parseJson(callForBytes(request));

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates the backup sessions of all nodes that lead a partition. The backup is consistent
@@ -24,10 +25,15 @@ final class BackupAttempt {
 
   private final String backupId = UUID.randomUUID().toString();
   private final Semaphore chunkPermits = new Semaphore(MAX_CHUNKS_IN_MEMORY, true);
+  private final List<String> earlierIds;
   private final JsonNode cluster;
   private final List<ApiClient> leaders;
 
-  BackupAttempt(ApiClient client) throws IOException, InterruptedException {
+  /** Adds its ID to {@code attemptIds}, which has those of the command's earlier attempts. */
+  BackupAttempt(ApiClient client, List<String> attemptIds)
+      throws IOException, InterruptedException {
+    earlierIds = List.copyOf(attemptIds);
+    attemptIds.add(backupId);
     cluster = client.call(ApiRequest.of("GET", "v1", "cluster"));
     Set<Integer> leaderIds =
         cluster
@@ -54,12 +60,12 @@ final class BackupAttempt {
       writer.finish(manifest);
       return manifest;
     } finally {
-      ParallelCalls.runForEach(leaders, this::closeSession);
+      ParallelCalls.runForEach(leaders, leader -> closeSession(leader, backupId) == null);
     }
   }
 
   private ObjectNode takeSnapshots() throws IOException, InterruptedException {
-    List<JsonNode> opened = callLeaders(ApiRequest.of("PUT", "v1", "backups", backupId));
+    List<JsonNode> opened = callLeaders(this::openSession);
     checkSlotCoverage(opened);
     callLeaders(ApiRequest.of("POST", "v1", "backups", backupId, "snapshot"));
     List<JsonNode> confirmed =
@@ -71,6 +77,25 @@ final class BackupAttempt {
         .put("windowStart", getTimes(opened).getFirst())
         .put("windowEnd", getTimes(confirmed).getLast())
         .set("settings", cluster.get("settings"));
+  }
+
+  /** A node that an earlier attempt could not reach at its end still has that session. */
+  private JsonNode openSession(ApiClient leader) throws IOException, InterruptedException {
+    ApiRequest request = ApiRequest.of("PUT", "v1", "backups", backupId);
+    try {
+      return leader.call(request);
+    } catch (ApiException e) {
+      if (!e.getCode().equals("backup_in_progress")) {
+        throw e;
+      }
+    }
+    for (String earlierId : earlierIds) {
+      ApiException failure = closeSession(leader, earlierId);
+      if (failure != null && failure.isRetryable()) {
+        throw failure;
+      }
+    }
+    return leader.call(request);
   }
 
   private static List<Long> getTimes(List<JsonNode> sessions) {
@@ -121,25 +146,31 @@ final class BackupAttempt {
     }
   }
 
-  /** Returns whether the node confirmed. Otherwise its session, if it has one, times out. */
-  private boolean closeSession(ApiClient leader) throws IOException, InterruptedException {
+  /** Returns null if the node confirmed. Otherwise its session, if it has one, times out. */
+  private static @Nullable ApiException closeSession(ApiClient leader, String sessionId)
+      throws IOException, InterruptedException {
     try {
-      leader.call(ApiRequest.of("DELETE", "v1", "backups", backupId));
-      return true;
+      leader.call(ApiRequest.of("DELETE", "v1", "backups", sessionId));
+      return null;
     } catch (ApiException e) {
-      return false;
+      return e;
     }
   }
 
-  /** Waits for all nodes even if one fails, so that no request can arrive after the clean-up. */
   private List<JsonNode> callLeaders(ApiRequest request) throws IOException, InterruptedException {
+    return callLeaders(leader -> leader.call(request));
+  }
+
+  /** Waits for all nodes even if one fails, so that no request can arrive after the clean-up. */
+  private List<JsonNode> callLeaders(ParallelCalls.Call<ApiClient, JsonNode> call)
+      throws IOException, InterruptedException {
     var failures = new ConcurrentLinkedQueue<ApiException>();
     List<JsonNode> answers =
         ParallelCalls.runForEach(
             leaders,
             leader -> {
               try {
-                return leader.call(request);
+                return call.run(leader);
               } catch (ApiException e) {
                 failures.add(e);
                 return e.getProblem();

@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,9 +44,10 @@ public final class BackupCommand extends ClientCommand {
     if (directory == null || !Files.isDirectory(directory)) {
       throw new CommandException("The directory " + directory + " does not exist");
     }
+    List<String> attemptIds = new ArrayList<>();
     for (int attempt = 1; ; attempt++) {
       try {
-        return new BackupAttempt(client).writeBackup(file);
+        return new BackupAttempt(client, attemptIds).writeBackup(file);
       } catch (ApiException e) {
         boolean temporary = e.isRetryable() || e.getCode().equals(BackupAttempt.INTERRUPTED);
         if (!temporary || attempt >= maxAttempts) {

@@ -47,8 +47,16 @@ public final class ClusterCommand {
       if (wait == null) {
         return status;
       }
-      if (!Polling.waitUntil(
-          wait, POLL_INTERVAL, () -> client.call(STATUS).path("settled").asBoolean())) {
+      long startNanos = System.nanoTime();
+      // A node may have stopped just before this command, so earlier reports prove nothing.
+      Polling.Attempt<Boolean> isSettled =
+          () -> {
+            long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+            JsonNode current = client.call(STATUS);
+            return current.path("settled").asBoolean()
+                && current.path("reportAgeMs").asLong() <= elapsedMillis;
+          };
+      if (!Polling.waitUntil(wait, POLL_INTERVAL, isSettled)) {
         throw new CommandException(
             ExitCode.UNAVAILABLE,
             "The cluster has not settled within --wait; see 'mailrun cluster status'");
@@ -141,6 +149,9 @@ public final class ClusterCommand {
       name = "recover",
       description = "Rebuild a partition that has lost its majority for good from a survivor.")
   static final class Recover extends ClientCommand {
+    /** A node without a controller takes 6 s to answer. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
     @Parameters(paramLabel = "PARTITION_ID", description = "0 is the controller group.")
     private int partitionId;
 
@@ -157,10 +168,34 @@ public final class ClusterCommand {
 
     @Override
     JsonNode execute(ApiClient client) throws IOException, InterruptedException {
-      return client.call(
+      ApiRequest request =
           ApiRequest.of("POST", "v1", "cluster", "partitions", partitionId, "recover")
-              .withParameter("lost", lostNodes)
-              .withParameter("acceptDataLoss", acceptDataLoss));
+              .withParameter("lost", lostNodes);
+      JsonNode report = client.call(request);
+      // This host may have a path to the lost nodes that no node, worker or client has.
+      ParallelCalls.runForEach(
+          report.path("lostNodes").valueStream().toList(),
+          node -> checkSilence(client, node, report.path("clusterId")));
+      return acceptDataLoss ? client.call(request.withParameter("acceptDataLoss", true)) : report;
+    }
+
+    /** Returns {@code node}, unless a member of the cluster answers at its address. */
+    private static JsonNode checkSilence(ApiClient client, JsonNode node, JsonNode clusterId)
+        throws IOException, InterruptedException {
+      String address = node.path("httpAddress").asText();
+      JsonNode status;
+      try {
+        status = client.selectAddress(address).withTimeout(PROBE_TIMEOUT).call(STATUS);
+      } catch (ApiException e) {
+        return node;
+      }
+      if (status.path("clusterId").equals(clusterId)) {
+        throw new ApiException(
+            "failed_precondition",
+            "%s still answers at %s; stop it or repair the network"
+                .formatted(node.path("name").asText(), address));
+      }
+      return node;
     }
 
     @Override

@@ -7,14 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestInstallation;
 import java.io.File;
-import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -24,40 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the CLI's client against a server with scripted answers. */
-@Timeout(60)
-class ApiClientTest {
-  private HttpServer server;
-  private String url;
-
-  @BeforeEach
-  void startServer() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    server.start();
-    url = "http://127.0.0.1:" + server.getAddress().getPort();
-  }
-
-  @AfterEach
-  void stopServer() {
-    server.stop(0);
-  }
-
-  private static void sendJson(HttpExchange exchange, int status, String body) throws IOException {
-    String contentType = status < 300 ? "application/json" : "application/problem+json";
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(status, 0);
-    exchange.getResponseBody().write(body.getBytes(UTF_8));
-    exchange.close();
-  }
-
+class ApiClientTest extends ScriptedServerTestBase {
   private static String formatRuns(String... runIds) {
     return Stream.of(runIds)
         .map("{\"runId\":\"%s\"}"::formatted)

@@ -42,7 +42,7 @@ final class CallClient {
         destination, call.setId(lastCallId).build(), timeout.toNanos() / RETRY_INTERVAL_NANOS);
   }
 
-  /** Calls each of {@code nodeIds}, which is not empty, and passes on the replies by node ID. */
+  /** Calls each of {@code nodeIds}, and passes on the replies by node ID. */
   void sendToAll(
       Collection<Integer> nodeIds,
       IntFunction<Call.Builder> createCall,
@@ -57,6 +57,9 @@ final class CallClient {
       Consumer<Map<Integer, Reply>> onReplies) {
     Map<Integer, Reply> replies = new TreeMap<>();
     int nodeCount = nodeIds.size();
+    if (nodeCount == 0) {
+      loop.execute(() -> onReplies.accept(replies));
+    }
     for (int nodeId : nodeIds) {
       send(
           () -> nodeId,

@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.ClientProber;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
@@ -11,6 +12,7 @@ import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaManager;
+import dev.mailrun.replication.ReplicaStatus;
 import java.util.function.Supplier;
 
 /**
@@ -27,7 +29,8 @@ public record ControlContext(
     ClusterClock clock,
     MapHistory history,
     ReplicaManager replicas,
-    Supplier<LoadSource> loadSource) {
+    Supplier<LoadSource> loadSource,
+    Supplier<ClientProber> clientProber) {
 
   PeerDirectory getPeers() {
     return messenger.getDirectory();
@@ -35,6 +38,12 @@ public record ControlContext(
 
   int getNodeId() {
     return self.getId();
+  }
+
+  /** Returns whether the local replica of {@code groupId} has slots that another one may serve. */
+  boolean hasMissedSplit(int groupId) {
+    ReplicaStatus replica = replicas.getStatus(groupId);
+    return replica != null && getTopology().hasMissedSplit(groupId, replica.slots().endSlot());
   }
 
   Topology getTopology() {

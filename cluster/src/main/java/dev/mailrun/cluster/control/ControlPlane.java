@@ -54,6 +54,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     context.messenger().register(PeerChannel.CONTROL, this);
     context.history().addListener(this::onTopology);
     onTopology(context.getTopology());
+    context.replicas().restrictServingLeaders(groupId -> !context.hasMissedSplit(groupId));
     forkElections.start();
     schedulePass();
   }

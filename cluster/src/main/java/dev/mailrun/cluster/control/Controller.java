@@ -14,8 +14,11 @@ import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.MapUpdate;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.cluster.wire.NodeStatus;
+import dev.mailrun.cluster.wire.PartitionHealth;
+import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.ReportBatch;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.PartitionInfo;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -77,8 +80,11 @@ final class Controller {
   }
 
   void addReports(ReportBatch batch) {
+    long nowNanos = environment.loop().getNanoTime();
     for (NodeReport report : batch.getReportsList()) {
-      reports.add(report);
+      // The first report is the sender's own. It has held the others for up to one interval.
+      boolean relayed = report.getNodeId() != batch.getReports(0).getNodeId();
+      reports.add(report, nowNanos - (relayed ? timeouts.reportInterval().toNanos() : 0));
       bannedNodeIds.addAll(report.getBannedNodeIdsList());
       failureDetector.recordReport(report.getNodeId());
     }
@@ -123,13 +129,32 @@ final class Controller {
   ClusterStatus buildStatus() {
     ClusterStatus.Builder status =
         StatusBuilder.buildStatus(getTopology(), reports.indexLeaderReports()::get);
+    status.getPartitionsBuilderList().forEach(this::markUnelectableGroup);
+    long nowNanos = environment.loop().getNanoTime();
     for (NodeStatus.Builder node : status.getNodesBuilderList()) {
-      NodeReport report = reports.findReport(node.getInfo().getId());
+      int nodeId = node.getInfo().getId();
+      if (getTopology().isAlive(nodeId)) {
+        status.setReportAgeMs(
+            Math.max(status.getReportAgeMs(), reports.getAgeMillis(nodeId, nowNanos)));
+      }
+      NodeReport report = reports.findReport(nodeId);
       node.setConnectionCount(report == null ? 0 : report.getConnectionCount());
       node.setFitnessValue(report == null ? 0 : report.getFitnessValue());
     }
     boolean settled = settledVersion == history.getVersion() && StatusBuilder.isAtRest(status);
     return status.setControllerAvailable(true).setSettled(settled).build();
+  }
+
+  /** A partition whose majority has lost data stays without a leader although its nodes are up. */
+  private void markUnelectableGroup(PartitionStatus.Builder partition) {
+    PartitionInfo group = partition.getInfo();
+    long voterCount =
+        group.getReplicaNodeIdsList().stream()
+            .filter(id -> getTopology().isAlive(id) && !reports.isSuspect(id, group.getId()))
+            .count();
+    if (partition.getLeaderNodeId() == 0 && 2 * voterCount <= group.getReplicaNodeIdsCount()) {
+      partition.setHealth(PartitionHealth.PARTITION_HEALTH_UNAVAILABLE);
+    }
   }
 
   private void tick() {

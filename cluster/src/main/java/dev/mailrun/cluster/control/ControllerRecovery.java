@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * Recovers the controller group. No majority can arbitrate, so the operator names the lost nodes,
@@ -26,7 +25,8 @@ import java.util.stream.Collectors;
  *
  * <ol>
  *   <li>The survivor with the lowest ID coordinates, one request at a time.
- *   <li>It surveys all nodes. Every survivor must answer, and no node that was named.
+ *   <li>It surveys all nodes. Every survivor must answer, and the {@link LossProbe} must reach no
+ *       node that was named.
  *   <li>Every survivor durably bans the lost nodes, and is then surveyed again.
  *   <li>If the survivors still lack a majority, the group is rebuilt with the newest map.
  * </ol>
@@ -38,6 +38,7 @@ import java.util.stream.Collectors;
  */
 final class ControllerRecovery extends GroupRecovery {
   private final List<Integer> namedNodeIds;
+  private final LossProbe probe;
 
   /** The named nodes, and those that an earlier request has banned on any survivor. */
   private final Set<Integer> lostNodeIds;
@@ -55,6 +56,7 @@ final class ControllerRecovery extends GroupRecovery {
         onResponse);
     this.namedNodeIds = request.getLostNodeIdsList();
     this.lostNodeIds = new TreeSet<>(namedNodeIds);
+    this.probe = new LossProbe(context, namedNodeIds);
   }
 
   /** Returns the IDs, in ascending order, of the nodes that are neither lost nor banned. */
@@ -70,6 +72,7 @@ final class ControllerRecovery extends GroupRecovery {
   void start() {
     Set<Integer> nodeIds = new TreeSet<>(listSurvivorIds(context, List.of()));
     nodeIds.add(context.getNodeId());
+    probe.start(calls);
     calls.sendToAll(
         nodeIds,
         // A node of any release answers an inspection.
@@ -77,7 +80,18 @@ final class ControllerRecovery extends GroupRecovery {
             namedNodeIds.contains(nodeId)
                 ? Call.newBuilder().setInspectGroupId(group.getId())
                 : createSurvey(List.of()),
-        replies -> handleSurvey(replies, execute ? this::banLostNodes : this::sendReport));
+        replies -> probe.runWhenFinished(() -> handleSurvey(replies, this::confirmLoss)));
+  }
+
+  private void confirmLoss() {
+    String refusal = probe.findReachedNodes(namedNodeIds);
+    if (refusal != null) {
+      refuse(FAILED_PRECONDITION, refusal);
+    } else if (execute) {
+      banLostNodes();
+    } else {
+      sendReport();
+    }
   }
 
   private void banLostNodes() {
@@ -99,7 +113,8 @@ final class ControllerRecovery extends GroupRecovery {
     List<Integer> answeringIds = namedNodeIds.stream().filter(replies::containsKey).toList();
     if (!answeringIds.isEmpty()) {
       refuse(
-          FAILED_PRECONDITION, "These nodes answer, and are not lost: " + joinNames(answeringIds));
+          FAILED_PRECONDITION,
+          "These nodes answer, and are not lost: " + context.getTopology().joinNames(answeringIds));
       return;
     }
     for (Reply reply : replies.values()) {
@@ -115,10 +130,7 @@ final class ControllerRecovery extends GroupRecovery {
     }
     List<Integer> silentIds = survivorIds.stream().filter(id -> !replies.containsKey(id)).toList();
     if (!silentIds.isEmpty()) {
-      refuse(
-          FAILED_PRECONDITION,
-          "Every node must answer, or be named with --lost if it is gone for good. No answer from: "
-              + joinNames(silentIds));
+      refuse(FAILED_PRECONDITION, describeSilentNodes(context, silentIds));
     } else if (survivorIds.indexOf(context.getNodeId()) != 0) {
       refuse(
           UNAVAILABLE, "The nodes changed during the survey; repeat the command on another node");
@@ -158,10 +170,8 @@ final class ControllerRecovery extends GroupRecovery {
     return "Map changes that no surviving node has received are lost.";
   }
 
-  private String joinNames(List<Integer> nodeIds) {
-    return context.getTopology().getMap().getNodesList().stream()
-        .filter(node -> nodeIds.contains(node.getId()))
-        .map(NodeInfo::getName)
-        .collect(Collectors.joining(","));
+  static String describeSilentNodes(ControlContext context, Collection<Integer> nodeIds) {
+    return "Every node must answer, or be named with --lost if it is gone for good. No answer from: "
+        + context.getTopology().joinNames(nodeIds);
   }
 }

@@ -4,6 +4,7 @@ import static dev.mailrun.cluster.AdminErrors.createError;
 import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
 
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
@@ -79,7 +80,7 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
 
   abstract String describeLoss(int survivorId);
 
-  boolean isUsable(int nodeId) {
+  private boolean isUsable(int nodeId) {
     return getInspection(nodeId).getHasData();
   }
 
@@ -136,7 +137,9 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
     var force =
         ForceRequest.newBuilder()
             .setGroupId(group.getId())
-            .setTerm(getInspection(survivorId).getTerm());
+            .setTerm(getInspection(survivorId).getTerm())
+            .setMapVersion(context.history().getVersion())
+            .addAllBannedNodeIds(listLostNodeIds());
     calls.send(
         () -> survivorId, Call.newBuilder().setForce(force), reply -> finish(reply.getForced()));
   }
@@ -178,6 +181,7 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
                   + " directories.")
               .formatted(listLostNodeIds());
     }
+    Topology topology = context.getTopology();
     RecoveryReport.Builder report =
         RecoveryReport.newBuilder()
             .setPartitionId(group.getId())
@@ -187,7 +191,11 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
             .setSurvivorLastIndex(getInspection(survivorId).getLastIndex())
             .addAllLostNodeIds(listLostNodeIds())
             .setWarning(warning)
+            .setClusterId(topology.getMap().getClusterId())
             .setExecuted(execute);
+    topology.getMap().getNodesList().stream()
+        .filter(node -> listLostNodeIds().contains(node.getId()) && !topology.isAddressReused(node))
+        .forEach(report::addLostNodes);
     onResponse.accept(AdminResponse.newBuilder().setRecovery(report).build());
   }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ReplicaInspection;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.SlotRange;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionRecovery extends GroupRecovery {
   private final ReportRoute route;
   private final int maxEndSlot;
+  private final LossProbe probe;
 
   PartitionRecovery(
       ControlContext context,
@@ -34,22 +36,31 @@ final class PartitionRecovery extends GroupRecovery {
       Consumer<AdminResponse> onResponse) {
     super(context, calls, group, execute, onResponse);
     this.route = route;
-    this.maxEndSlot = findMaxEndSlot();
+    this.maxEndSlot = context.getTopology().findMaxEndSlot(group);
+    this.probe =
+        new LossProbe(
+            context,
+            Topology.listInvolvedNodeIds(group).stream()
+                .filter(nodeId -> !context.getTopology().isAlive(nodeId))
+                .toList());
   }
 
   @Override
   void start() {
+    probe.start(calls);
     calls.sendToAll(
-        Topology.listInvolvedNodeIds(group),
-        _ -> Call.newBuilder().setInspectGroupId(group.getId()),
-        this::handleInspections);
+        Topology.listInvolvedNodeIds(group).stream()
+            .filter(nodeId -> !context.getPeers().isBanned(nodeId))
+            .toList(),
+        _ -> Call.newBuilder().setInspectGroupId(group.getId()).setInspectedPartition(group),
+        replies -> probe.runWhenFinished(() -> handleInspections(replies)));
   }
 
   private void handleInspections(Map<Integer, Reply> replies) {
     replies.forEach((nodeId, reply) -> inspectionsByNodeId.put(nodeId, reply.getInspection()));
     // The inspection of a silent node takes seconds, in which another recovery may have finished.
     if (!Objects.equals(group, context.getTopology().findGroup(group.getId()))
-        || maxEndSlot != findMaxEndSlot()) {
+        || maxEndSlot != context.getTopology().findMaxEndSlot(group)) {
       refuse(UNAVAILABLE, "The partition changed during the inspection; check it again");
       return;
     }
@@ -73,26 +84,14 @@ final class PartitionRecovery extends GroupRecovery {
         .toList();
   }
 
-  /** A replica that missed a finished split would serve slots that another partition owns. */
-  @Override
-  boolean isUsable(int nodeId) {
-    return super.isUsable(nodeId) && getInspection(nodeId).getEndSlot() <= maxEndSlot;
-  }
-
-  /** Returns the end of the group's slots, including those of a pending split. */
-  private int findMaxEndSlot() {
-    return context.getTopology().getMap().getPartitionsList().stream()
-        .filter(child -> child.getParentId() == group.getId())
-        .mapToInt(PartitionInfo::getEndSlot)
-        .max()
-        .orElse(group.getEndSlot());
-  }
-
   private @Nullable String findObstacle() {
     int survivorId = chooseSurvivor();
     // Nodes that have yet to apply the split get a replica later, and could elect another leader.
     boolean majorityAnswered = inspectionsByNodeId.size() > listLostNodeIds().size();
-    if ((survivorId == 0 || majorityAnswered) && group.getParentId() != 0) {
+    boolean parentMayHoldSlots =
+        inspectionsByNodeId.values().stream()
+            .anyMatch(reply -> !reply.hasAncestorGroupId() || reply.getAncestorGroupId() != 0);
+    if ((survivorId == 0 || majorityAnswered) && group.getParentId() != 0 && parentMayHoldSlots) {
       return "The slots are still being split off; recover partition %d first"
           .formatted(group.getParentId());
     }
@@ -105,7 +104,25 @@ final class PartitionRecovery extends GroupRecovery {
     if (survivorId == 0 && hasOverlappingReplica()) {
       return "This node holds an outdated replica of these slots; use another node";
     }
-    return findUnconfirmedLoss();
+    String missedSplit = findMissedSplit(survivorId);
+    return missedSplit != null ? missedSplit : findUnconfirmedLoss();
+  }
+
+  /** A replica that missed a split is the last copy of the slots if no other one survives. */
+  private @Nullable String findMissedSplit(int survivorId) {
+    for (int nodeId : inspectionsByNodeId.keySet()) {
+      ReplicaInspection inspection = getInspection(nodeId);
+      boolean needed =
+          survivorId == 0 || (survivorId == nodeId && inspection.getEndSlot() > maxEndSlot);
+      if (needed && !inspection.hasAncestorGroupId()) {
+        return "Node %d may hold the last copy of these slots; upgrade it first".formatted(nodeId);
+      }
+      if (survivorId == 0 && inspection.getAncestorGroupId() != 0) {
+        return "Node %d holds these slots, but has missed their split; recover partition %d first"
+            .formatted(nodeId, inspection.getAncestorGroupId());
+      }
+    }
+    return null;
   }
 
   /** Guards against recovering on a node that is merely cut off from a working majority. */
@@ -114,12 +131,12 @@ final class PartitionRecovery extends GroupRecovery {
       return "No controller is reachable; if it has lost its majority, recover partition 0 first";
     }
     for (int nodeId : listLostNodeIds()) {
-      if (context.getTopology().isAlive(nodeId)) {
+      if (context.getTopology().isAlive(nodeId) || !probe.covers(nodeId)) {
         return "Node %d did not answer, but the controller has not marked it dead"
             .formatted(nodeId);
       }
     }
-    return null;
+    return probe.findReachedNodes(listLostNodeIds());
   }
 
   private boolean hasOverlappingReplica() {
@@ -142,8 +159,8 @@ final class PartitionRecovery extends GroupRecovery {
   }
 
   private void bootstrapReplacement(int groupId) {
-    List<Integer> voters = List.of(context.getNodeId());
-    context.replicas().bootstrapGroup(groupId, Topology.getSlots(group), voters, ByteString.EMPTY);
+    // In epoch 0, the log would start like that of a dormant replica, which has other contents.
+    context.replicas().recreateGroup(groupId, Topology.getSlots(group), ByteString.EMPTY, 1);
     awaitReplica(groupId);
   }
 

@@ -59,7 +59,7 @@ final class Reconciler {
     long splitTime = splitNanoTimesByGroupId.getOrDefault(parent.getId(), now + interval.toNanos());
     if (replica.role() != ReplicaStatus.Role.LEADER) {
       replicas.executeLog(parent.getId(), interval);
-    } else if (now - splitTime >= 0) {
+    } else if (now - splitTime >= 0 || context.hasMissedSplit(parent.getId())) {
       splitGroup(replica);
     }
     return splitTime;
@@ -103,12 +103,21 @@ final class Reconciler {
     replicas.destroyReplica(confirmation.getGroupId(), confirmation.getConfigurationVersion());
   }
 
-  /** A forked replica may be several splits behind the map, so its last slots leave first. */
+  /** A forked or recovered replica may be several splits behind, so its last slots leave first. */
   private void splitGroup(ReplicaStatus parent) {
-    context.getTopology().getMap().getPartitionsList().stream()
-        .filter(child -> child.getEndSlot() == parent.slots().endSlot())
-        .forEach(
-            child -> replicas.splitGroup(parent.groupId(), child.getFirstSlot(), child.getId()));
+    int parentId = parent.groupId();
+    boolean forced = parent.voters().size() == 1 && replicas.getRecoveryEpoch(parentId) > 0;
+    for (PartitionInfo child : context.getTopology().getMap().getPartitionsList()) {
+      if (child.getEndSlot() != parent.slots().endSlot()) {
+        continue;
+      }
+      // A child that has run may have newer replicas, so it needs a recovery of its own.
+      if (forced && child.getParentId() != parentId) {
+        replicas.splitOffDormantReplica(parentId, child.getFirstSlot(), child.getId());
+      } else {
+        replicas.splitGroup(parentId, child.getFirstSlot(), child.getId());
+      }
+    }
   }
 
   private void executeStep(int groupId, Reconfiguration step) {

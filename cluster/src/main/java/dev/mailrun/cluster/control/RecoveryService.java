@@ -1,6 +1,7 @@
 package dev.mailrun.cluster.control;
 
 import static dev.mailrun.cluster.AdminErrors.createError;
+import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.NOT_FOUND;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
@@ -19,9 +20,11 @@ import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ final class RecoveryService {
   private final SequencedMap<Long, @Nullable AdminResponse> responsesByCallId =
       new LinkedHashMap<>();
 
+  private final Set<Long> probingCallIds = new HashSet<>();
   private boolean executing;
 
   RecoveryService(ControlContext context, CallClient calls, ReportRoute route) {
@@ -65,9 +69,14 @@ final class RecoveryService {
   /** Ignores a call that is not part of a recovery. */
   void onCall(Call call, Consumer<Reply.Builder> onReply) {
     switch (call.getKindCase()) {
-      case INSPECT_GROUP_ID ->
-          onReply.accept(Reply.newBuilder().setInspection(inspectGroup(call.getInspectGroupId())));
-      case FORCE -> onReply.accept(Reply.newBuilder().setForced(forceSingleVoter(call.getForce())));
+      case INSPECT_GROUP_ID -> {
+        ReplicaInspection.Builder inspection =
+            inspectGroup(call.getInspectGroupId())
+                .setAncestorGroupId(findAncestorId(call.getInspectedPartition()));
+        onReply.accept(Reply.newBuilder().setInspection(inspection));
+      }
+      case FORCE -> answerForce(call.getForce(), onReply);
+      case PROBE -> answerProbe(call, onReply);
       case SURVEY -> answerSurvey(call.getSurvey(), onReply);
       case RECOVER_CONTROLLER -> coordinateRecovery(call, onReply);
       default -> {}
@@ -84,10 +93,33 @@ final class RecoveryService {
       }
       recovery.addLostNodeIds(node.getId());
     }
-    List<Integer> survivorIds =
-        ControllerRecovery.listSurvivorIds(context, recovery.getLostNodeIdsList());
+    Set<Integer> survivorIds =
+        new TreeSet<>(ControllerRecovery.listSurvivorIds(context, recovery.getLostNodeIdsList()));
+    if (survivorIds.isEmpty()) {
+      survivorIds.add(context.getNodeId());
+    }
+    // The call to the coordinator has a long timeout, which a dead node would use up.
+    calls.sendToAll(
+        survivorIds,
+        _ -> Call.newBuilder().setInspectGroupId(Topology.CONTROLLER_GROUP_ID),
+        replies -> {
+          int coordinatorId = survivorIds.iterator().next();
+          survivorIds.removeAll(replies.keySet());
+          if (survivorIds.contains(coordinatorId)) {
+            onResponse.accept(
+                createError(
+                    FAILED_PRECONDITION,
+                    ControllerRecovery.describeSilentNodes(context, survivorIds)));
+          } else {
+            callCoordinator(coordinatorId, recovery.build(), onResponse);
+          }
+        });
+  }
+
+  private void callCoordinator(
+      int coordinatorId, ControllerRecoveryRequest recovery, Consumer<AdminResponse> onResponse) {
     calls.send(
-        () -> survivorIds.isEmpty() ? context.getNodeId() : survivorIds.getFirst(),
+        () -> coordinatorId,
         Call.newBuilder().setRecoverController(recovery),
         COORDINATOR_TIMEOUT,
         reply ->
@@ -96,8 +128,8 @@ final class RecoveryService {
                     ? reply.getAdmin()
                     : createError(
                         UNAVAILABLE,
-                        "The surviving node with the lowest ID did not answer; name every node"
-                            + " that is gone for good with --lost")));
+                        "Node %d did not finish the recovery; upgrade it, or repeat the command"
+                            .formatted(coordinatorId))));
   }
 
   /**
@@ -127,6 +159,19 @@ final class RecoveryService {
     new ControllerRecovery(context, calls, call.getRecoverController(), onResponse).start();
   }
 
+  /** The caller repeats the call several times during one probe. */
+  private void answerProbe(Call call, Consumer<Reply.Builder> onReply) {
+    if (probingCallIds.add(call.getId())) {
+      LossProbe.answerProbe(
+          context,
+          call.getProbe(),
+          reached -> {
+            probingCallIds.remove(call.getId());
+            onReply.accept(Reply.newBuilder().setReached(reached));
+          });
+    }
+  }
+
   private void answerSurvey(SurveyRequest request, Consumer<Reply.Builder> onReply) {
     Runnable sendReply = () -> onReply.accept(Reply.newBuilder().setSurvey(createSurvey(request)));
     if (request.getBannedNodeIdsCount() == 0) {
@@ -151,6 +196,33 @@ final class RecoveryService {
     return GroupRecovery.inspectReplica(context.replicas().getStatus(groupId)).toBuilder()
         .setLastTerm(context.replicas().getLastTerm(groupId))
         .setRecoveryEpoch(context.replicas().getRecoveryEpoch(groupId));
+  }
+
+  private int findAncestorId(PartitionInfo partition) {
+    return context.replicas().listReplicas().stream()
+        .filter(replica -> replica.slots().contains(partition.getFirstSlot()))
+        .mapToInt(ReplicaStatus::groupId)
+        .filter(groupId -> groupId != partition.getId())
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Only the map keeps a replica that missed a split from serving, also after a restart, so it is
+   * stored first. The reply waits until the replica has made up for those splits.
+   */
+  private void answerForce(ForceRequest request, Consumer<Reply.Builder> onReply) {
+    if (context.history().getVersion() < request.getMapVersion()) {
+      return;
+    }
+    Runnable force =
+        () -> {
+          boolean forced = forceSingleVoter(request);
+          if (!context.hasMissedSplit(request.getGroupId())) {
+            onReply.accept(Reply.newBuilder().setForced(forced));
+          }
+        };
+    context.getPeers().banNodes(request.getBannedNodeIdsList(), force);
   }
 
   private boolean forceSingleVoter(ForceRequest request) {

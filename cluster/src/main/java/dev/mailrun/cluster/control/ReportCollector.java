@@ -5,6 +5,7 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.ReplicaStatus;
 import java.util.HashMap;
@@ -49,7 +50,18 @@ final class ReportCollector {
       }
     }
     countsByGroupId = counts;
+    for (PartitionInfo group : context.getTopology().listGroups()) {
+      if (group.getReplicaNodeIdsList().contains(context.getNodeId()) && isSuspect(group)) {
+        report.addSuspectGroupIds(group.getId());
+      }
+    }
     return report.build();
+  }
+
+  /** A replica without state counts, unless a pending split is about to create it. */
+  private boolean isSuspect(PartitionInfo group) {
+    ReplicaStatus replica = context.replicas().getStatus(group.getId());
+    return replica == null ? group.getParentId() == 0 : replica.suspect();
   }
 
   private CommandCount measureLoad(ReplicaStatus leader, GroupReport.Builder group) {

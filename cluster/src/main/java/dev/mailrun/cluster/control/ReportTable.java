@@ -17,21 +17,37 @@ final class ReportTable {
   private final Map<Integer, NodeReport> reportsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> receiptTicksByNodeId = new HashMap<>();
 
+  private final Map<Integer, Long> creationNanosByNodeId = new HashMap<>();
   private long tickCount;
 
   void tick() {
     tickCount++;
     receiptTicksByNodeId.values().removeIf(tick -> tickCount - tick > TTL_TICKS);
     reportsByNodeId.keySet().retainAll(receiptTicksByNodeId.keySet());
+    creationNanosByNodeId.keySet().retainAll(receiptTicksByNodeId.keySet());
   }
 
   long getTickCount() {
     return tickCount;
   }
 
-  void add(NodeReport report) {
+  void add(NodeReport report, long creationNanos) {
+    creationNanosByNodeId.put(report.getNodeId(), creationNanos);
     reportsByNodeId.put(report.getNodeId(), report);
     receiptTicksByNodeId.put(report.getNodeId(), tickCount);
+  }
+
+  /** Returns {@link Integer#MAX_VALUE} for a node without a recent report. */
+  long getAgeMillis(int nodeId, long nowNanos) {
+    Long creationNanos = creationNanosByNodeId.get(nodeId);
+    return creationNanos == null
+        ? Integer.MAX_VALUE
+        : Math.ceilDiv(nowNanos - creationNanos, 1_000_000);
+  }
+
+  boolean isSuspect(int nodeId, int groupId) {
+    NodeReport report = findReport(nodeId);
+    return report != null && report.getSuspectGroupIdsList().contains(groupId);
   }
 
   @Nullable NodeReport findReport(int nodeId) {

@@ -7,10 +7,12 @@ import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,21 @@ public final class Topology {
         : named;
   }
 
+  /** Returns the names of the listed nodes among {@code nodeIds}, in the form of an option. */
+  public String joinNames(Collection<Integer> nodeIds) {
+    return map.getNodesList().stream()
+        .filter(node -> nodeIds.contains(node.getId()))
+        .map(NodeInfo::getName)
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns whether a node that joined after {@code node} has its address. */
+  public boolean isAddressReused(NodeInfo node) {
+    return map.getNodesList().stream()
+        .filter(other -> other.getId() > node.getId())
+        .anyMatch(other -> other.getPeerAddress().equals(node.getPeerAddress()));
+  }
+
   public boolean isAlive(int nodeId) {
     NodeInfo node = nodesById.get(nodeId);
     return node != null && node.getState() != NodeState.NODE_STATE_DEAD;
@@ -99,6 +116,21 @@ public final class Topology {
 
   public int getLastPartitionId() {
     return lastPartitionId;
+  }
+
+  /** Returns the end of the slots of {@code group}, including those of its pending splits. */
+  public int findMaxEndSlot(PartitionInfo group) {
+    return map.getPartitionsList().stream()
+        .filter(child -> child.getParentId() != 0 && child.getParentId() == group.getId())
+        .mapToInt(PartitionInfo::getEndSlot)
+        .max()
+        .orElse(group.getEndSlot());
+  }
+
+  /** Returns whether a replica of {@code groupId} with {@code endSlot} lacks a finished split. */
+  public boolean hasMissedSplit(int groupId, int endSlot) {
+    PartitionInfo group = findGroup(groupId);
+    return group != null && endSlot > group.getEndSlot() && endSlot > findMaxEndSlot(group);
   }
 
   /** Appends a partition to {@code map}, or sets its controllers: the inverse of listGroups. */

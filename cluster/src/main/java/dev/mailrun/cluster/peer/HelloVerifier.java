@@ -48,9 +48,7 @@ final class HelloVerifier {
       return Handshakes.createRefusal("it belongs to another fork with the same name");
     }
     if (directory.isBanned(senderId)) {
-      return createFence(
-          "`mailrun cluster recover` declared node %d lost; empty its data directory to join again"
-              .formatted(senderId));
+      return createFence(FencedException.describeBan(senderId));
     }
     return directory.mayBeAssigned(senderId)
         ? null

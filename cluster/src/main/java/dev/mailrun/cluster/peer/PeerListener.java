@@ -122,7 +122,9 @@ public final class PeerListener {
       }
       var verifier = new HelloVerifier(identity, messenger.getDirectory(), hello);
       Handshake refusal = verifier.checkHello();
-      if (refusal != null) {
+      if (refusal != null && refusal.getFenced() && hello.getSenderProcessId() == 0) {
+        link = FirstReleaseFence.acceptLink(connection);
+      } else if (refusal != null) {
         connection.send(refusal);
       } else {
         dialBack = verifier.dialBack(seedClient, result -> answerHello(connection, hello, result));

@@ -370,8 +370,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     if (Math.abs(errorMillis) > settings.maxSkew().toMillis()) {
       logger.warn("The wall clock is {} ms ahead of cluster time and is ignored", errorMillis);
       nextWarningTime = now + WARNING_INTERVAL_NANOS;
-    } else if (now - Math.max(availableUntilTime, resumeTime) > settings.getSampleLifetimeNanos()
-        && samples.isComplete()) {
+    } else if (now - Math.max(availableUntilTime, resumeTime) > settings.getSampleLifetimeNanos()) {
       logger.warn(
           "No cluster time: it needs {} nodes with clocks within {}, or one peer that has it",
           members.get().getQuorum(),

@@ -21,6 +21,7 @@ final class ClusterJson {
     json.writeNumberField("stateMachineVersion", status.getStateMachineVersion());
     json.writeBooleanField("controllerAvailable", status.getControllerAvailable());
     json.writeBooleanField("settled", status.getSettled());
+    json.writeNumberField("reportAgeMs", status.getReportAgeMs());
     json.writeBooleanField("timeoutsHeld", status.getSettings().getTimeoutsHeld());
     if (SettingsEdits.isInitialized(status.getSettings())) {
       json.writeObjectFieldStart("settings");
@@ -43,6 +44,15 @@ final class ClusterJson {
     json.writeNumberField("survivorNodeId", report.getSurvivorNodeId());
     json.writeNumberField("survivorLastIndex", report.getSurvivorLastIndex());
     writeIds(json, "lostNodeIds", report.getLostNodeIdsList());
+    json.writeStringField("clusterId", report.getClusterId());
+    Json.writeList(
+        json,
+        "lostNodes",
+        report.getLostNodesList(),
+        (element, node) -> {
+          element.writeStringField("name", node.getName());
+          element.writeStringField("httpAddress", node.getHttpAddress());
+        });
     json.writeStringField("warning", report.getWarning());
     json.writeBooleanField("executed", report.getExecuted());
   }

@@ -3,10 +3,13 @@ package dev.mailrun.server.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.peer.ForwarderVerifier;
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.server.NodeEnvironment;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.ConnectionHandler;
@@ -40,6 +43,7 @@ public final class ClientService {
   private final ClientReachability reachability = new ClientReachability();
   private final RequestRelay.Budget relayBudget = new RequestRelay.Budget();
   private NodeConnection.@Nullable Context relayContext;
+  private @Nullable NodeProbes probes;
   private Consumer<Boolean> requestListener = _ -> {};
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
@@ -70,6 +74,24 @@ public final class ClientService {
   public void enableRelaying(Network network) {
     relayContext =
         new NodeConnection.Context(context.loop(), network, FrameBatcher.attachTo(context.turns()));
+  }
+
+  /** Lets {@code member} reach lost and banned nodes through the clients. */
+  public void enableProbes(ClusterMember member, NodeEnvironment environment) {
+    probes =
+        new NodeProbes(
+            member, environment, probe -> sessions.forEach(session -> session.sendProbe(probe)));
+    member.setClientProber(probes);
+    probes.broadcastBans();
+  }
+
+  void onProbeFields(ClientFrame frame) {
+    if (probes != null) {
+      frame.getReachedAddressesList().forEach(probes::onAddressReached);
+      if (!frame.getHello().getBanProof().isEmpty()) {
+        probes.checkBanProof(frame.getHello().getBanProof());
+      }
+    }
   }
 
   /** Calls {@code listener} with {@code ClientFrame.deferrable} of each client's requests. */

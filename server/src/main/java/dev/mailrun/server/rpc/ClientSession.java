@@ -7,6 +7,7 @@ import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.NodeProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -117,6 +118,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void handleFrame(ClientFrame frame) {
+    service.onProbeFields(frame);
     if (worker == null && clientHello.getNodeHello().isEmpty()) {
       service.getReachability().recordFrame(clientHello.getRelayed(), lastFrameNanos);
     }
@@ -302,6 +304,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void sendAttachAddress(String clientAddress) {
     getOutput().header.addAttachAddresses(clientAddress);
+  }
+
+  void sendProbe(NodeProbe probe) {
+    if (!rights.isEmpty() && dialBack == null && isWritable()) {
+      getOutput().header.addProbes(probe);
+    }
   }
 
   private FrameOutput getOutput() {

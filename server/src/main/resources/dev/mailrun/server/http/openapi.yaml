@@ -1120,6 +1120,9 @@ components:
         stateMachineVersion: {type: integer}
         controllerAvailable: {type: boolean}
         settled: {type: boolean}
+        reportAgeMs:
+          type: integer
+          description: The age of the oldest report of a node that is not dead.
         timeoutsHeld: {type: boolean}
         settings: {$ref: "#/components/schemas/ClusterSettings"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -1137,6 +1140,15 @@ components:
         survivorNodeId: {type: integer}
         survivorLastIndex: {type: integer}
         lostNodeIds: {type: array, items: {type: integer}}
+        clusterId: {type: string}
+        lostNodes:
+          description: Before you accept the loss, check that none of these addresses answers.
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              httpAddress: {type: string}
         warning: {type: string}
         executed: {type: boolean}
     Health:

@@ -13,6 +13,8 @@ import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.proto.PeerBatch;
+import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
@@ -139,6 +141,27 @@ class ConnectionMessengerTest {
   }
 
   @Test
+  void sendsABannedNodeOfTheFirstReleaseAGroupWithoutSlots() throws Exception {
+    var banned = new Endpoint(network.addMachine("node3"), 3, 0);
+    List<ByteString> batches = new ArrayList<>();
+    banned.messenger.register(PeerChannel.REPLICATION, (_, batch) -> batches.add(batch));
+    second.bannedNodeId = 3;
+    SyncMark mark = SyncMark.newBuilder().setIncarnationId(7).build();
+
+    banned.send(2, "forged");
+    banned.messenger.send(
+        2, PeerChannel.REPLICATION, PeerBatch.newBuilder().setReceiver(mark).build());
+    runMillis(1_000);
+
+    assertThat(second.received).isEmpty();
+    assertThat(batches).hasSize(1);
+    PeerBatch batch = PeerBatch.parseFrom(batches.getFirst());
+    assertThat(batch.getSender()).isEqualTo(mark);
+    assertThat(batch.getMessages(0).hasOutline()).isTrue();
+    assertThat(batch.getMessages(0).getOutline().hasSlots()).isFalse();
+  }
+
+  @Test
   void boundsTheQueueOfAPeer() {
     String megabyte = "x".repeat(1 << 20);
 
@@ -163,6 +186,7 @@ class ConnectionMessengerTest {
     final ConnectionMessenger messenger;
     final List<String> received = new ArrayList<>();
     int disconnectCount;
+    int bannedNodeId;
     boolean fenced;
 
     Endpoint(Machine machine, int nodeId) {
@@ -215,7 +239,7 @@ class ConnectionMessengerTest {
 
     @Override
     public boolean isBanned(int nodeId) {
-      return false;
+      return nodeId == bannedNodeId;
     }
 
     @Override

@@ -33,6 +33,10 @@ final class KeyWriter implements StateMachine.Reloadable {
     return key.asReadOnlyByteBuffer().getShort();
   }
 
+  boolean isServing(int slot) {
+    return leading && replica.getSlots().contains(slot);
+  }
+
   void proposeKeyIfLeading(RandomGenerator random) {
     if (leading) {
       SlotRange slots = replica.getSlots();

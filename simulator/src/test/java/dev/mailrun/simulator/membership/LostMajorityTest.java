@@ -12,6 +12,7 @@ import dev.mailrun.cluster.wire.RecoveryReport;
 import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.runtime.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +167,72 @@ class LostMajorityTest {
   }
 
   @Test
+  void theLastOfThreeNodesHasClusterTimeAfterARecoveryAndARestart() {
+    var small = MemberCluster.form(1, 3, 1);
+    MemberNode survivor = small.getNode(2);
+    small.nodes.subList(0, 2).forEach(MemberNode::losePower);
+    small.runSeconds(15);
+    small.execute(survivor, createRequest(0, true, "1", "2"));
+    small.runSeconds(10);
+    assertThat(survivor.member.getClock().isAvailable()).isTrue();
+
+    survivor.losePower();
+    survivor.start();
+    small.runSeconds(5);
+
+    assertThat(survivor.member.getClock().isAvailable()).isTrue();
+  }
+
+  @Test
+  void refusesIfTheCoordinatorIsLostAndNotNamed() {
+    destroyNodes(1, 2);
+    long startMillis = cluster.scheduler.getNowMillis();
+
+    AdminResponse response = recover(0, false);
+
+    assertThat(response.getError().getCode()).isEqualTo(FAILED_PRECONDITION);
+    assertThat(response.getError().getMessage()).endsWith("No answer from: node0000,node0001");
+    assertThat(cluster.scheduler.getNowMillis() - startMillis).isLessThan(6_000);
+  }
+
+  @Test
+  void refusesWhileAnySurvivorReachesANamedNode() {
+    List<Machine> coordinator = List.of(cluster.getNodeById(3).machine);
+    MemberNode reachableNode = cluster.getNodeById(1);
+    cluster.network.partition(coordinator, List.of(reachableNode.machine));
+    destroyNodes(2);
+
+    assertThat(recover(0, true, "1", "2").getError().getMessage()).contains("reaches node0000");
+
+    assertThat(reachableNode.isUp()).isTrue();
+  }
+
+  @Test
+  void refusesWhileAnySurvivorReachesADeadReplica() {
+    // Node 5 has no majority with node 7, its only peer, which holds no replica of partition 13.
+    List<Machine> cutOffMachines =
+        Stream.of(1, 2, 3, 4, 6).map(nodeId -> cluster.getNodeById(nodeId).machine).toList();
+    cluster.network.partition(List.of(cluster.getNodeById(5).machine), cutOffMachines);
+    destroyNodes(4);
+
+    AdminResponse response = cluster.execute(cluster.getNodeById(6), createRequest(13, true));
+
+    assertThat(response.getError().getMessage()).startsWith("node0006 or one of its clients");
+  }
+
+  @Test
+  void statusTellsThatAStoppedNodeHasNotReportedSince() {
+    cluster.getNodeById(5).losePower();
+    cluster.scheduler.runFor(Duration.ofMillis(1_500));
+
+    assertThat(cluster.getStatus().getReportAgeMs()).isGreaterThan(1_450);
+
+    cluster.getNodeById(5).start();
+    cluster.waitUntilSettled();
+    assertThat(cluster.getStatus().getReportAgeMs()).isLessThan(1_100);
+  }
+
+  @Test
   void formerControllersCanRecreateAndJoinTheGroup() {
     for (MemberNode node : cluster.nodes.subList(0, 3)) {
       cluster.setIntent(node.name, NodeIntent.NODE_INTENT_DRAIN);
@@ -208,7 +275,7 @@ class LostMajorityTest {
     return cluster.execute(operatorNode, createRequest(partitionId, acceptDataLoss, lostNodes));
   }
 
-  private static AdminRequest.Builder createRequest(
+  static AdminRequest.Builder createRequest(
       int partitionId, boolean acceptDataLoss, String... lostNodes) {
     var request =
         RecoverRequest.newBuilder().setPartitionId(partitionId).setAcceptDataLoss(acceptDataLoss);

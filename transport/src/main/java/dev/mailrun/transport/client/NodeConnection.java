@@ -81,6 +81,7 @@ public final class NodeConnection {
   private final String address;
   private final Context context;
   private final Listener listener;
+  private final String accessToken;
   private final Connection connection;
   private final Map<Long, Exchange> unsent = new LinkedHashMap<>();
   private final Map<Long, Exchange> unanswered = new LinkedHashMap<>();
@@ -104,6 +105,7 @@ public final class NodeConnection {
     this.address = address;
     this.context = context;
     this.listener = listener;
+    this.accessToken = hello.getAccessToken();
     this.connection = context.network().connect(address, new Handler());
     editNextFrame().setHello(hello);
     ping();
@@ -274,6 +276,9 @@ public final class NodeConnection {
     if (!ready && !frame.hasRejection()) {
       ready = true;
       requestFlush();
+    }
+    for (int index = 0; index < frame.getProbesCount(); index++) {
+      ProbeListener.startProbe(frame.getProbes(index), this, context, accessToken);
     }
     listener.onFrame(this, frame);
     for (Response response : frame.getResponsesList()) {

@@ -293,6 +293,11 @@ final class Router implements NodeConnection.Listener {
     if (map.getVersion() <= getMapVersion() || !RoutingTable.isComplete(map)) {
       return;
     }
+    // Bans are permanent, so such a map is from banned nodes that go on as a separate cluster.
+    if (table != null
+        && !map.getBannedNodeIdsList().containsAll(table.getMap().getBannedNodeIdsList())) {
+      return;
+    }
     List<Operation> waitingOperations = new ArrayList<>(operationsWithoutMap);
     Map<Integer, Route> previousRoutes = new HashMap<>();
     for (int index = 0; table != null && index < routes.size(); index++) {
