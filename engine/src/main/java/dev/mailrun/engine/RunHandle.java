@@ -7,6 +7,7 @@ import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.RunStatus;
 import java.util.Map;
@@ -170,6 +171,13 @@ public final class RunHandle {
   public boolean hasTaskFailure() {
     Run decoded = getRun();
     return decoded != null && decoded.record.getTaskFailureCount() > 0;
+  }
+
+  /** Returns whether the last task of the run failed with {@code cause}. It reads nothing. */
+  public boolean hasTaskFailure(Failure cause) {
+    return hasTaskFailure()
+        && PayloadStore.matchesData(
+            requireNonNull(getRun()).record.getTaskFailure(), cause.toByteString());
   }
 
   /** Returns the least {@code WorkerHello.protocol_version} that can execute the run. */

@@ -3,6 +3,7 @@ package dev.mailrun.testkit;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
@@ -113,13 +114,22 @@ public final class HistoryReplayer {
     return InlineExecution.runHandler(workflow, environment, task, history, false, false);
   }
 
-  /** Closes an open entry, so that the replay compares the handler's call with it. */
+  /**
+   * Closes an open entry, so that the replay compares the handler's call with it. Every call
+   * accepts a cancellation, but not a timeout.
+   */
   private static HistoryEntry addPlaceholderOutcome(HistoryEntry openEntry) {
     HistoryEntry.Builder entry = openEntry.toBuilder();
     switch (openEntry.getKindCase()) {
       case START_CHILD -> entry.getStartChildBuilder().setResult(RESULT_CODE_STARTED);
       case SEND_EVENT -> entry.getSendEventBuilder().setResult(RESULT_CODE_ACCEPTED);
-      default -> entry.getWaitBuilder().setResolution(WAIT_RESOLUTION_CANCELLED);
+      default ->
+          entry
+              .getWaitBuilder()
+              .setResolution(
+                  openEntry.getWait().hasDeadline()
+                      ? WAIT_RESOLUTION_TIMEOUT
+                      : WAIT_RESOLUTION_CANCELLED);
     }
     return entry.build();
   }

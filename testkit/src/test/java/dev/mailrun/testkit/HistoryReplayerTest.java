@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
@@ -54,6 +55,32 @@ class HistoryReplayerTest {
     assertThatThrownBy(() -> replay(defineWorkflow("book", context -> {}, PAYMENT)))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("position 2");
+  }
+
+  @Test
+  void callThatCannotReturnTheTimeoutOfTheOpenWaitIsReported() {
+    var timeout = WaitOptions.timeout(Duration.ofHours(1));
+    environment.register(
+        WorkflowDefinition.of(
+            "invoice", Void.class, (context, unused) -> context.waitFor(PAYMENT, timeout)));
+    environment.getClient().start("invoice", "invoice", null);
+    String export = environment.exportHistory("invoice");
+    Consumer<Consumer<WorkflowContext>> replayWait =
+        wait ->
+            new HistoryReplayer(
+                    WorkflowDefinition.of(
+                        "invoice",
+                        Void.class,
+                        (context, unused) -> {
+                          wait.accept(context);
+                          return null;
+                        }))
+                .replayJson(export);
+
+    replayWait.accept(context -> context.waitFor(PAYMENT, WaitOptions.NO_TIMEOUT));
+    assertThatThrownBy(() -> replayWait.accept(context -> context.waitFor(PAYMENT)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the outcome is a timeout");
   }
 
   @Test

@@ -13,20 +13,26 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * Derives a build ID from the class files of the handlers, and of the classes that they reach
- * within their package tree or that use a {@link WorkflowContext}, and so may call {@code
- * getVersion}. It is the same for every process that runs that code.
+ * Derives a build ID from the class files of the handlers, and of the classes that they refer to.
+ * It follows the references of the classes in a handler's package tree, of those that use a {@link
+ * WorkflowContext} and so may call {@code getVersion}, and of records, which may be payloads. It is
+ * the same for every process that runs that code.
  */
 final class BuildIds {
-  private static final int MAX_CLASS_NAMES = 2000;
+  private static final String RECORD_PATH = toPath(Record.class.getName());
   private static final String CONTEXT_PATH = toPath(WorkflowContext.class.getName());
-  private static final Pattern PLATFORM_CLASS = Pattern.compile("java/|dev/mailrun/sdk/");
+  private static final Pattern PLATFORM_CLASS =
+      Pattern.compile("(javax?|jdk|sun|dev/mailrun/sdk)/");
 
   /** A class file names a class in a constant of tag 1, a length, and text such as shop/Order. */
   private static final Pattern CLASS_NAME = Pattern.compile("(?s)\\x01\\x00.([\\w/$]+)");
+
+  /** The type of a field, a parameter or a result, such as Lshop/Order; or Lshop/Box&lt;. */
+  private static final Pattern DESCRIPTOR = Pattern.compile("L([\\w/$]+)[;<]");
 
   private final CRC32C checksum = new CRC32C();
 
@@ -44,27 +50,22 @@ final class BuildIds {
 
   private void addClasses(Class<?> root) {
     String packagePath = toPath(root.getPackageName());
-    Pattern reference = Pattern.compile(Pattern.quote(packagePath) + "[\\w/$]+");
-    Set<String> visitedNames = new HashSet<>();
-    Queue<String> names = new ArrayDeque<>(List.of(toPath(root.getName())));
-    while (!names.isEmpty() && visitedNames.size() < MAX_CLASS_NAMES) {
+    Set<String> visitedNames = new HashSet<>(List.of(toPath(root.getName())));
+    Queue<String> names = new ArrayDeque<>(visitedNames);
+    while (!names.isEmpty()) {
       String name = names.remove();
-      if (!name.startsWith("java/") && visitedNames.add(name)) {
-        byte[] classFile = readClassFile(root, name);
-        String text = new String(classFile, ISO_8859_1);
-        boolean usesContext = text.contains(CONTEXT_PATH);
-        if (usesContext || name.startsWith(packagePath)) {
-          checksum.update(classFile);
-          reference.matcher(text).results().forEach(match -> names.add(match.group()));
-        }
-        if (usesContext) {
-          CLASS_NAME
-              .matcher(text)
-              .results()
-              .map(match -> match.group(1))
-              .filter(other -> !PLATFORM_CLASS.matcher(other).lookingAt())
-              .forEach(names::add);
-        }
+      byte[] classFile = readClassFile(root, name);
+      checksum.update(classFile);
+      String text = new String(classFile, ISO_8859_1);
+      if (name.startsWith(packagePath)
+          || text.contains(CONTEXT_PATH)
+          || text.contains(RECORD_PATH)) {
+        Stream.of(CLASS_NAME, DESCRIPTOR)
+            .flatMap(pattern -> pattern.matcher(text).results())
+            .map(match -> match.group(1))
+            .filter(other -> !PLATFORM_CLASS.matcher(other).lookingAt())
+            .filter(visitedNames::add)
+            .forEach(names::add);
       }
     }
   }

@@ -8,6 +8,8 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +23,54 @@ final class BuildIdsTest {
     assertThat(computeBuildId(1, 2, 1)).isEqualTo(buildId);
     assertThat(computeBuildId(2, 1, 1)).isNotEqualTo(buildId);
     assertThat(computeBuildId(1, 1, 2)).isNotEqualTo(buildId);
+  }
+
+  @Test
+  void changesWithCodeBehindThousandsOfNames() throws Exception {
+    assertThat(computeBuildIdOfChain(1)).isNotEqualTo(computeBuildIdOfChain(2));
+  }
+
+  @Test
+  void changesWithAPayloadClassOfAnotherPackage() throws Exception {
+    assertThat(computeBuildIdOfPayload("cents")).isNotEqualTo(computeBuildIdOfPayload("euros"));
+  }
+
+  private String computeBuildIdOfChain(int version) throws Exception {
+    String steps =
+        IntStream.range(0, 2_500)
+            .mapToObj(index -> "String.valueOf(\"step%d\");".formatted(index))
+            .collect(Collectors.joining("\n"));
+    return compileBuildId(
+        """
+        package shop;
+        import dev.mailrun.sdk.workflow.*;
+        public class Orders {
+          public static final Object DEFINITION =
+              WorkflowDefinition.of("order", Void.class, (context, input) -> Steps.run(context));
+        }
+        class Steps {
+          static int run(WorkflowContext context) { %s return Billing.run(context); }
+        }
+        class Billing {
+          static int run(WorkflowContext context) { return customs.Rules.getVersion(context); }
+        }
+        """
+            .formatted(steps),
+        formatRules(version));
+  }
+
+  private String computeBuildIdOfPayload(String fieldName) throws Exception {
+    return compileBuildId(
+        """
+        package shop;
+        import dev.mailrun.sdk.workflow.WorkflowDefinition;
+        public class Orders {
+          public static final Object DEFINITION =
+              WorkflowDefinition.of("order", customs.Rules.class, (context, input) -> 0);
+        }
+        """,
+        "package customs; public record Rules(Fee fee) {} record Fee(int %s) {}"
+            .formatted(fieldName));
   }
 
   private String computeBuildId(int usedValue, int unusedValue, int version) throws Exception {
@@ -37,9 +87,11 @@ final class BuildIdsTest {
         class Unused { static int get() { return %d; } }
         """
             .formatted(usedValue, unusedValue);
-    Path file = Files.writeString(directory.resolve("Orders.java"), source);
-    String otherPackageSource =
-        """
+    return compileBuildId(source, formatRules(version));
+  }
+
+  private static String formatRules(int version) {
+    return """
         package customs;
         public class Rules {
           public static int getVersion(dev.mailrun.sdk.workflow.WorkflowContext context) {
@@ -47,7 +99,11 @@ final class BuildIdsTest {
           }
         }
         """
-            .formatted(version);
+        .formatted(version);
+  }
+
+  private String compileBuildId(String source, String otherPackageSource) throws Exception {
+    Path file = Files.writeString(directory.resolve("Orders.java"), source);
     Path otherFile = Files.writeString(directory.resolve("Rules.java"), otherPackageSource);
     int exitCode =
         ToolProvider.getSystemJavaCompiler()

@@ -3,6 +3,8 @@ package dev.mailrun.server.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.engine.RunHandle;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.OptionalLong;
@@ -38,10 +40,11 @@ final class Assignment {
   final RunHandle run;
   final String workflow;
   final TaskToken token;
+  final BuildTracker.Build build;
   private final int sizeBytes;
 
-  /** Null for a reclaimed task, whose loss is already recorded. */
-  BuildTracker.@Nullable Build build;
+  /** Of a reclaimed task, until it commits more than markers. See {@link StaleChoices}. */
+  @Nullable EarlierBuilds unreportedBuilds;
 
   private State state = State.EXECUTING;
   private long commandCount;
@@ -52,7 +55,13 @@ final class Assignment {
 
   private boolean executingAlone;
 
-  Assignment(WorkerSession worker, RunHandle run, TaskToken token, int sizeBytes) {
+  Assignment(
+      WorkerSession worker,
+      RunHandle run,
+      TaskToken token,
+      BuildTracker.Build build,
+      int sizeBytes) {
+    this.build = build;
     this.worker = worker;
     this.run = run;
     this.workflow = run.getWorkflow();
@@ -81,6 +90,18 @@ final class Assignment {
 
   boolean hasSubmittedCommand() {
     return commandCount > 0;
+  }
+
+  /** Returns false if {@code commit} makes a stale choice. A repeated commit makes none. */
+  boolean tryAcceptCommit(CommitTask commit) {
+    if (unreportedBuilds == null || commit.getPosition() != run.createTaskFailure().getPosition()) {
+      return true;
+    }
+    boolean isStale = StaleChoices.contradicts(commit, unreportedBuilds);
+    if (!StaleChoices.hasOnlyMarkers(commit)) {
+      unreportedBuilds = null;
+    }
+    return !isStale;
   }
 
   /** Notes that the worker is sent a result after which the task continues. */

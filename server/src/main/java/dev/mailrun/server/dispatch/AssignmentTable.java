@@ -6,6 +6,7 @@ import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
@@ -79,6 +80,12 @@ final class AssignmentTable {
     return assignmentsByRunId.containsKey(runId);
   }
 
+  /** Returns whether {@code run} failed by killing workers, possibly of {@code worker}'s build. */
+  boolean mayHaveKilledBuild(RunHandle run, WorkerSession worker) {
+    return run.hasTaskFailure(FailureCommands.WORKER_CRASH)
+        && builds.mayHaveLostTask(run, worker.hello);
+  }
+
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
   void assign(RunHandle run, WorkerSession worker) {
     WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
@@ -90,8 +97,7 @@ final class AssignmentTable {
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
     Task task = (worker.usesProtocol2() ? Protocol2Adapter.adaptTask(builder) : builder).build();
     Assignment assignment =
-        addAssignment(run, worker, task.getToken(), HistoryBlocks.computeExpandedSize(task));
-    assignment.build = build;
+        addAssignment(run, worker, task.getToken(), build, HistoryBlocks.computeExpandedSize(task));
     if (task.getWorkerLossCount() == 0) {
       assignment.markStarted(getNanoTime(), false);
     }
@@ -119,8 +125,9 @@ final class AssignmentTable {
       run.unpin();
       return Response.newBuilder().setResult(refusal);
     }
-    builds.addHolder(run.getWorkflow(), worker.hello);
-    Assignment assignment = addAssignment(run, worker, createToken(), 0);
+    BuildTracker.Build build = builds.addHolder(run.getWorkflow(), worker.hello);
+    Assignment assignment = addAssignment(run, worker, createToken(), build, 0);
+    assignment.unreportedBuilds = build.findEarlierBuilds(run);
     assignment.markStarted(getNanoTime(), false);
     return Response.newBuilder()
         .setResult(OK.toBuilder().setRunStatus(run.getStatus()))
@@ -164,7 +171,11 @@ final class AssignmentTable {
           assignment,
           FailureCommands.createRefusalReport(assignment.run, command, refusal.getMessage()));
       callback.accept(refusal);
-    } else if (command.getFailTask().getUnknownVersion() && recordDecline(assignment)) {
+    } else if (!assignment.tryAcceptCommit(command.getCommit())) {
+      revoke(assignment);
+      callback.accept(NodeResults.TASK_LOST);
+    } else if (recordDecline(assignment, command.getFailTask())) {
+      assignment.build.onCommand(command);
       transition(assignment, State.ENDED);
       callback.accept(OK);
     } else {
@@ -172,9 +183,7 @@ final class AssignmentTable {
       if (assignment.isExpedited(getNanoTime())) {
         leadership.expediteProposal();
       }
-      if (assignment.build != null) {
-        assignment.build.onCommand(command);
-      }
+      assignment.build.onCommand(command);
       CommitSummary commit = CommitSummary.of(worker, request);
       leadership.submit(
           command,
@@ -185,10 +194,25 @@ final class AssignmentTable {
     }
   }
 
-  /** Notes that the worker lacks a version marker, and returns whether another may have it. */
-  private boolean recordDecline(Assignment assignment) {
-    hints.addDecline(assignment.run.getRunId(), assignment.worker.hello);
-    return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
+  /**
+   * Returns whether {@code failure} would park the run although another worker may execute it. A
+   * version marker shows that a build for the run exists, so only then is an unknown one awaited.
+   */
+  private boolean recordDecline(Assignment assignment, FailTask failure) {
+    if (!failure.getPark() || (failure.getStepStarted() && !failure.getUnknownVersion())) {
+      return false;
+    }
+    String runId = assignment.run.getRunId();
+    hints.addDecline(runId, assignment.worker.hello);
+    if (failure.getUnknownVersion()) {
+      return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
+    }
+    if (router.createOtherBuildFilter(assignment.run, getPool(assignment)) != null) {
+      return true;
+    }
+    // Each retry of the parked run tries every build again.
+    hints.clearDeclines(runId);
+    return false;
   }
 
   private void onCommandResult(Assignment assignment, CommitSummary commit, CommandResult result) {
@@ -212,7 +236,7 @@ final class AssignmentTable {
     if (continues) {
       assignment.markResumed(getNanoTime());
     } else if (result.getCode() != ResultCode.RESULT_CODE_OK) {
-      recordLoss(assignment);
+      assignment.build.onTaskLost();
     }
     transition(assignment, continues ? State.EXECUTING : State.ENDED);
   }
@@ -286,7 +310,7 @@ final class AssignmentTable {
   /** Takes the task from its worker without a final command. */
   private void revoke(Assignment assignment) {
     if (assignment.isHeld()) {
-      recordLoss(assignment);
+      assignment.build.onTaskLost();
       transition(
           assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
     }
@@ -294,7 +318,7 @@ final class AssignmentTable {
 
   /** Takes the task from its worker, and frees the run once {@code commands} have results. */
   private void fail(Assignment assignment, List<Command> commands) {
-    recordLoss(assignment);
+    assignment.build.onTaskLost();
     transition(assignment, State.REVOKED);
     for (Command command : commands.subList(0, commands.size() - 1)) {
       leadership.submit(command, _ -> {});
@@ -302,15 +326,13 @@ final class AssignmentTable {
     leadership.submit(commands.getLast(), _ -> transition(assignment, State.ENDED));
   }
 
-  private static void recordLoss(Assignment assignment) {
-    if (assignment.build != null) {
-      assignment.build.onTaskLost();
-    }
-  }
-
   private Assignment addAssignment(
-      RunHandle run, WorkerSession worker, TaskToken token, int sizeBytes) {
-    var assignment = new Assignment(worker, run, token, sizeBytes);
+      RunHandle run,
+      WorkerSession worker,
+      TaskToken token,
+      BuildTracker.Build build,
+      int sizeBytes) {
+    var assignment = new Assignment(worker, run, token, build, sizeBytes);
     assignmentsByRunId.put(run.getRunId(), assignment);
     assignmentsByCounter.put(token.getCounter(), assignment);
     getPool(assignment).addAssignment(assignment, sizeBytes);

@@ -7,6 +7,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Task;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each task of one leadership which other builds may have started a step of its run and
@@ -85,7 +87,7 @@ final class BuildTracker {
   /** Sets the earlier builds of {@code task}, and returns the build that is to receive it. */
   Build prepareTask(Task.Builder task, RunHandle run, WorkerHello worker) {
     Build build = addHolder(task.getWorkflow(), worker);
-    var earlierBuilds = ledger.findEarlierBuilds(build.record, engine.getRunnableSince(run));
+    var earlierBuilds = build.findEarlierBuilds(run);
     if (earlierBuilds != null) {
       task.setEarlierBuilds(earlierBuilds);
     }
@@ -98,6 +100,21 @@ final class BuildTracker {
     Build build = builds.computeIfAbsent(key, Build::new);
     build.addHolder(worker.getInstanceId());
     return build;
+  }
+
+  /** Returns whether the build of {@code worker} may have lost a task of {@code run}. */
+  boolean mayHaveLostTask(RunHandle run, WorkerHello worker) {
+    var key = new Key(run.getWorkflow(), worker.getBuildId(), worker.getProtocolVersion());
+    return getRecord(key).getTaskLostAt() >= engine.getRunnableSince(run);
+  }
+
+  private BuildRecord getRecord(Key key) {
+    return ledger.getRecord(
+        BuildRecord.newBuilder()
+            .setWorkflow(key.workflow())
+            .setBuildId(key.buildId())
+            .setProtocolVersion(key.protocolVersion())
+            .build());
   }
 
   void onEntryApplied() {
@@ -134,13 +151,11 @@ final class BuildTracker {
     private boolean wasDetached;
 
     private Build(Key key) {
-      record =
-          ledger.getRecord(
-              BuildRecord.newBuilder()
-                  .setWorkflow(key.workflow())
-                  .setBuildId(key.buildId())
-                  .setProtocolVersion(key.protocolVersion())
-                  .build());
+      record = getRecord(key);
+    }
+
+    @Nullable EarlierBuilds findEarlierBuilds(RunHandle run) {
+      return ledger.findEarlierBuilds(record, engine.getRunnableSince(run));
     }
 
     private void addHolder(long instanceId) {

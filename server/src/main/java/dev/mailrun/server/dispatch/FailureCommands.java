@@ -12,14 +12,16 @@ import java.util.List;
 
 /** The commands with which a leader fails a task in place of its worker. */
 final class FailureCommands {
+  static final Failure WORKER_CRASH =
+      Failure.newBuilder()
+          .setType("WorkerCrash")
+          .setMessage("Several workers in a row were lost while they executed this run")
+          .build();
+
   private FailureCommands() {}
 
   static Command createCrashReport(RunHandle run) {
-    return createFailure(
-        run,
-        run.createTaskFailure().setStepStarted(true),
-        "WorkerCrash",
-        "Several workers in a row were lost while they executed this run");
+    return createFailure(run, run.createTaskFailure().setStepStarted(true), WORKER_CRASH);
   }
 
   /**
@@ -48,13 +50,16 @@ final class FailureCommands {
     } else {
       failure.setStepStarted(keptCount > 0);
     }
-    commands.add(createFailure(run, failure, "CommitRefused", message));
+    commands.add(
+        createFailure(
+            run,
+            failure,
+            Failure.newBuilder().setType("CommitRefused").setMessage(message).build()));
     return commands;
   }
 
-  private static Command createFailure(
-      RunHandle run, FailTask.Builder failure, String type, String message) {
-    failure.setCause(Failure.newBuilder().setType(type).setMessage(message));
+  private static Command createFailure(RunHandle run, FailTask.Builder failure, Failure cause) {
+    failure.setCause(cause);
     return Command.newBuilder().setRunId(run.getRunId()).setFailTask(failure).build();
   }
 }

@@ -30,7 +30,7 @@ final class RunHints {
     }
   }
 
-  /** The workers, and their builds, that lack a version marker of the run. */
+  /** The workers, and their builds, that cannot replay the run. */
   record Declines(Set<String> buildIds, Set<String> workerIds) {
     boolean isOtherBuild(WorkerSession worker) {
       return !buildIds.contains(worker.hello.getBuildId());
@@ -79,6 +79,10 @@ final class RunHints {
 
   @Nullable Declines getDeclines(String runId) {
     return declines.get(runId);
+  }
+
+  void clearDeclines(String runId) {
+    declines.remove(runId);
   }
 
   void addDecline(String runId, WorkerHello worker) {

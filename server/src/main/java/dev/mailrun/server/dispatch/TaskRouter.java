@@ -49,13 +49,23 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
     if (declines == null) {
       return null;
     }
-    Predicate<WorkerSession> compatible = createCompatibilityFilter(run, pool);
-    Predicate<WorkerSession> otherBuilds = compatible.and(declines::isOtherBuild);
-    if (pool.hasWorker(otherBuilds) || pool.remoteBuilds.requestOtherBuilds(declines.buildIds())) {
+    Predicate<WorkerSession> otherBuilds = createOtherBuildFilter(run, pool);
+    if (otherBuilds != null) {
       return otherBuilds;
     }
-    Predicate<WorkerSession> untried = compatible.and(declines::isUntriedWorker);
+    Predicate<WorkerSession> untried =
+        createCompatibilityFilter(run, pool).and(declines::isUntriedWorker);
     return pool.hasWorker(untried) || mayDiscoverBuild(run, pool) ? untried : null;
+  }
+
+  /** Returns null if no node is known to have a build that has not declined {@code run}. */
+  @Nullable Predicate<WorkerSession> createOtherBuildFilter(RunHandle run, WorkerPool pool) {
+    RunHints.Declines declines = requireNonNull(hints.getDeclines(run.getRunId()));
+    Predicate<WorkerSession> otherBuilds =
+        createCompatibilityFilter(run, pool).and(declines::isOtherBuild);
+    return pool.hasWorker(otherBuilds) || pool.remoteBuilds.requestOtherBuilds(declines.buildIds())
+        ? otherBuilds
+        : null;
   }
 
   /** Returns whether the build that marked {@code run} may be running, unknown to this node. */

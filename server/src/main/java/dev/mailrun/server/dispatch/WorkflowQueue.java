@@ -246,7 +246,9 @@ final class WorkflowQueue {
             pool,
             sweepFilter == null
                 ? Objects.requireNonNullElse(router.createUntriedFilter(run, pool), compatible)
-                : compatible.and(sweepFilter));
+                : compatible
+                    .and(sweepFilter)
+                    .and(next -> !assignments.mayHaveKilledBuild(run, next)));
     if (worker != null) {
       return worker;
     }

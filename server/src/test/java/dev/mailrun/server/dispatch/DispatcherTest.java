@@ -13,6 +13,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
@@ -417,6 +418,83 @@ class DispatcherTest {
     harness.advanceMillis(50);
 
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  void restartedWorkerDoesNotGetTheParkedRunThatKilledIt() {
+    harness.submit(createStart("run"));
+    while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
+      crashWorker(true, 0);
+    }
+
+    var restarted = new TestWorker(harness, "build", 10);
+    assertThat(restarted.takeTasksAfter(3_000)).isEmpty();
+    harness.reelect();
+    assertThat(restarted.takeTasksAfter(3_000)).isEmpty();
+    assertThat(restarted.takeTasksAfter(10_000)).hasSize(1);
+  }
+
+  @Test
+  void runParksOnlyAfterEveryAttachedBuildHasFailed() {
+    harness.submit(createStart("run"));
+    var first = new TestWorker(harness, "first", 10);
+    Task task = first.takeTasksAfter(50).getFirst();
+    var second = new TestWorker(harness, "second", 10);
+
+    first.commit(createParking(task, false));
+    List<Task> tasks = second.takeTasksAfter(50);
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+    assertThat(tasks).singleElement().matches(next -> !next.hasEarlierBuilds());
+    second.commit(createParking(tasks.getFirst(), false));
+    harness.advanceMillis(50);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+  }
+
+  @Test
+  void failureAfterAStepStartedParksAtOnce() {
+    harness.submit(createStart("run"));
+    var first = new TestWorker(harness, "first", 10);
+    Request.Builder parking = createParking(first.takeTasksAfter(50).getFirst(), false).toBuilder();
+    parking.getCommandBuilder().getFailTaskBuilder().setStepStarted(true);
+    var second = new TestWorker(harness, "second", 10);
+
+    first.commit(parking.build());
+
+    assertThat(second.takeTasksAfter(50)).isEmpty();
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, RESULT_CODE_TASK_LOST", "new, RESULT_CODE_OK"})
+  void reclaimedTaskRecordsNoVersionAfterAnotherBuildLostTheRun(
+      String otherBuildId, ResultCode expectedCode) {
+    harness.submit(createStart("run"));
+    var paused = new TestWorker(harness, "new", 1);
+    Task task = paused.takeTasksAfter(50).getFirst();
+    harness.dispatcher.detach(paused.session);
+    var other = new TestWorker(harness, otherBuildId, 1);
+    assertThat(other.takeTasksAfter(50)).hasSize(1);
+    harness.dispatcher.detach(other.session);
+
+    var resumed = new TestWorker(harness, "new", 0);
+    TaskToken token = reclaim(resumed, task).getTaskToken();
+    Request.Builder request =
+        createCompletion(task.toBuilder().setToken(token).build()).toBuilder();
+    request
+        .getCommandBuilder()
+        .getCommitBuilder()
+        .clearComplete()
+        .addEntriesBuilder()
+        .getMarkerBuilder()
+        .setKind(MarkerKind.MARKER_KIND_VERSION)
+        .setName("charge")
+        .setValue(1);
+    var result = resumed.commit(request.build());
+    harness.advanceMillis(50);
+
+    assertThat(token).isNotEqualTo(TaskToken.getDefaultInstance());
+    assertThat(result.get().getCode()).isEqualTo(expectedCode);
   }
 
   @Test

@@ -92,6 +92,14 @@ public final class HandlerExecution implements Runnable {
     signals.abort();
   }
 
+  /**
+   * Ends a round of parallel steps of which some have finished, so that the handler records their
+   * results. Returns false if there is none. Any thread may call it.
+   */
+  public boolean interruptRound() {
+    return signals.interruptRound();
+  }
+
   /** Returns whether {@code entry} precedes a step that only the task that commits it can start. */
   public static boolean announcesStep(HistoryEntry entry) {
     return StepRunner.announcesStep(entry);

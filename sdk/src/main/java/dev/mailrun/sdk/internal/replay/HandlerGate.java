@@ -84,6 +84,10 @@ final class HandlerGate {
     return environment.canBlock();
   }
 
+  boolean isStopping() {
+    return Objects.requireNonNull(owner).isStopping();
+  }
+
   boolean expectsResumption() {
     return Objects.requireNonNull(owner).expectsResumption();
   }

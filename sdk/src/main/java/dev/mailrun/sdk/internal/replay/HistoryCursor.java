@@ -6,14 +6,11 @@ import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
-import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +36,7 @@ final class HistoryCursor implements ScopedState {
   private final String runId;
   private final CommitBuffer buffer;
   private final HandlerGate gate;
-  private final Map<String, Integer> versionsByChangeId = new TreeMap<>();
+  private final SelectedVersions versions = new SelectedVersions();
   private List<HistoryEntry> page;
   private int pageIndex;
   private int position;
@@ -98,26 +95,17 @@ final class HistoryCursor implements ScopedState {
   @Override
   public void saveState(ScopeRecord.Builder scope) {
     scope.setUnkeyedMarkerCount(unkeyedMarkerCount);
-    versionsByChangeId.forEach(
-        (changeId, version) -> scope.addVersionsBuilder().setName(changeId).setNumber(version));
+    versions.saveState(scope);
   }
 
   @Override
   public void restoreState(ScopeRecord scope) {
     unkeyedMarkerCount = scope.getUnkeyedMarkerCount() + 1;
-    for (NamedNumber version : scope.getVersionsList()) {
-      addVersion(version.getName(), version.getNumber());
-    }
+    versions.restoreState(scope);
   }
 
-  /** Returns the version that the handler has selected or skipped for a change, or null. */
-  @Nullable Integer getVersion(String changeId) {
-    return versionsByChangeId.get(changeId);
-  }
-
-  /** Sets the version of a change, unless it has one. */
-  void addVersion(String changeId, int version) {
-    versionsByChangeId.putIfAbsent(changeId, version);
+  SelectedVersions getVersions() {
+    return versions;
   }
 
   /** Returns whether the handler has passed nothing but markers from {@code firstPosition} on. */
@@ -146,7 +134,7 @@ final class HistoryCursor implements ScopedState {
         awaitAnswer(List.of(), true);
       } else if (MarkerRecorder.isSkippable(page.get(pageIndex))) {
         MarkerEntry marker = page.get(pageIndex).getMarker();
-        addVersion(marker.getName(), (int) marker.getValue());
+        versions.addVersion(marker.getName(), (int) marker.getValue());
         advance();
       } else {
         return page.get(pageIndex);

@@ -43,7 +43,8 @@ final class MarkerRecorder {
    */
   int selectVersion(String changeId, int latestVersion, boolean retired) {
     HistoryEntry recorded = cursor.peek();
-    Integer knownVersion = cursor.getVersion(changeId);
+    SelectedVersions versions = cursor.getVersions();
+    Integer knownVersion = versions.getVersion(changeId);
     int oldestVersion = retired ? latestVersion : 0;
     int version = oldestVersion;
     if (knownVersion != null) {
@@ -56,6 +57,9 @@ final class MarkerRecorder {
     } else if (isVersionMarker(recorded) && recorded.getMarker().getName().equals(changeId)) {
       version = (int) recorded.getMarker().getValue();
       cursor.advance();
+    } else if (!retired) {
+      versions.addUnmarkedChange(changeId);
+      return 0;
     }
     if (version < oldestVersion || version > latestVersion) {
       throw cursor.diverge(
@@ -63,7 +67,9 @@ final class MarkerRecorder {
           (retired ? "retireVersion with version " : "getVersion with latestVersion ")
               + latestVersion);
     }
-    cursor.addVersion(changeId, version);
+    if (knownVersion == null) {
+      versions.addVersion(changeId, version);
+    }
     return version;
   }
 
@@ -72,7 +78,9 @@ final class MarkerRecorder {
     Task task = cursor.getTask();
     return task.hasEarlierBuilds()
         && cursor.hasOnlyMarkersFrom(task.getHistoryLength())
-        && !task.getEarlierBuilds().getChangeIdsList().contains(changeId);
+        // Under worker protocol 2, a build with the change keeps an expired version.
+        && (!task.getEarlierBuilds().getChangeIdsList().contains(changeId)
+            || cursor.getVersions().hasExpired(changeId));
   }
 
   static boolean isVersionMarker(HistoryEntry entry) {

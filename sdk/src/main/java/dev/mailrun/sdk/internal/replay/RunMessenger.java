@@ -19,7 +19,6 @@ import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
-import dev.mailrun.sdk.workflow.WaitOptions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,8 +123,7 @@ final class RunMessenger implements ScopedState {
     int nameCount = INITIAL_AWAITED_CHILD_COUNT;
     while (!pendingByName.isEmpty()) {
       List<String> names = pendingByName.keySet().stream().limit(nameCount).toList();
-      List<MailboxEvent> events =
-          waits.await(names, names.size(), WaitOptions.NO_TIMEOUT).getEventsList();
+      List<MailboxEvent> events = waits.awaitEvents(names);
       for (MailboxEvent event : events) {
         unclaimedOutcomes.add(event);
         pendingByName.computeIfPresent(

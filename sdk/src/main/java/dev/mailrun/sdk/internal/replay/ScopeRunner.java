@@ -134,7 +134,7 @@ final class ScopeRunner {
     Loop<S> runIteration(Function<S, Loop<S>> body, S state) {
       Loop<S> outcome;
       try {
-        outcome = body.apply(state);
+        outcome = applyBody(body, state);
       } catch (TerminalException | RunCancelledException e) {
         recordFailure(e);
         throw e;
@@ -143,6 +143,18 @@ final class ScopeRunner {
       stepKeys.limitNameCount(startPosition);
       Loop<S> recorded = canRecord() ? recordOutcome(outcome) : replayOutcome();
       return recorded == null ? outcome : recorded;
+    }
+
+    private Loop<S> applyBody(Function<S, Loop<S>> body, S state) {
+      if (kind != MarkerKind.MARKER_KIND_LOOP) {
+        return body.apply(state);
+      }
+      cursor.getVersions().beginIteration();
+      try {
+        return body.apply(state);
+      } finally {
+        cursor.getVersions().endIteration();
+      }
     }
 
     private @Nullable MarkerEntry peekRecord() {

@@ -10,6 +10,7 @@ final class StepAttempt implements StepContext {
   private final StepSignals signals;
   private final boolean cancellable;
   private volatile boolean timedOut;
+  private volatile boolean interrupted;
 
   StepAttempt(StepBranch branch, StepSignals signals, boolean cancellable) {
     this.branch = branch;
@@ -34,7 +35,7 @@ final class StepAttempt implements StepContext {
 
   @Override
   public boolean isAborted() {
-    return timedOut || signals.isAborted();
+    return timedOut || interrupted || signals.isAborted();
   }
 
   StepBranch getBranch() {
@@ -59,6 +60,15 @@ final class StepAttempt implements StepContext {
       signals.exitStep();
     }
     return branch.createSuccess(result);
+  }
+
+  /** Discards the attempt's result, which may be partial once it has seen {@link #isAborted}. */
+  void markInterrupted() {
+    interrupted = true;
+  }
+
+  boolean isInterrupted() {
+    return interrupted;
   }
 
   void markTimedOut() {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 record StepBranch(
     RunIdentity run, ValueConverter values, Step<?> step, int index, long keyIndex, int attempt) {
+  private static final String INTERRUPTION_TYPE = "WorkerShutdown";
+
   boolean matches(String name, long branchIndex) {
     return step.name().equals(name) && index == branchIndex;
   }
@@ -59,6 +61,20 @@ record StepBranch(
         .setFailure(Failures.create("Cancelled", message))
         .setWillRetry(true)
         .build();
+  }
+
+  /** Returns the outcome of an attempt that outlasted its worker. It counts as no attempt. */
+  StepEntry createInterruption() {
+    return step.options().isAtMostOnce()
+        ? createUnknownOutcome()
+        : startEntry()
+            .setFailure(Failures.create(INTERRUPTION_TYPE, "the attempt exceeded shutdownTimeout"))
+            .setWillRetry(true)
+            .build();
+  }
+
+  static boolean isInterruption(StepEntry entry) {
+    return entry.getFailure().getType().equals(INTERRUPTION_TYPE);
   }
 
   StepEntry createUnknownOutcome() {

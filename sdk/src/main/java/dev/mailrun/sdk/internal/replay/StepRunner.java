@@ -46,7 +46,7 @@ record StepRunner(
     while (!remaining.isEmpty()) {
       HistoryEntry recorded = cursor.peek();
       if (recorded == null) {
-        if (announcedIndexes.isEmpty()) {
+        if (announcedIndexes.isEmpty() && !gate.isStopping()) {
           announceAtMostOnceSteps(remaining, announcedIndexes);
         }
         // While this handler waits for a commit, another worker may record the steps.
@@ -70,8 +70,9 @@ record StepRunner(
     long backoffMillis = 0;
     for (StepBranch branch : branches) {
       if (outcomes[branch.index()].getWillRetry()) {
-        retries.add(branch.toNextAttempt());
-        backoffMillis = Math.max(backoffMillis, branch.computeBackoffMillis());
+        boolean hasFailed = !StepBranch.isInterruption(outcomes[branch.index()]);
+        retries.add(hasFailed ? branch.toNextAttempt() : branch);
+        backoffMillis = Math.max(backoffMillis, hasFailed ? branch.computeBackoffMillis() : 0);
         reported = reported == null || isCancellable(reported) ? branch : reported;
       }
     }
@@ -146,7 +147,7 @@ record StepRunner(
     gate.enterStep(firstStep);
     cursor.onStepStart();
     try {
-      return executor.executeAll(attempts);
+      return executor.executeAll(attempts, signals);
     } catch (ExecutionException e) {
       throw cursor.crash(e.getCause() == null ? e : e.getCause());
     } catch (InterruptedException | RuntimeException | Error e) {

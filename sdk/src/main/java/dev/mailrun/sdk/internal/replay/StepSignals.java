@@ -2,6 +2,8 @@ package dev.mailrun.sdk.internal.replay;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a cancellation or an abort from the worker to the running steps of one handler. A thread
@@ -13,6 +15,7 @@ final class StepSignals {
   private final List<RunningStep> runningSteps = new ArrayList<>(1);
   private volatile boolean cancellationRequested;
   private volatile boolean aborted;
+  private volatile @Nullable BooleanSupplier roundInterrupter;
 
   StepSignals(boolean cancellationRequested) {
     this.cancellationRequested = cancellationRequested;
@@ -36,6 +39,16 @@ final class StepSignals {
   synchronized void abort() {
     aborted = true;
     runningSteps.forEach(step -> step.thread().interrupt());
+  }
+
+  void setRoundInterrupter(@Nullable BooleanSupplier roundInterrupter) {
+    this.roundInterrupter = roundInterrupter;
+  }
+
+  /** See {@link HandlerExecution#interruptRound}. */
+  boolean interruptRound() {
+    BooleanSupplier interrupter = roundInterrupter;
+    return interrupter != null && interrupter.getAsBoolean();
   }
 
   /** Registers the calling thread, or returns false if its step must not start. */

@@ -16,6 +16,11 @@ public interface TaskOwner {
   /** Returns false once the worker is known to have lost the task. No step starts after that. */
   boolean isOwned();
 
+  /** Returns whether the worker starts no further step, and so must announce none. */
+  default boolean isStopping() {
+    return false;
+  }
+
   /** Returns false if {@code step} must wait for memory. The handler is then started again. */
   default boolean admitStep(Step<?> step) {
     return true;

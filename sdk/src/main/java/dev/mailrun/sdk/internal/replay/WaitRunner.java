@@ -107,7 +107,7 @@ final class WaitRunner implements ScopedState {
       var attempted = HistoryEntry.newBuilder().setWait(createWait(names, maxEvents, options));
       throw cursor.diverge(recorded, Failures.describeCall(attempted.build()));
     }
-    checkOutcome(recorded, maxEvents, options);
+    checkOutcome(recorded, maxEvents);
     cursor.advance();
     if (wait.getResolution() == WaitResolution.WAIT_RESOLUTION_CANCELLED) {
       cancellationDelivered = true;
@@ -118,14 +118,26 @@ final class WaitRunner implements ScopedState {
 
   /** Waits without a timeout. The node ends such a wait at once if {@code name} is closed. */
   MailboxEvent awaitEvent(String name) {
-    WaitEntry wait = await(List.of(name), 1, WaitOptions.NO_TIMEOUT);
-    if (wait.getEventsCount() == 0) {
+    List<MailboxEvent> events = awaitEvents(List.of(name));
+    if (events.isEmpty()) {
       throw new TerminalException("event \"" + name + "\" is closed, so the wait cannot end");
     }
-    return wait.getEvents(0);
+    return events.getFirst();
   }
 
-  private void checkOutcome(HistoryEntry recorded, int maxEvents, WaitOptions options) {
+  /** Waits for up to one event for each name, in a call that cannot return a timeout. */
+  List<MailboxEvent> awaitEvents(List<String> names) {
+    HistoryEntry recorded = cursor.peek();
+    if (recorded != null
+        && recorded.getWait().getResolution() == WaitResolution.WAIT_RESOLUTION_TIMEOUT
+        && recorded.getWait().hasDeadline()
+        && hasSameNames(recorded.getWait(), names)) {
+      throw cursor.diverge(recorded, "a wait without a timeout, but the outcome is a timeout");
+    }
+    return await(names, names.size(), WaitOptions.NO_TIMEOUT).getEventsList();
+  }
+
+  private void checkOutcome(HistoryEntry recorded, int maxEvents) {
     WaitEntry wait = recorded.getWait();
     switch (wait.getResolution()) {
       case WAIT_RESOLUTION_EVENTS -> {
@@ -136,12 +148,7 @@ final class WaitRunner implements ScopedState {
                   .formatted(maxEvents, wait.getEventsCount()));
         }
       }
-      case WAIT_RESOLUTION_TIMEOUT -> {
-        if (wait.hasDeadline() && options.timeout() == null && options.deadline() == null) {
-          throw cursor.diverge(recorded, "a wait without a timeout, but the outcome is a timeout");
-        }
-      }
-      case WAIT_RESOLUTION_CANCELLED -> {}
+      case WAIT_RESOLUTION_TIMEOUT, WAIT_RESOLUTION_CANCELLED -> {}
       case WAIT_RESOLUTION_OPEN, UNRECOGNIZED ->
           throw cursor.crash(
               new IllegalStateException(

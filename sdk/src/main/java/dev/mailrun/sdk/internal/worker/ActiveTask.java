@@ -77,6 +77,7 @@ final class ActiveTask implements TaskOwner {
   private long commitCount;
   private volatile long reservedBytes;
   private long largeOutcomeBytes;
+  private boolean hasSentFailure;
 
   /** Written by the handler's thread, and published with its decision. */
   private boolean stepRefused;
@@ -178,6 +179,14 @@ final class ActiveTask implements TaskOwner {
     return state == State.EXECUTING || state == State.COMMITTING || handler.hasAnnouncedStep();
   }
 
+  void markFailureSent() {
+    hasSentFailure = true;
+  }
+
+  boolean hasSentFailure() {
+    return hasSentFailure;
+  }
+
   /** Returns whether the task can no longer record anything. */
   boolean isFinished() {
     return state == State.ABORTING || state == State.ENDED;
@@ -244,6 +253,11 @@ final class ActiveTask implements TaskOwner {
     stepRefused =
         !hasLease() || (host.isStopping() && !handler.hasAnnouncedStep()) || needsReservation();
     return !stepRefused;
+  }
+
+  @Override
+  public boolean isStopping() {
+    return host.isStopping();
   }
 
   @Override

@@ -132,6 +132,10 @@ final class TaskHandler {
     requireNonNull(execution).abort();
   }
 
+  boolean interruptRound() {
+    return requireNonNull(execution).interruptRound();
+  }
+
   /** Queues the commands of {@code decision}, with an ID for each that the task may outlast. */
   void acceptDecision(Decision decision, LongSupplier commitIds) {
     resumePosition = decision.resumePosition();

@@ -43,7 +43,8 @@ import org.slf4j.event.Level;
  *
  * <p>A task ends only when a leader has answered for it, or when the worker releases it. A lost
  * connection, a leader change or a retryable refusal merely delays it, so none of them repeats a
- * step. Sending a commit twice is safe, because the engine applies it only at its position.
+ * step. Sending a commit twice is safe, because the engine applies it only at its position. A
+ * failure does not move the position, so it is never sent again after a reclaim.
  *
  * <p>Only a task with unrecorded work is reclaimed. Any other may have been revoked while this
  * worker was frozen or cut off, and its claim could displace that of a worker that executes its
@@ -117,6 +118,15 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   void beginStop() {
     stopping = true;
     List.copyOf(unfinishedTasks).forEach(this::releaseIfIdle);
+  }
+
+  /** Gives up all tasks but those with finished parallel steps, which go on to record them. */
+  void interruptSteps() {
+    for (ActiveTask task : List.copyOf(unfinishedTasks)) {
+      if (task.getState() != State.EXECUTING || !task.handler.interruptRound()) {
+        release(task);
+      }
+    }
   }
 
   /** Gives up all tasks and cached handlers, and interrupts running steps. */
@@ -325,6 +335,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
           Request.newBuilder()
               .setCommand(requireNonNull(handler.getPendingCommand()))
               .setTaskToken(assignment.token());
+      if (request.getCommand().hasFailTask()) {
+        task.markFailureSent();
+      }
       if (!stopping) {
         handler.announceCaching(request);
       }
@@ -407,6 +420,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   public void onReclaimed(ActiveTask task, TaskAssignment assignment, RunStatus status) {
     task.releaseAssignment();
     task.setAssignment(assignment);
+    if (task.hasSentFailure()) {
+      release(task);
+      return;
+    }
     if (status == RunStatus.RUN_STATUS_CANCELLING) {
       task.handler.requestCancellation();
     }
@@ -446,7 +463,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private static void logFailure(Command command) {
     FailTask failure = command.getFailTask();
     if (command.hasFailTask()) {
-      String effect = failure.getPark() ? "is being parked" : "failed a task";
+      String effect =
+          failure.getPark() ? "is parked unless another build can execute it" : "failed a task";
       LOG.atLevel(failure.getUnknownVersion() ? Level.DEBUG : Level.WARN)
           .log(
               "Run \"{}\" {}: {}: {}",

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCore {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerCore.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long LAST_COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int TICKS_PER_MAP_REQUEST = 4;
   private static final int MAX_BACKOFF_TICKS = 4;
   private static final int TICKS_PER_VERSION_WARNING = 240;
@@ -136,7 +137,13 @@ public final class WorkerCore {
     stopListeners.add(onStopped);
     tasks.beginStop();
     turns.requestTurn();
-    loop.schedule(timeoutNanos, this::closeAllSessions);
+    loop.schedule(
+        timeoutNanos,
+        () -> {
+          tasks.interruptSteps();
+          turns.requestTurn();
+          loop.schedule(LAST_COMMIT_TIMEOUT_NANOS, this::closeAllSessions);
+        });
   }
 
   private void closeAllSessions() {

@@ -59,6 +59,13 @@ final class EngineNode implements Network, KeyValueReader {
   long taskClusterTime;
   Task lastTask;
 
+  /**
+   * Makes the node grant reclaims, and close the connection in place of its answer to a failure.
+   */
+  boolean dropsNextFailureResult;
+
+  private boolean grantsReclaims;
+
   EngineNode(EventLoop loop) {
     this.loop = loop;
     setTime(START_MILLIS);
@@ -207,6 +214,13 @@ final class EngineNode implements Network, KeyValueReader {
       receivedFrames.add(frame);
       var answer = NodeFrame.newBuilder().setAcknowledgedNanos(frame.getSentNanos());
       frame.getRequestsList().forEach(request -> answer.addResponses(execute(request)));
+      if (dropsNextFailureResult
+          && frame.getRequestsList().stream().anyMatch(next -> next.getCommand().hasFailTask())) {
+        dropsNextFailureResult = false;
+        grantsReclaims = true;
+        loop.execute(this::close);
+        return;
+      }
       frame.getReleasedTasksList().forEach(runIdsByToken::remove);
       credits += frame.getCredits();
       creditBytes += frame.getCreditBytes();
@@ -216,6 +230,14 @@ final class EngineNode implements Network, KeyValueReader {
 
     private Response execute(Request request) {
       var response = Response.newBuilder().setId(request.getId());
+      if (request.hasReclaimTask() && grantsReclaims) {
+        TaskToken token = TaskToken.newBuilder().setCounter(++taskCounter).build();
+        runIdsByToken.put(token, request.getReclaimTask().getRunId());
+        return response
+            .setResult(Results.create(ResultCode.RESULT_CODE_OK, ""))
+            .setTaskToken(token)
+            .build();
+      }
       if (request.hasReclaimTask()) {
         return response.setResult(Results.create(ResultCode.RESULT_CODE_TASK_LOST, "")).build();
       }

@@ -19,13 +19,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorded scopes and loops, against the real state machine. */
 @ParameterizedClass(name = "threaded = {0}")
@@ -354,6 +359,77 @@ final class ScopeReplayTest {
     harness.resume();
     assertThat(harness.getResultJson()).isEqualTo("21");
     assertThat(keys).hasSize(5).doesNotHaveDuplicates();
+  }
+
+  /** A large state leaves the iterations unrecorded, so that each task replays them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000})
+  void liveLoopTakesAChangeFromItsNextIteration(int stateLength) {
+    harness.run(createVersionedLoop(stateLength, context -> 0));
+    sendAmounts(1, 2);
+    harness.deploy(createVersionedLoop(stateLength, context -> context.getVersion("booking", 1)));
+    sendAmounts(3, 4, 5, 0);
+
+    assertThat(harness.getResultJson()).isEqualTo("\"00 00 00 11 11 11\"");
+  }
+
+  /** Returns each iteration's versions: the one in a scope before a wait, and the one after it. */
+  private static Workflow<Integer, String> createVersionedLoop(
+      int stateLength, ToIntFunction<WorkflowContext> versionReader) {
+    return (context, unused) ->
+        context
+            .loop(
+                "versions",
+                String.class,
+                " ".repeat(stateLength),
+                versions -> {
+                  int[] outcome =
+                      context.scope(
+                          "read",
+                          int[].class,
+                          () ->
+                              new int[] {
+                                versionReader.applyAsInt(context), context.waitFor(AMOUNT).payload()
+                              });
+                  context.step("separate", step -> {});
+                  String next = versions + " " + outcome[0] + versionReader.applyAsInt(context);
+                  return outcome[1] == 0 ? Loop.exit(next) : Loop.next(next);
+                })
+            .strip();
+  }
+
+  @Test
+  @ExpectedToFail("a loop restarts the step counts after 64 names, and an ordinary loop does not")
+  void rewrittenLoopWithManyStepNamesKeepsTheKeyOfARetriedStep() {
+    var retriedKeys = new CopyOnWriteArrayList<String>();
+    BiConsumer<WorkflowContext, Integer> book =
+        (context, index) ->
+            context.step(
+                "book-" + index,
+                step -> {
+                  if (index == 70 && retriedKeys.add(step.idempotencyKey())) {
+                    throw new IllegalStateException("unavailable");
+                  }
+                });
+    harness.run(
+        (context, unused) -> {
+          for (int index = 0; ; index++) {
+            book.accept(context, index);
+          }
+        });
+    harness.deploy(
+        (context, unused) ->
+            context.loop(
+                "book",
+                Integer.class,
+                0,
+                index -> {
+                  book.accept(context, index);
+                  return Loop.next(index + 1);
+                }));
+    harness.advanceTime(Duration.ofMillis(1_500));
+
+    assertThat(retriedKeys).containsExactly(retriedKeys.getFirst(), retriedKeys.getFirst());
   }
 
   @Test

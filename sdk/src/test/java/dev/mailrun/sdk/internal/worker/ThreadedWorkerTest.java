@@ -8,15 +8,20 @@ import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
+import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,5 +266,98 @@ final class ThreadedWorkerTest {
     stepMayEnd.countDown();
     assertThat(announcedCount).hasValue(1);
     assertThat(harness.getFrames().getLast().getReleasedTasksCount()).isEqualTo(1);
+  }
+
+  @Test
+  void failureWhoseResultIsLostCountsOnce() {
+    harness.update(node -> node.dropsNextFailureResult = true);
+    harness.run(
+        (context, unused) -> {
+          throw new IllegalStateException("defect");
+        });
+    harness.waitUntil(() -> listRequests().anyMatch(Request::hasReclaimTask));
+    harness.waitUntilIdle();
+
+    assertThat(listRequests()).filteredOn(request -> request.getCommand().hasFailTask()).hasSize(1);
+  }
+
+  private Stream<Request> listRequests() {
+    return harness.getFrames().stream().flatMap(frame -> frame.getRequestsList().stream());
+  }
+
+  @Test
+  void stoppingWorkerLeavesTheNextAtMostOnceStepToAnother() {
+    var firstStepMayEnd = new CountDownLatch(1);
+    var chargeCount = new AtomicInteger();
+    Workflow<Integer, Integer> handler =
+        (context, unused) -> {
+          context.step(
+              "reserve",
+              step -> {
+                executionCount.incrementAndGet();
+                firstStepMayEnd.await();
+              });
+          return context.step(
+              "charge",
+              Integer.class,
+              StepOptions.DEFAULT.atMostOnce(),
+              step -> chargeCount.incrementAndGet());
+        };
+    harness.deploy(handler);
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntil(() -> executionCount.get() == 1);
+
+    var stopped = harness.beginStop(Duration.ofHours(1));
+    firstStepMayEnd.countDown();
+    harness.waitUntil(stopped::isDone);
+
+    assertThat(chargeCount).hasValue(0);
+    harness.deploy(handler);
+    harness.waitUntilIdle();
+    assertThat(harness.getResultJson()).isEqualTo("1");
+    assertThat(executionCount).hasValue(1);
+  }
+
+  @Test
+  void shutdownRecordsTheFinishedStepsOfAParallelRound() {
+    var slowAttempts = new CopyOnWriteArrayList<Integer>();
+    var fastThread = new AtomicReference<Thread>();
+    var testEnded = new Semaphore(0);
+    Step<Integer> slow =
+        Step.of(
+            "slow",
+            Integer.class,
+            step -> {
+              slowAttempts.add(step.attempt());
+              if (slowAttempts.size() == 1) {
+                testEnded.acquireUninterruptibly();
+              }
+              return slowAttempts.size();
+            });
+    Step<Integer> fast =
+        Step.of(
+            "fast",
+            Integer.class,
+            step -> {
+              fastThread.set(Thread.currentThread());
+              return executionCount.incrementAndGet();
+            });
+    Workflow<Integer, ?> handler = (context, unused) -> context.parallel(List.of(slow, fast));
+    harness.deploy(handler);
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntil(() -> !slowAttempts.isEmpty() && hasLeftStep(fastThread.get()));
+
+    harness.deploy(handler);
+    harness.advanceTime(Duration.ofMillis(1));
+    testEnded.release();
+
+    assertThat(harness.getResultJson()).isEqualTo("[2,1]");
+    assertThat(slowAttempts).containsExactly(1, 1);
+  }
+
+  private static boolean hasLeftStep(Thread thread) {
+    return thread != null
+        && Stream.of(thread.getStackTrace())
+            .noneMatch(frame -> frame.getClassName().equals(FutureTask.class.getName()));
   }
 }

@@ -232,4 +232,27 @@ final class WaitReplayTest {
     assertThat(harness.describe().getFailure().getMessage())
         .endsWith("was not started: already_exists");
   }
+
+  @Test
+  void removedTimeoutKeepsTheDeadlineOfAnOpenWait() {
+    harness.run(
+        (context, unused) -> context.waitFor(FIRST, WaitOptions.timeout(Duration.ofSeconds(8))));
+    harness.deploy(
+        (context, unused) -> context.waitFor(FIRST, WaitOptions.NO_TIMEOUT) instanceof TimedOut);
+
+    harness.advanceTime(Duration.ofSeconds(9));
+
+    assertThat(harness.getResultJson()).isEqualTo("true");
+  }
+
+  @Test
+  void callThatCannotReturnARecordedTimeoutParksTheRun() {
+    harness.run(
+        (context, unused) -> context.waitFor(FIRST, WaitOptions.timeout(Duration.ofSeconds(8))));
+    harness.deploy((context, unused) -> context.waitFor(FIRST).payload());
+
+    harness.advanceTime(Duration.ofSeconds(9));
+
+    assertThat(harness.describe().getFailure().getMessage()).contains("the outcome is a timeout");
+  }
 }

@@ -81,11 +81,16 @@ final class WorkerHarness implements AutoCloseable {
 
   void stopWorker() {
     if (worker != null) {
-      var stopped = new CompletableFuture<Void>();
-      update(unused -> worker.stop(0, () -> stopped.complete(null)));
-      waitUntil(stopped::isDone);
-      worker = null;
+      waitUntil(beginStop(Duration.ZERO)::isDone);
     }
+  }
+
+  /** Returns a future that completes when the worker has stopped. */
+  CompletableFuture<Void> beginStop(Duration timeout) {
+    var stopped = new CompletableFuture<Void>();
+    update(unused -> worker.stop(timeout.toNanos(), () -> stopped.complete(null)));
+    worker = null;
+    return stopped;
   }
 
   /** Deploys {@code handler} and starts {@link #RUN_ID} without an input. */
