@@ -12,6 +12,8 @@ final class Parking {
   private static final long FIRST_RETRY_DELAY_MILLIS = 100;
   private static final long FIRST_PARKED_DELAY_MILLIS = 10_000;
   private static final int MAX_PARKED_DOUBLINGS = 6;
+  static final long MAX_RETRY_DELAY_MILLIS =
+      (FIRST_PARKED_DELAY_MILLIS << MAX_PARKED_DOUBLINGS) * 3 / 2;
 
   private Parking() {}
 
@@ -53,13 +55,16 @@ final class Parking {
     }
   }
 
-  static CommandResult resumeRun(Run run, long now) {
+  static CommandResult resumeRun(Run run, LogContext context) {
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }
     if (run.record.getParked()) {
+      if (context.isVersionAtLeast(3) && run.hasHandlerWork()) {
+        run.record.setRunnableSince(Tasks.getRunnableSince(run));
+      }
       clearFailures(run);
-      run.record.setDispatchAt(now);
+      run.record.setDispatchAt(context.now());
     }
     return RunResults.createSuccess(run);
   }

@@ -443,7 +443,7 @@ public final class PartitionEngine {
       case SEND -> Sends.applySend(run, command, DeliveryFence.getFence(run), context);
       case CANCEL -> Lifecycle.cancelRun(run, command.getCancel(), now);
       case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), now);
-      case RESUME -> Parking.resumeRun(run, now);
+      case RESUME -> Parking.resumeRun(run, context);
       case ACKNOWLEDGE_DEAD_LETTER ->
           DeadLetters.acknowledgeDeadLetter(run, command.getAcknowledgeDeadLetter().getSequence());
       case RESEND_DEAD_LETTER -> Resends.applyResend(run, command.getResendDeadLetter(), context);

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
@@ -90,13 +91,24 @@ final class Tasks {
 
   static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
     if (context.isVersionAtLeast(2) && run.hasHandlerWork()) {
-      run.record.setRunnableSince(getRunnableSince(run));
+      run.record.setRunnableSince(getRecordedRunnableSince(run));
     }
     Parking.recordFailure(run, cause, parkAtOnce, context);
   }
 
   /** Returns a log time that is not after any dispatch since the run last suspended. */
   static long getRunnableSince(Run run) {
+    long recorded = getRecordedRunnableSince(run);
+    if (run.record.getTaskFailureCount() == 0
+        || run.record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
+      return recorded;
+    }
+    // A failure at version 1 leaves only its retry time, which a later version records instead.
+    long startedAt = Rewinds.toIndexTime(run, run.record.getStartedAt());
+    return Math.min(recorded, Math.max(startedAt, recorded - Parking.MAX_RETRY_DELAY_MILLIS));
+  }
+
+  private static long getRecordedRunnableSince(Run run) {
     long runnableSince = run.record.getRunnableSince();
     return runnableSince == 0
         ? Rewinds.toIndexTime(run, run.record.getDispatchAt())
