@@ -148,7 +148,19 @@ public final class ClusterMember {
   }
 
   public ClusterClock getClock() {
-    return () -> joined == null ? null : joined.getClock().getInterval();
+    return new ClusterClock() {
+      @Override
+      public @Nullable Interval getInterval() {
+        return joined == null ? null : joined.getClock().getInterval();
+      }
+
+      @Override
+      public void onWitnessedTime(long earliestMillis) {
+        if (joined != null) {
+          joined.getClock().onWitnessedTime(earliestMillis);
+        }
+      }
+    };
   }
 
   public PeerMessenger getMessenger() {

@@ -133,6 +133,7 @@ public final class Node {
     member.addMapListener(this::adoptMap);
     member.start();
     clientService.enableProbes(member, environment);
+    clientService.setClocks(member.getClock(), environment.clocks().wallMillis());
     openClientPortAfterReplay(onServing);
   }
 

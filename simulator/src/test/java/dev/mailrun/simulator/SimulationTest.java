@@ -24,6 +24,8 @@ class SimulationTest {
     runSeeds(_ -> Scenario.STEPS, 24);
     // Only one of these in five reads the payload of a sealed event.
     runSeeds(_ -> Scenario.DEAD_LETTERS, 24);
+    // Few seeds of the rotation have a short suspension beside rebooted nodes.
+    runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
 
     assertThat(SeedCoverage.listUnreachedMethods()).isEmpty();
 

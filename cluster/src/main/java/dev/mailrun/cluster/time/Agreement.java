@@ -139,6 +139,27 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
     return new Agreement(time, range, Math.max(lag, 0), wallRange);
   }
 
+  /**
+   * Keeps a held agreement from widening for ever. It ends {@code margin} beyond the wall clocks
+   * within reach that have not stepped and lie inside it, if those are at least two and a majority
+   * of {@code samples}. It loses true time only if all of them have drifted that far the same way.
+   */
+  Agreement narrowToWallClocks(List<PeerSample> samples, long margin, long now) {
+    OffsetRange current = getRange(now);
+    List<OffsetRange> walls =
+        samples.stream()
+            .filter(sample -> sample.hasSynchronized() && !sample.hasWallStepped())
+            .map(sample -> sample.getWallOffset(now))
+            .filter(current::overlaps)
+            .toList();
+    if (walls.size() < 2 || 2 * walls.size() <= samples.size()) {
+      return this;
+    }
+    OffsetRange narrowed =
+        current.intersect(OffsetRange.combine(walls, walls.size()).widen(margin));
+    return narrowed.equals(current) ? this : new Agreement(now, narrowed, possibleLag, null);
+  }
+
   private static List<OffsetRange> listWalls(List<PeerSample> samples, long now) {
     return samples.stream().map(sample -> sample.getWallOffset(now)).toList();
   }

@@ -75,6 +75,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private long voteExpiryTime;
   private @Nullable Integer lastPollerId;
   private long nextWarningTime;
+  private long nextWitnessCheckTime;
 
   /** Creates a clock that is unconfirmed until started. */
   public MajorityClock(
@@ -122,6 +123,25 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   @Override
   public boolean isAvailable() {
     return nextRound != null && steadyClock.getMonotonicTime() < availableUntilTime;
+  }
+
+  @Override
+  public void onWitnessedTime(long earliestMillis) {
+    if (nextRound == null) {
+      return;
+    }
+    long now = checkContinuity();
+    long witnessedOffset = SteadyClock.toNanos(earliestMillis) - now;
+    OffsetRange wallRange = agreement == null ? null : agreement.wallRange();
+    if (steadyClock.catchUpIfWitnessed(witnessedOffset, wallRange)) {
+      resample();
+    } else if (agreement != null
+        && witnessedOffset > agreement.getRange(now).upper() + agreement.possibleLag()
+        && now >= nextWitnessCheckTime) {
+      // Both clocks may have stopped. The limit keeps a faulty worker from withholding time.
+      nextWitnessCheckTime = now + settings.sampleInterval().toNanos();
+      resample();
+    }
   }
 
   /** Returns how far this node's wall clock is ahead of its estimate of cluster time. */
@@ -357,7 +377,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       }
     }
     if (held != null) {
-      agreement = held.limitPossibleLag(clocks, now);
+      agreement =
+          held.narrowToWallClocks(clocks, settings.maxSkew().toNanos(), now)
+              .limitPossibleLag(clocks, now);
       steadyClock.onAgreement(agreement);
     }
   }

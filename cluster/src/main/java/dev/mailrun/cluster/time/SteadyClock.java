@@ -6,6 +6,7 @@ import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
 
 import dev.mailrun.cluster.wire.ClockMessage;
 import dev.mailrun.cluster.wire.ClockStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's vote on the time: its monotonic clock plus an offset. The offset follows the wall
@@ -47,6 +48,9 @@ final class SteadyClock {
 
   /** The forward steps of the wall clock since the last vote, which may have been suspensions. */
   private long wallGain;
+
+  /** The same since the two clocks last matched. */
+  private long unexplainedWallGain;
 
   SteadyClock(MachineClocks clocks, ClockSettings settings) {
     this.clocks = clocks;
@@ -112,6 +116,32 @@ final class SteadyClock {
     return true;
   }
 
+  /**
+   * Steps to the wall clock, and returns true, if another machine's monotonic clock has counted
+   * what the wall clock gained. That was then a suspension, which needs no quarantine.
+   *
+   * @param wallRange the range of a majority of wall clocks, if one is known
+   */
+  boolean catchUpIfWitnessed(long witnessedOffset, @Nullable OffsetRange wallRange) {
+    long lagNanos = getWallError();
+    long maxSkew = settings.maxSkew().toNanos();
+    // The witness subtracts its largest drift, and may have drifted the other way.
+    long tolerance = maxSkew + 2 * MachineClocks.getMaxDrift(lagNanos);
+    boolean witnessed =
+        lagNanos > 2 * maxSkew
+            && unexplainedWallGain > lagNanos - maxSkew
+            && Math.abs(wallOffset.lower() - witnessedOffset) <= tolerance
+            && (wallRange == null || wallRange.widen(maxSkew).overlaps(wallOffset));
+    if (witnessed) {
+      offset = wallOffset.lower();
+      wallGain = 0;
+      unexplainedWallGain = 0;
+      // Two clocks support this one, so it outranks a peer whose clocks may both have stopped.
+      status = CLOCK_STATUS_SYNCHRONIZED;
+    }
+    return witnessed;
+  }
+
   /** Returns a message with the current reading. */
   ClockMessage.Builder createReading() {
     long now = getMonotonicTime();
@@ -154,6 +184,7 @@ final class SteadyClock {
     } else if (!isStep(difference)) {
       slewBy(Math.clamp(difference, -maxSlew, maxSlew));
       quarantineStartTime = now;
+      unexplainedWallGain = 0;
     } else if (isStep(wallOffset.lower() - previousWallOffset)) {
       quarantineStartTime = now;
     } else if (now - quarantineStartTime > settings.stepQuarantine().toNanos()
@@ -168,6 +199,7 @@ final class SteadyClock {
       status = CLOCK_STATUS_INTERRUPTED;
       long gain = Math.max(measureWallOffset().lower() - wallOffset.lower(), 0);
       wallGain = Math.min(wallGain + gain, MAX_WALL_MILLIS * NANOS_PER_MILLI);
+      unexplainedWallGain = Math.min(unexplainedWallGain + gain, MAX_WALL_MILLIS * NANOS_PER_MILLI);
     }
   }
 
@@ -283,6 +315,10 @@ final class SteadyClock {
   }
 
   private long readWallNanos() {
-    return Math.clamp(clocks.wallMillis().getAsLong(), 0, MAX_WALL_MILLIS) * NANOS_PER_MILLI;
+    return toNanos(clocks.wallMillis().getAsLong());
+  }
+
+  static long toNanos(long epochMillis) {
+    return Math.clamp(epochMillis, 0, MAX_WALL_MILLIS) * NANOS_PER_MILLI;
   }
 }

@@ -211,6 +211,11 @@ final class ClockSimulation {
       ClockSimulation.this.suspend(List.of(this), duration);
     }
 
+    /** Delivers a worker's bound on true time, which is ahead by {@code error}. */
+    void receiveWitnessedTime(Duration error) {
+      clock.onWitnessedTime(getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis());
+    }
+
     /** Returns the middle of the interval minus true time. */
     long getErrorMillis() {
       Interval interval = clock.getInterval();

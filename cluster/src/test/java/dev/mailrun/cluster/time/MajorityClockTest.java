@@ -280,6 +280,30 @@ class MajorityClockTest {
     cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS + 15);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9})
+  void intervalStaysBoundedWithoutMajority(int nodeCount) {
+    var cluster = new ClockSimulation(nodeCount, 1);
+    cluster.nodes.forEach(node -> node.driftPartsPerMillion = 400);
+    cluster.startAll();
+    cluster.nodes.subList(2, nodeCount).forEach(Node::kill);
+    cluster.assertSafeFor(ofSeconds(10));
+
+    cluster.assertAccurateFor(ofHours(3), 2_020);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_400, -1_400, 3_600_000})
+  void stepOfAllSurvivorsWithoutMajorityIsNotFollowed(long stepMillis) {
+    var cluster = new ClockSimulation(5, 1).startAll();
+    cluster.nodes.subList(2, 5).forEach(Node::kill);
+    cluster.advance(ofHours(1));
+
+    cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(stepMillis)));
+
+    cluster.assertSafeFor(ofHours(2));
+  }
+
   @Test
   void messageRatePerNodeIsIndependentOfClusterSize() {
     var cluster = new ClockSimulation(300, 1).startAll();

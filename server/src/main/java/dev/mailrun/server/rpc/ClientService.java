@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.peer.ForwarderVerifier;
+import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,8 @@ public final class ClientService {
   private final RequestRelay.Budget relayBudget = new RequestRelay.Budget();
   private NodeConnection.@Nullable Context relayContext;
   private @Nullable NodeProbes probes;
+  private ClusterClock clock = () -> null;
+  private ExpiryClock expiryClock = new ExpiryClock(() -> 0, 0);
   private Consumer<Boolean> requestListener = _ -> {};
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
@@ -83,6 +87,20 @@ public final class ClientService {
             member, environment, probe -> sessions.forEach(session -> session.sendProbe(probe)));
     member.setClientProber(probes);
     probes.broadcastBans();
+  }
+
+  /** Makes workers the witnesses of a suspension of this node, and lets requests expire in it. */
+  public void setClocks(ClusterClock clusterClock, LongSupplier wallMillis) {
+    clock = clusterClock;
+    expiryClock = new ExpiryClock(wallMillis, getNanoTime());
+  }
+
+  ExpiryClock getExpiryClock() {
+    return expiryClock;
+  }
+
+  ClusterClock getClock() {
+    return clock;
   }
 
   void onProbeFields(ClientFrame frame) {

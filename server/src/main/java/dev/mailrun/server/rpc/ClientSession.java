@@ -2,6 +2,7 @@ package dev.mailrun.server.rpc;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -44,6 +45,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private Set<Right> rights = Set.of();
   private @Nullable FrameOutput output;
   private long lastFrameNanos;
+
+  /** The same time on the {@link ExpiryClock}. */
+  private long lastFrameMillis;
+
   private OptionalLong lastSentNanos = OptionalLong.empty();
   private boolean closed;
 
@@ -62,8 +67,14 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   /** Returns whether the client may have given up {@code request} and sent its successor. */
   boolean isExpired(Request request) {
+    return request.hasExpiresAtNodeMillis() && lastFrameMillis >= request.getExpiresAtNodeMillis();
+  }
+
+  /** Returns when {@code request} expires on the event loop's clock. */
+  OptionalLong getExpiryNanos(Request request) {
     return request.hasExpiresAtNodeMillis()
-        && lastFrameNanos / 1_000_000 >= request.getExpiresAtNodeMillis();
+        ? OptionalLong.of(service.getExpiryClock().toLoopNanos(request.getExpiresAtNodeMillis()))
+        : OptionalLong.empty();
   }
 
   long getLastFrameNanos() {
@@ -118,7 +129,11 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void handleFrame(ClientFrame frame) {
+    lastFrameMillis = service.getExpiryClock().readMillis(service.getNanoTime());
     service.onProbeFields(frame);
+    if (worker != null && frame.getEarliestMillis() != 0) {
+      service.getClock().onWitnessedTime(frame.getEarliestMillis());
+    }
     if (worker == null && clientHello.getNodeHello().isEmpty()) {
       service.getReachability().recordFrame(clientHello.getRelayed(), lastFrameNanos);
     }
@@ -333,8 +348,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       if (worker != null) {
         frame.header.setWorkerCount(worker.getSmallestPoolSize());
         lastSentNanos.ifPresent(frame.header::setAcknowledgedNanos);
+        ClusterClock.Interval interval = service.getClock().getInterval();
+        frame.header.setEarliestMillis(interval == null ? 0 : interval.earliest());
       }
-      frame.header.setNodeMillis(service.getNanoTime() / 1_000_000);
+      frame.header.setNodeMillis(service.getExpiryClock().readMillis(service.getNanoTime()));
       connection.send(frame.buildFrame());
       if (!connection.isWritable()) {
         // A client that does not read its answers cannot make the node buffer more of them.

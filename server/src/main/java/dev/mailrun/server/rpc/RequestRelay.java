@@ -1,7 +1,5 @@
 package dev.mailrun.server.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
@@ -137,9 +135,7 @@ final class RequestRelay implements NodeConnection.Listener {
 
     @Override
     public OptionalLong getExpiryNanos() {
-      return request.hasExpiresAtNodeMillis()
-          ? OptionalLong.of(MILLISECONDS.toNanos(request.getExpiresAtNodeMillis()))
-          : OptionalLong.empty();
+      return session.getExpiryNanos(request);
     }
 
     @Override

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,26 +44,47 @@ class ClientSessionTest {
 
   private final LeaderHarness harness = new LeaderHarness();
   private Set<Right> rights = EnumSet.allOf(Right.class);
-  private final ConnectionHandler session =
+  private final ClientService service =
       new ClientService(
-              harness.partitions.getContext(),
-              new RequestHandler(
-                  harness.partitions,
-                  harness.dispatcher,
-                  new AdmissionControl(harness.partitions.getContext()),
-                  () -> 0),
+          harness.partitions.getContext(),
+          new RequestHandler(
+              harness.partitions,
               harness.dispatcher,
-              _ -> rights,
-              ClusterMap::getDefaultInstance,
-              () -> {
-                throw new AssertionError("Only a node may cause a dial back");
-              })
-          .createSession();
+              new AdmissionControl(harness.partitions.getContext()),
+              () -> 0),
+          harness.dispatcher,
+          _ -> rights,
+          ClusterMap::getDefaultInstance,
+          () -> {
+            throw new AssertionError("Only a node may cause a dial back");
+          });
+  private final ConnectionHandler session = service.createSession();
   private final RecordingConnection connection = new RecordingConnection();
 
   @BeforeEach
   void openSession() {
     session.onOpen(connection);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, RESULT_CODE_STARTED", "5000, RESULT_CODE_NOT_LEADER"})
+  void requestExpiresWhileOnlyTheWallClockRuns(long suspensionMillis, ResultCode expectedCode)
+      throws Exception {
+    var wallMillis = new AtomicLong();
+    service.setClocks(() -> null, wallMillis::get);
+    sendWorkerHello("worker", "workflow");
+    var request =
+        Request.newBuilder()
+            .setCommand(TestCommands.createStart("run"))
+            .setExpiresAtNodeMillis(connection.frames.getLast().getNodeMillis() + 1_000);
+
+    wallMillis.addAndGet(suspensionMillis);
+    sendFrame(ClientFrame.newBuilder().addRequests(request));
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames.stream().flatMap(frame -> frame.getResponsesList().stream()))
+        .extracting(response -> response.getResult().getCode())
+        .containsExactly(expectedCode);
   }
 
   @Test

@@ -34,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeConnection {
   /** What all connections of one client share. */
-  public record Context(EventLoop loop, Network network, FrameBatcher batcher) {}
+  public record Context(
+      EventLoop loop, Network network, FrameBatcher batcher, TimeWitness timeWitness) {
+    public Context(EventLoop loop, Network network, FrameBatcher batcher) {
+      this(loop, network, batcher, new TimeWitness());
+    }
+  }
 
   /** Receives the events of a connection. */
   public interface Listener {
@@ -202,7 +207,9 @@ public final class NodeConnection {
       requestCount += frame.getRequestsCount();
       ticksSinceSend = 0;
       if (heartbeatsEnabled) {
-        frame.setSentNanos(context.loop().getNanoTime());
+        long nowNanos = context.loop().getNanoTime();
+        frame.setSentNanos(nowNanos);
+        frame.setEarliestMillis(context.timeWitness().getEarliestMillis(nowNanos));
       }
       connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
     }
@@ -273,6 +280,7 @@ public final class NodeConnection {
       nodeMillis = OptionalLong.of(frame.getNodeMillis());
       lastFrameNanos = context.loop().getNanoTime();
     }
+    context.timeWitness().recordBound(frame.getEarliestMillis(), lastFrameNanos);
     if (!ready && !frame.hasRejection()) {
       ready = true;
       requestFlush();

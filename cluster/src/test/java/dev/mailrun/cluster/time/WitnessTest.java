@@ -1,0 +1,137 @@
+package dev.mailrun.cluster.time;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.cluster.time.ClockSimulation.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A worker that kept running shows a node that it was suspended. */
+class WitnessTest {
+  private static final long TIGHT_MILLIS = 12;
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "3, 3", "9, 1", "9, 9"})
+  void witnessEndsLagBesideRebootedNodes(int nodeCount, int suspendedCount) {
+    var cluster = new ClockSimulation(nodeCount, 1).startAll();
+    List<Node> rebootedNodes = cluster.nodes.subList(suspendedCount, nodeCount);
+    rebootedNodes.forEach(Node::kill);
+    cluster.suspend(cluster.nodes.subList(0, suspendedCount), ofSeconds(20));
+    rebootedNodes.forEach(Node::start);
+    cluster.assertLagCoveredFor(ofSeconds(5));
+
+    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO));
+
+    cluster.assertLagCoveredFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_501, 2_100, 3_600_000})
+  void witnessDoesNotEndTheQuarantineOfAWrongStep(long stepMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(stepMillis)));
+
+    cluster.repeatFor(ofMinutes(1), () -> checkWithWitness(cluster.nodes, ZERO));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wrongWitnessMovesNothingEvenBesideOneWrongWallClock(boolean wallClockSteps) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(0).stepWallClock(wallClockSteps ? ofHours(1) : ZERO);
+    cluster.advance(ofSeconds(1));
+    var availableCount = new AtomicInteger();
+
+    cluster.repeatFor(
+        ofSeconds(10),
+        () -> {
+          checkWithWitness(cluster.nodes, ofHours(1));
+          availableCount.addAndGet(cluster.getNode(0).clock.getInterval() == null ? 0 : 1);
+        });
+
+    // Of about 200 checks, 20 coincide with the start of a round.
+    assertThat(availableCount).hasValueGreaterThan(150);
+  }
+
+  @Test
+  void nodeWhoseClocksBothStoppedHasNoStaleIntervalAfterAWorkersFrame() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    stopBothClocks(cluster.getNode(0));
+
+    cluster.getNode(0).receiveWitnessedTime(ZERO);
+
+    cluster.assertSafeFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail("The interval is stale until the next clock message if the worker stopped too")
+  void nodeWhoseClocksBothStoppedHasNoStaleIntervalWithoutAWitness() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    stopBothClocks(cluster.getNode(0));
+
+    cluster.assertSafeFor(ofSeconds(2));
+  }
+
+  @Test
+  void witnessOutweighsAPeerWhoseClocksBothStopped() {
+    ClockSimulation cluster = suspendBesidePeerWithSlowWallClock();
+
+    cluster.nodes.subList(0, 2).forEach(node -> node.receiveWitnessedTime(ZERO));
+
+    cluster.advance(ofSeconds(3));
+    cluster.assertAccurateFor(ofSeconds(10), 30);
+  }
+
+  @Test
+  @ExpectedToFail("A peer whose clocks both stopped counts as proof that nothing lags")
+  void possibleLagCoversAPeerWhoseClocksBothStoppedWithoutAWitness() {
+    suspendBesidePeerWithSlowWallClock().assertLagCoveredFor(ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail("No clock tells a suspension of all machines from a step of their wall clocks")
+  void lagEndsWithinFiveSecondsWithoutAWitness() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.suspend(cluster.nodes, ofSeconds(20));
+    cluster.advance(ofSeconds(5));
+
+    cluster.assertAccurateFor(ofSeconds(1), TIGHT_MILLIS);
+  }
+
+  private static ClockSimulation suspendBesidePeerWithSlowWallClock() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.advance(ofSeconds(4));
+    cluster.suspend(cluster.nodes.subList(0, 2), ofSeconds(10));
+    cluster.getNode(1).stepWallClock(ofSeconds(-10));
+    cluster.advance(ofSeconds(1));
+    return cluster;
+  }
+
+  private static void stopBothClocks(Node node) {
+    node.isolated = true;
+    node.suspend(ofMillis(300));
+    node.stepWallClock(ofMillis(-300));
+    node.isolated = false;
+  }
+
+  private static void checkWithWitness(List<Node> nodes, Duration error) {
+    for (Node node : nodes) {
+      node.receiveWitnessedTime(error);
+      node.assertSafe();
+    }
+  }
+}

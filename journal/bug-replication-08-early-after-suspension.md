@@ -1,0 +1,22 @@
+# After a suspension, a timeout fired early or its deadline moved
+
+Found by an independent tester, a model, on ea95f00.
+
+Status: fixed if a worker keeps running; open otherwise.
+
+| Case | Cause | Now |
+|---|---|---|
+| Both clocks of a leader stop for 0.3 s, and a timeout is early | The upper bound is extrapolated | The frame that opens the wait has the worker's bound. If that is beyond the node's, the node asks its peers before it stamps an entry |
+| The only peer's clocks both stopped, and a timeout is 10 s early | Two matching clocks count as proof that nothing lags | A wall clock that a worker confirms outranks that peer |
+| A deadline moves by the catch-up | It must, or the timeout would be early | The [witness](bug-replication-07-late-after-suspension.md) ends the lag before waits open |
+
+**Open.** All three remain if no worker was attached before the suspension and kept running.
+
+- A clock round for each entry that opens a wait would fix the first. It was not built: it adds a round trip to most commits.
+- The second equals one fast wall clock with a node down. Covering it makes that fault, which has no effect today, extend timeouts. Not built.
+- No fixed deadline suits both a suspension and a wrong step.
+
+**Cost.** A worker whose clock runs fast costs a node at most one clock round each 0.5 s.
+
+**Test.** `WitnessTest`; its cases `…WithoutAWitness` are expected to fail. The tester's script: the first two cases pass. It exits
+with 1 for the third, whose worker starts only as the nodes are suspended.
