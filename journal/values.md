@@ -15,7 +15,7 @@ into a value. Spring Boot's library versions kept a worker from starting.
 | A step result that would change | Decode it, compare, and park without recording | Comparing the JSON of both values, which misses a field that is never written |
 | A class without a usable constructor | Allocate it with Objenesis, and set the fields | Matching parameters by position, which can swap two values |
 | An untyped fraction | `Double` if exact, otherwise `BigDecimal` | Always `BigDecimal`, which breaks casts in handlers of live runs |
-| The order of a decoded `Set` | The stored order only where hash codes differ between processes | Always the stored order, which changes the replay of existing histories |
+| The order of a decoded `Set` | The stored order, under a [recorded codec version](bug-upgrade-01-set-order.md) | The stored order in all histories, which changes their replay |
 | Finding nondeterminism in tests | Compare the calls and captured variables of an execution and its replay | Comparing commits, which misses a random value that only a step uses |
 | Netty and protobuf | Relocated in the published jars only | Replacing the build's own artifact, on whose protobuf types other modules depend |
 
@@ -35,7 +35,7 @@ Jackson is not relocated, because applications annotate their types with it.
 
 ## Limits
 
-- A generation that 0.1.0 began follows the rule for unrecorded errors until it continues as new. If
-  a deploy makes one of its events fail both strict and lenient decoding, the handler's `catch` runs,
+- Events that 0.1.0 read follow the rule for unrecorded errors. If
+  a deploy makes one of those events fail both strict and lenient decoding, the handler's `catch` runs,
   and the run parks only if the replay then departs from its history.
 - The default codec cannot see Kotlin's nullability or default arguments.

@@ -149,21 +149,22 @@ public final class BuildLedger {
           .build();
     }
     List<String> changeIds = null;
-    boolean positionKeys = false;
+    int minProtocolVersion = Integer.MAX_VALUE;
     for (BuildRecord other : recordsByWorkflow.getOrDefault(current.getWorkflow(), List.of())) {
       if (other.getTaskLostAt() >= runnableSince && !isSameBuild(other, current)) {
         changeIds =
             changeIds == null
                 ? other.getChangeIdsList()
                 : changeIds.stream().filter(other.getChangeIdsList()::contains).toList();
-        positionKeys |= other.getProtocolVersion() < 2;
+        minProtocolVersion = Math.min(minProtocolVersion, Math.max(1, other.getProtocolVersion()));
       }
     }
     return changeIds == null
         ? null
         : EarlierBuilds.newBuilder()
             .addAllChangeIds(changeIds)
-            .setPositionKeys(positionKeys)
+            .setPositionKeys(minProtocolVersion < 2)
+            .setMinProtocolVersion(minProtocolVersion)
             .build();
   }
 

@@ -143,6 +143,7 @@ final class Lifecycle {
     StartConflicts.retainInputDigest(run, context);
     run.history.discardAll();
     run.record
+        .clearCodec()
         .setGeneration(run.record.getGeneration() + 1)
         .setInput(run.payloads.replace(run.record.getInput(), input))
         .setDispatchAt(now);

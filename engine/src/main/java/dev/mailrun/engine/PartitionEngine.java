@@ -266,11 +266,14 @@ public final class PartitionEngine {
   public Task.@Nullable Builder buildTask(
       RunHandle handle, int cachedGeneration, int cachedPosition) {
     Run run = handle.getRun();
-    return run == null || !run.hasHandlerWork()
-        ? null
-        : Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition))
-            .setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, builds, context))
-            .setStateMachineVersion(context.policy().getStateMachineVersion());
+    if (run == null || !run.hasHandlerWork()) {
+      return null;
+    }
+    Task.Builder task =
+        Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
+    CodecRecords.addCodec(task, run, builds);
+    return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, builds, context))
+        .setStateMachineVersion(context.policy().getStateMachineVersion());
   }
 
   /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */

@@ -68,6 +68,9 @@ final class RunQueries {
             .setDeadLetterCount(record.getDeadLetterCount())
             .setParentRunId(record.getParentRunId())
             .setHistoryPurged(record.getHistoryPurged());
+    if (record.hasCodec()) {
+      description.setCodec(record.getCodec());
+    }
     if (record.hasOpenWait()) {
       description.setOpenWait(record.getOpenWait());
     }

@@ -166,6 +166,10 @@ final class Tasks {
     if (record.getMinWorkerProtocolVersion() < 2 && CommandVersions.usesVersion2(commit)) {
       record.setMinWorkerProtocolVersion(2);
     }
+    if (commit.hasCodec() && !record.hasCodec()) {
+      record.setCodec(commit.getCodec());
+      record.setMinWorkerProtocolVersion(Math.max(record.getMinWorkerProtocolVersion(), 3));
+    }
     if (commit.hasStatusValue()) {
       record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));
     }

@@ -18,7 +18,9 @@ final class Commands {
 
   static StartRun.Builder createStart(PayloadCodec codec, String workflow, @Nullable Object input) {
     var start = StartRun.newBuilder().setWorkflow(Names.requireValid("workflow", workflow));
-    return input == null ? start : start.setInput(Payloads.encode(codec, input, Object.class));
+    return input == null
+        ? start
+        : start.setInput(Payloads.encodeUnchanged(codec, input, Object.class));
   }
 
   static <T> SendEvent.Builder createSend(
@@ -26,7 +28,7 @@ final class Commands {
     return SendEvent.newBuilder()
         .setName(key.name())
         .setReferenceId(referenceId.value())
-        .setPayload(Payloads.encode(codec, payload, key.type().getType()));
+        .setPayload(Payloads.encodeUnchanged(codec, payload, key.type().getType()));
   }
 
   static SendResult toSendResult(Command command, CommandResult result) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.mailrun.sdk.internal.codec.StrictJson;
+import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * var codec = new JacksonCodec(JacksonCodec.createMapperBuilder().addModule(module).build());
  * }</pre>
  */
-public final class JacksonCodec implements PayloadCodec {
+public final class JacksonCodec extends VersionedCodec {
   /** The codec with the unchanged settings of {@link #createMapperBuilder}. */
   public static final JacksonCodec DEFAULT = new JacksonCodec(createMapperBuilder().build());
 
@@ -33,8 +34,12 @@ public final class JacksonCodec implements PayloadCodec {
   private final Map<Type, ObjectReader> readers = new ConcurrentHashMap<>();
   private final Map<Type, ObjectReader> recordedValueReaders = new ConcurrentHashMap<>();
 
-  /** Uses {@code mapper} as it is, except that {@link #decodeRecorded} refuses unknown fields. */
+  /**
+   * Uses {@code mapper} as it is, except that {@link #decodeRecorded} refuses unknown fields if
+   * {@code mapper} is from {@link #createMapperBuilder}.
+   */
   public JacksonCodec(ObjectMapper mapper) {
+    super(mapper);
     this.mapper = mapper;
   }
 
@@ -63,10 +68,13 @@ public final class JacksonCodec implements PayloadCodec {
 
   @Override
   public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
-    ObjectReader reader =
-        recordedValueReaders.computeIfAbsent(
-            type, key -> createReader(key).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
-    return readJson(reader, value);
+    return readJson(recordedValueReaders.computeIfAbsent(type, this::createRecordedReader), value);
+  }
+
+  private ObjectReader createRecordedReader(Type type) {
+    return StrictJson.isStrict(mapper)
+        ? createReader(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        : createReader(type);
   }
 
   private ObjectReader createReader(Type type) {

@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TextFiles;
@@ -98,7 +99,7 @@ public final class HistoryReplayer {
 
   private static Decision runHandler(
       WorkflowDefinition<?> workflow, RunDescription run, KeptHistory history) {
-    Task task =
+    Task.Builder task =
         Task.newBuilder()
             .setRunId(run.getRunId())
             .setWorkflow(run.getWorkflow())
@@ -108,10 +109,18 @@ public final class HistoryReplayer {
             .setInput(run.getInput())
             .setHistoryLength(history.length())
             .setKeyScheme(run.getKeyScheme())
-            .setStateMachineVersion(PartitionEngine.DEFAULT_POLICY.getStateMachineVersion())
-            .build();
+            .setStateMachineVersion(PartitionEngine.DEFAULT_POLICY.getStateMachineVersion());
+    if (run.hasCodec()) {
+      task.setCodec(run.getCodec());
+    } else {
+      task.setHasProtocol2Commit(
+          history.entries().stream()
+              .anyMatch(
+                  entry ->
+                      entry.getMarker().getKindValue() > MarkerKind.MARKER_KIND_VERSION_VALUE));
+    }
     var environment = HandlerEnvironment.createInline(run::getStartedAt, new SplittableRandom(0));
-    return InlineExecution.runHandler(workflow, environment, task, history, false, false);
+    return InlineExecution.runHandler(workflow, environment, task.build(), history, false, false);
   }
 
   /**

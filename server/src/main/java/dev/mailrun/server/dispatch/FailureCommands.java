@@ -42,6 +42,9 @@ final class FailureCommands {
             .setPosition(failure.getPosition())
             .setKeySchemeValue(refused.getCommit().getKeySchemeValue())
             .addAllEntries(entries.subList(0, keptCount));
+    if (refused.getCommit().hasCodec()) {
+      steps.setCodec(refused.getCommit().getCodec());
+    }
     Command commit = Command.newBuilder().setRunId(run.getRunId()).setCommit(steps).build();
     List<Command> commands = new ArrayList<>(2);
     if (keptCount > 0 && CommandValidator.validate(commit) == null) {

@@ -3,6 +3,8 @@ package dev.mailrun.sdk.internal.codec;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -10,9 +12,10 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
-import java.lang.reflect.Field;
+import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -55,6 +58,24 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
     PropertyName alias = member instanceof AnnotatedField field ? findJavaBeanName(field) : null;
     return alias == null ? null : List.of(alias);
+  }
+
+  /**
+   * Passes a type ID on to a field that has its name. {@link TypeIds} writes the two as one key.
+   */
+  @Override
+  public @Nullable TypeResolverBuilder<?> findTypeResolver(
+      MapperConfig<?> config, AnnotatedClass type, JavaType baseType) {
+    JsonTypeInfo typeInfo = type.getAnnotation(JsonTypeInfo.class);
+    return typeInfo != null
+            && typeInfo.include() == JsonTypeInfo.As.PROPERTY
+            && !CodecVersion.isFirstStrict(config)
+            && InstanceFields.list(type.getRawType()).stream()
+                .anyMatch(field -> field.getName().equals(typeInfo.property()))
+        ? new JacksonAnnotationIntrospector()
+            .findTypeResolver(config, type, baseType)
+            .typeIdVisibility(true)
+        : null;
   }
 
   private static boolean isKotlinClass(Class<?> type) {
@@ -101,9 +122,7 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
         if ((type.findMethod("get" + name, null) != null
                 || type.findMethod("is" + name, null) != null)
             && InstanceFields.list(type.getRawType()).stream()
-                .map(Field::getName)
-                .noneMatch(
-                    field -> field.equalsIgnoreCase(name) || field.equalsIgnoreCase("is" + name))) {
+                .noneMatch(field -> InstanceFields.hasName(field, name))) {
           return true;
         }
       }

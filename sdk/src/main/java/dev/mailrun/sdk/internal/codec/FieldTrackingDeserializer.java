@@ -5,12 +5,16 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Reports a required field or setter that an object did not assign. Jackson itself notices only
@@ -20,7 +24,9 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
   private static final long serialVersionUID = 1;
 
   /** The assignments of the innermost object. {@link Property#set} has no context to hold them. */
-  private static final ThreadLocal<BitSet> ASSIGNED_INDEXES = new ThreadLocal<>();
+  private static final ThreadLocal<Assignments> ASSIGNMENTS = new ThreadLocal<>();
+
+  private record Assignments(BitSet indexes, Map<Property, TokenBuffer> setterlessValues) {}
 
   private final transient List<Property> properties;
 
@@ -59,19 +65,22 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
       // A one-argument creator or an object ID stands for the whole object.
       return super.deserialize(parser, context);
     }
-    BitSet enclosingIndexes = ASSIGNED_INDEXES.get();
-    var assignedIndexes = new BitSet();
-    ASSIGNED_INDEXES.set(assignedIndexes);
+    Assignments enclosingAssignments = ASSIGNMENTS.get();
+    var assignments = new Assignments(new BitSet(), new LinkedHashMap<>());
+    ASSIGNMENTS.set(assignments);
     Object bean;
     try {
       bean = super.deserialize(parser, context);
     } finally {
-      ASSIGNED_INDEXES.set(enclosingIndexes);
+      ASSIGNMENTS.set(enclosingAssignments);
     }
     for (Property property : properties) {
-      if (!assignedIndexes.get(property.index)) {
+      if (!assignments.indexes().get(property.index)) {
         property.handleAbsence(context, bean);
       }
+    }
+    for (Map.Entry<Property, TokenBuffer> entry : assignments.setterlessValues().entrySet()) {
+      SetterlessCollections.fillCollection(context, entry.getKey(), bean, entry.getValue());
     }
     return bean;
   }
@@ -98,14 +107,22 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
     @Override
     public void set(Object bean, Object value) throws IOException {
       markAssigned();
-      super.set(bean, value);
+      if (!(delegate instanceof SetterlessProperty)) {
+        super.set(bean, value);
+      } else if (value instanceof TokenBuffer json) {
+        ASSIGNMENTS.get().setterlessValues().put(this, json);
+      }
     }
 
     @Override
     public void deserializeAndSet(JsonParser parser, DeserializationContext context, Object bean)
         throws IOException {
-      markAssigned();
-      super.deserializeAndSet(parser, context, bean);
+      if (delegate instanceof SetterlessProperty) {
+        set(bean, delegate.deserialize(parser, context));
+      } else {
+        markAssigned();
+        super.deserializeAndSet(parser, context, bean);
+      }
     }
 
     @Override
@@ -116,9 +133,9 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
     }
 
     private void markAssigned() {
-      BitSet assignedIndexes = ASSIGNED_INDEXES.get();
-      if (assignedIndexes != null) {
-        assignedIndexes.set(index);
+      Assignments assignments = ASSIGNMENTS.get();
+      if (assignments != null) {
+        assignments.indexes().set(index);
       }
     }
 

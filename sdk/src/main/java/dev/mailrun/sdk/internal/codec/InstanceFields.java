@@ -7,26 +7,24 @@ import java.util.List;
 
 /** The fields that hold the state of a class, including inherited ones but no transient ones. */
 final class InstanceFields {
-  private record Layout(List<Field> fields, boolean accessible) {}
+  private record Layout(List<Field> fields, List<Field> transientFields, boolean accessible) {}
 
   private static final ClassValue<Layout> LAYOUTS =
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
           List<Field> fields = new ArrayList<>();
-          for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
-            if (isEncapsulated(owner)) {
-              return new Layout(List.of(), false);
-            }
+          List<Field> transientFields = new ArrayList<>();
+          Class<?> owner = type;
+          for (; owner != null && !isEncapsulated(owner); owner = owner.getSuperclass()) {
             for (Field field : owner.getDeclaredFields()) {
-              if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
-                  && !field.isSynthetic()) {
+              if (!Modifier.isStatic(field.getModifiers()) && !field.isSynthetic()) {
                 field.setAccessible(true);
-                fields.add(field);
+                (Modifier.isTransient(field.getModifiers()) ? transientFields : fields).add(field);
               }
             }
           }
-          return new Layout(List.copyOf(fields), true);
+          return new Layout(List.copyOf(fields), List.copyOf(transientFields), owner == null);
         }
       };
 
@@ -34,7 +32,25 @@ final class InstanceFields {
 
   /** Returns no fields unless {@link #isAccessible} holds. */
   static List<Field> list(Class<?> type) {
+    return isAccessible(type) ? listDeclared(type) : List.of();
+  }
+
+  /** For a subclass of one of the JDK's classes, returns the fields that the subclass adds. */
+  static List<Field> listDeclared(Class<?> type) {
     return LAYOUTS.get(type).fields();
+  }
+
+  /** Returns whether only transient fields of {@code type} match {@code propertyName}. */
+  static boolean hasTransientField(Class<?> type, String propertyName) {
+    Layout layout = LAYOUTS.get(type);
+    return layout.transientFields().stream().anyMatch(field -> hasName(field, propertyName))
+        && layout.fields().stream().noneMatch(field -> hasName(field, propertyName));
+  }
+
+  /** Matches as accessors do, whose names lose the case of leading letters and the prefix "is". */
+  static boolean hasName(Field field, String propertyName) {
+    return field.getName().equalsIgnoreCase(propertyName)
+        || field.getName().equalsIgnoreCase("is" + propertyName);
   }
 
   /** Returns false for the JDK's classes and their subclasses, whose modules forbid reflection. */

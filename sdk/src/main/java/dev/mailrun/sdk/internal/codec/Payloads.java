@@ -42,6 +42,18 @@ public final class Payloads {
     }
   }
 
+  /**
+   * Like {@link #encode}, but also throws if a reader with the same class would get another value.
+   */
+  public static Payload encodeUnchanged(PayloadCodec codec, @Nullable Object value, Type type) {
+    Payload payload = encode(codec, value, type);
+    String difference = ValueComparison.findTransferDifference(codec, value);
+    if (difference != null) {
+      throw new IllegalArgumentException("Cannot encode the value without a change: " + difference);
+    }
+    return payload;
+  }
+
   /** Decodes {@code payload} with the default codec. */
   public static <T> @Nullable T decode(Payload payload, Class<T> type) {
     return decode(JacksonCodec.DEFAULT, payload, TypeToken.of(type));

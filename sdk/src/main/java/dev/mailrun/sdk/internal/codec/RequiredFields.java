@@ -26,12 +26,14 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -52,17 +54,37 @@ final class RequiredFields extends BeanDeserializerModifier {
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
     Set<Integer> requiredParameterIndexes = new HashSet<>();
-    int trackedCount = 0;
-    for (BeanPropertyDefinition definition : description.findProperties()) {
+    List<BeanPropertyDefinition> definitions = description.findProperties();
+    BeanDescription valueDescription =
+        builder.getBuildMethod() == null
+            ? description
+            : config.introspect(builder.getBuildMethod().getType());
+    for (BeanPropertyDefinition definition : definitions) {
       SettableBeanProperty property = builder.findProperty(definition.getFullName());
+      int index = findTrackingIndex(definitions, definition);
       if (property == null) {
-        // A getter without a field writes a derived value, whose loss changes nothing.
-        builder.addIgnorable(definition.getName());
+        SettableBeanProperty setterless =
+            builder.getBuildMethod() != null
+                    || builder.hasIgnorable(definition.getName())
+                    || TransientProperties.isTransient(description.getBeanClass(), definition)
+                ? null
+                : SetterlessCollections.createProperty(config, description, definition);
+        if (setterless == null) {
+          // A getter without a field writes a derived value, whose loss changes nothing.
+          builder.addIgnorable(definition.getName());
+        } else {
+          builder.addProperty(new FieldTrackingDeserializer.Property(setterless, index, false));
+        }
       } else if (listAnnotationNames(definition).noneMatch(INDIRECT_ANNOTATIONS::contains)) {
-        boolean required = !isOptional(config, description, definition);
+        boolean required =
+            !isOptional(config, description, definition)
+                && !builder.hasIgnorable(definition.getName())
+                && !TransientProperties.isTransient(valueDescription.getBeanClass(), definition)
+                && (builder.getBuildMethod() == null
+                    || isBuiltProperty(valueDescription, definitions, definition));
         if (!(property instanceof CreatorProperty)) {
           builder.addOrReplaceProperty(
-              new FieldTrackingDeserializer.Property(property, trackedCount++, required), true);
+              new FieldTrackingDeserializer.Property(property, index, required), true);
         } else if (required) {
           requiredParameterIndexes.add(property.getCreatorIndex());
         }
@@ -97,6 +119,41 @@ final class RequiredFields extends BeanDeserializerModifier {
             "the field is missing, and is neither Optional nor @Nullable");
     error.prependPath(property.getMember().getDeclaringClass(), property.getName());
     return error;
+  }
+
+  /**
+   * Jackson makes two properties of a field such as {@code URL} and its accessors, which it names
+   * {@code url}. They share an index, so that either key assigns both.
+   */
+  private static int findTrackingIndex(
+      List<BeanPropertyDefinition> definitions, BeanPropertyDefinition definition) {
+    if (!definition.hasField()) {
+      for (int index = 0; index < definitions.size(); index++) {
+        BeanPropertyDefinition other = definitions.get(index);
+        if (other.hasField()
+            && !other.hasSetter()
+            && other.getInternalName().equalsIgnoreCase(definition.getInternalName())) {
+          return index;
+        }
+      }
+    }
+    return definitions.indexOf(definition);
+  }
+
+  /**
+   * Returns false for what only a builder has, such as the fields and methods of Lombok's Default
+   * and Singular. If the built class has none of the builder's names, it cannot tell them apart.
+   */
+  private static boolean isBuiltProperty(
+      BeanDescription valueDescription,
+      List<BeanPropertyDefinition> builderProperties,
+      BeanPropertyDefinition property) {
+    Predicate<BeanPropertyDefinition> isInValue =
+        candidate ->
+            valueDescription.findProperties().stream()
+                .map(BeanPropertyDefinition::getName)
+                .anyMatch(candidate.getName()::equals);
+    return isInValue.test(property) || builderProperties.stream().noneMatch(isInValue);
   }
 
   private static boolean isOptional(

@@ -4,19 +4,33 @@ import com.fasterxml.jackson.databind.AbstractTypeResolver;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.util.AbstractSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a decoded {@link Set} the same iteration order in every process. If the hash code of an
- * element can involve an identity, such as that of an enum, the set keeps the stored order. Any
- * other set is a {@link HashSet}, on whose order existing histories rely.
+ * Gives a decoded set or map its stored order. {@link CodecVersion#FIRST_STRICT} does so only for a
+ * {@link Set} whose elements' hash codes can involve an identity, such as that of an enum.
  */
 final class SetTypeResolver extends AbstractTypeResolver {
+  private static final Map<Class<?>, Class<?>> ORDERED_CLASSES =
+      Map.of(
+          Set.class, LinkedHashSet.class,
+          AbstractSet.class, LinkedHashSet.class,
+          HashSet.class, LinkedHashSet.class,
+          HashMap.class, LinkedHashMap.class);
+
   @Override
   public @Nullable JavaType findTypeMapping(DeserializationConfig config, JavaType type) {
+    if (!CodecVersion.isFirstStrict(config)) {
+      Class<?> orderedClass = ORDERED_CLASSES.get(type.getRawClass());
+      return orderedClass == null ? null : config.constructSpecializedType(type, orderedClass);
+    }
     return type.hasRawClass(Set.class)
             && !type.getContentType().isEnumType()
             && !hasStableHashCode(config.getTypeFactory(), type.getContentType(), new HashSet<>())

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
@@ -58,6 +59,25 @@ public final class StrictJson {
         .withCoercionConfig(char.class, StrictJson::refuseIntegers);
   }
 
+  /** Returns whether {@code mapper} is from {@link #createMapperBuilder}. */
+  public static boolean isStrict(ObjectMapper mapper) {
+    return mapper.getRegisteredModuleIds().contains(StrictModule.class.getName());
+  }
+
+  /** Returns a copy of {@code mapper} that decodes as {@link CodecVersion#FIRST_STRICT}. */
+  static ObjectMapper copyAsFirstStrict(ObjectMapper mapper) {
+    ObjectMapper copy = mapper.copy();
+    return copy.setConfig(
+        copy.getDeserializationConfig()
+            .withAttribute(CodecVersion.class, CodecVersion.FIRST_STRICT));
+  }
+
+  /** Returns false for a serializer that an application or a module has for a specific class. */
+  static boolean isGeneric(Object serializer) {
+    return TypeIds.isTypedSerializer(serializer)
+        || serializer.getClass().getName().startsWith("com.fasterxml.jackson.databind.");
+  }
+
   /** Returns false for an application's own serializer or deserializer, which is left as it is. */
   static boolean isBuiltIn(Object handler) {
     return handler.getClass().getName().startsWith("com.fasterxml.jackson.");
@@ -97,6 +117,7 @@ public final class StrictJson {
       context.addBeanDeserializerModifier(new ExactNumbers());
       context.addBeanDeserializerModifier(new TextualTimes());
       context.addBeanSerializerModifier(new TypeIds());
+      context.addBeanSerializerModifier(new TransientProperties());
       context.addDeserializationProblemHandler(new UnknownNullFieldHandler());
     }
   }

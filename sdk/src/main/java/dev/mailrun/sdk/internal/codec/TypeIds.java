@@ -9,11 +9,13 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.ser.ResolvableSerializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,28 @@ final class TypeIds extends BeanSerializerModifier {
             && StrictJson.isBuiltIn(standard)
         ? new TypedSerializer(standard)
         : standard;
+  }
+
+  /** Omits a property that would repeat the key of the type ID. */
+  @Override
+  public List<BeanPropertyWriter> changeProperties(
+      SerializationConfig config, BeanDescription description, List<BeanPropertyWriter> writers) {
+    JsonTypeInfo typeInfo = description.getClassAnnotations().get(JsonTypeInfo.class);
+    if (typeInfo != null
+        && typeInfo.use() != JsonTypeInfo.Id.NONE
+        && typeInfo.use() != JsonTypeInfo.Id.DEDUCTION
+        && typeInfo.include() == JsonTypeInfo.As.PROPERTY) {
+      String key =
+          typeInfo.property().isEmpty()
+              ? typeInfo.use().getDefaultPropertyName()
+              : typeInfo.property();
+      writers.removeIf(writer -> writer.getName().equals(key));
+    }
+    return writers;
+  }
+
+  static boolean isTypedSerializer(Object serializer) {
+    return serializer instanceof TypedSerializer;
   }
 
   private static final class TypedSerializer extends JsonSerializer<Object>

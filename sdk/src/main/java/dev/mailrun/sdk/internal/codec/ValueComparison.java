@@ -2,25 +2,39 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.sdk.EncodedValue;
+import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.PayloadCodec;
+import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a value with a copy of it. Values that are not {@code equals} are compared by their
- * elements or fields, because arrays and many classes compare by identity.
+ * Compares a value with a copy of it, by their elements and fields. An {@code equals} method may
+ * omit fields or compare identities, so it decides only where the mapped fields are unknown.
  */
 public final class ValueComparison {
   private record IdentityPair(Object expected, Object actual) {
@@ -41,16 +55,46 @@ public final class ValueComparison {
   /** The objects whose comparison is in progress, so that a back reference ends the recursion. */
   private final List<IdentityPair> ancestors = new ArrayList<>();
 
-  private final boolean skipsOpaqueObjects;
-
-  private ValueComparison(boolean skipsOpaqueObjects) {
-    this.skipsOpaqueObjects = skipsOpaqueObjects;
+  private enum Mode {
+    /** The copy was decoded as the declared type of the value. */
+    RECORDED,
+    /** The reader selects the type, so only the application's own objects must keep their class. */
+    TRANSFERRED,
+    /** The copy is from another execution. */
+    STATE
   }
 
-  /** Describes the first difference by its path and classes, or returns null if there is none. */
+  private final Mode mode;
+  private final PayloadCodec codec;
+  private final @Nullable MappedFields mappedFields;
+
+  private ValueComparison(Mode mode, PayloadCodec codec) {
+    this.mode = mode;
+    this.codec = codec;
+    this.mappedFields = mode == Mode.STATE ? null : VersionedCodec.findMappedFields(codec);
+  }
+
+  /**
+   * Describes the first difference by its path and classes, or returns null if there is none.
+   *
+   * @param actual what {@code codec} has decoded from the payload of {@code expected}
+   */
   public static @Nullable String findDifference(
-      @Nullable Object expected, @Nullable Object actual) {
-    return new ValueComparison(false).describeDifference(expected, actual);
+      PayloadCodec codec, @Nullable Object expected, @Nullable Object actual) {
+    return new ValueComparison(Mode.RECORDED, codec).describeDifference(expected, actual);
+  }
+
+  /**
+   * Does the same for a value whose reader's type is unknown. It finds an object in {@code value}
+   * that decodes as its own class, but with other fields.
+   */
+  public static @Nullable String findTransferDifference(
+      PayloadCodec codec, @Nullable Object value) {
+    String difference =
+        codec instanceof VersionedCodec
+            ? new ValueComparison(Mode.TRANSFERRED, codec).compareWithOwnCopy(value)
+            : null;
+    return difference == null ? null : "value" + difference;
   }
 
   /**
@@ -58,7 +102,8 @@ public final class ValueComparison {
    * and those of the JDK that are not values, such as locks and exceptions.
    */
   public static @Nullable String findStateDifference(Object expected, Object actual) {
-    return new ValueComparison(true).describeDifference(expected, actual);
+    return new ValueComparison(Mode.STATE, JacksonCodec.DEFAULT)
+        .describeDifference(expected, actual);
   }
 
   private @Nullable String describeDifference(@Nullable Object expected, @Nullable Object actual) {
@@ -66,8 +111,10 @@ public final class ValueComparison {
     return difference == null ? null : "value" + difference;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private @Nullable String compare(@Nullable Object expected, @Nullable Object actual) {
-    if (Objects.deepEquals(expected, actual)) {
+    if (expected == actual
+        || (isEqualsConclusive(expected) && Objects.deepEquals(expected, actual))) {
       return null;
     }
     if (expected instanceof Optional<?> left && actual instanceof Optional<?> right) {
@@ -76,39 +123,154 @@ public final class ValueComparison {
     if (expected instanceof AtomicReference<?> left && actual instanceof AtomicReference<?> right) {
       return compare(left.get(), right.get());
     }
-    if (expected instanceof Map<?, ?> left && actual instanceof Map<?, ?> right) {
-      return compareMaps(left, right);
-    }
     if (expected instanceof Map.Entry<?, ?> left && actual instanceof Map.Entry<?, ?> right) {
       String difference = compare(left.getKey(), right.getKey());
       return difference != null ? difference : compare(left.getValue(), right.getValue());
     }
-    if (expected instanceof Set<?> left && actual instanceof Set<?> right) {
-      return compareUnordered(left, right);
-    }
-    if (expected instanceof Collection<?> left && actual instanceof Collection<?> right) {
-      return compareOrdered(left, right);
+    if ((expected instanceof Map && actual instanceof Map)
+        || (expected instanceof Collection && actual instanceof Collection)) {
+      return compareContainers(expected, actual);
     }
     if (expected instanceof JsonNode && actual instanceof JsonNode) {
       return compareText(expected, actual);
     }
     if (expected == null || actual == null || expected.getClass() != actual.getClass()) {
-      return " changes from " + describeClass(expected) + " to " + describeClass(actual);
+      return mode == Mode.TRANSFERRED && expected != null && isUntypedCopy(actual)
+          ? compareWithOwnCopy(expected)
+          : " changes from " + describeClass(expected) + " to " + describeClass(actual);
     }
     if (expected.getClass().isArray()) {
       return compareOrdered(listElements(expected), listElements(actual));
     }
-    if (skipsOpaqueObjects && isOpaque(expected)) {
+    if (mode == Mode.STATE && isOpaque(expected)) {
       return null;
     }
-    return InstanceFields.isAccessible(expected.getClass())
+    String difference =
+        InstanceFields.isAccessible(expected.getClass()) || expected.equals(actual)
+            ? null
+            : compareText(expected, actual);
+    return difference != null ? difference : compareFields(expected, actual);
+  }
+
+  private boolean isEqualsConclusive(@Nullable Object value) {
+    if (mappedFields == null || value == null || value instanceof JsonNode) {
+      return true;
+    }
+    if (value instanceof Object[] || listContents(value) != null) {
+      return false;
+    }
+    MappedFields.Layout layout = mappedFields.getLayout(value.getClass());
+    return layout.fields().isEmpty() || layout.hasOwnSerializer();
+  }
+
+  /** Returns whether {@code copy} can be of another class because its type is not declared. */
+  private static boolean isUntypedCopy(@Nullable Object copy) {
+    return copy != null && InstanceFields.listDeclared(copy.getClass()).isEmpty();
+  }
+
+  private @Nullable String compareWithOwnCopy(@Nullable Object value) {
+    if (value == null
+        || value instanceof EncodedValue
+        || value instanceof Enum
+        || value instanceof JsonNode) {
+      return null;
+    }
+    Collection<?> contents = listContents(value);
+    if (contents != null && !hasAddedFields(value.getClass())) {
+      return contents.stream()
+          .map(this::compareWithOwnCopy)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .map("[]"::concat)
+          .orElse(null);
+    }
+    if (InstanceFields.listDeclared(value.getClass()).isEmpty()) {
+      return null;
+    }
+    Object copy;
+    try {
+      copy = codec.decode(codec.encode(value, value.getClass()), value.getClass());
+    } catch (IOException | RuntimeException e) {
+      // A reader with this class gets the error, and one with another class may not.
+      return null;
+    }
+    return copy != null && copy.getClass() == value.getClass() ? compare(value, copy) : null;
+  }
+
+  /** Returns null unless {@code value} is one of the JDK's kinds of container. */
+  private static @Nullable Collection<?> listContents(Object value) {
+    return switch (value) {
+      case Collection<?> collection -> collection;
+      case Map<?, ?> map -> map.values();
+      case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
+      case Optional<?> optional -> optional.stream().toList();
+      case Object[] array -> Arrays.asList(array);
+      default -> null;
+    };
+  }
+
+  /** A container class with an array implements its own storage, whose capacity may differ. */
+  private static boolean hasAddedFields(Class<?> containerClass) {
+    List<Field> fields = InstanceFields.listDeclared(containerClass);
+    return !fields.isEmpty() && fields.stream().noneMatch(field -> field.getType().isArray());
+  }
+
+  private @Nullable String compareContainers(Object expected, Object actual) {
+    String difference;
+    if (expected instanceof Map<?, ?> left && actual instanceof Map<?, ?> right) {
+      difference = compareMaps(left, right);
+    } else if (expected instanceof Set<?> left && actual instanceof Set<?> right) {
+      difference = compareSets(left, right, left instanceof SequencedSet);
+    } else {
+      difference = compareOrdered((Collection<?>) expected, (Collection<?>) actual);
+    }
+    if (difference != null || mode == Mode.STATE) {
+      return difference;
+    }
+    if (mode == Mode.RECORDED && !hasSameComparator(expected, actual)) {
+      return " changes its comparator";
+    }
+    return expected.getClass() == actual.getClass() && hasAddedFields(expected.getClass())
         ? compareFields(expected, actual)
-        : compareText(expected, actual);
+        : null;
+  }
+
+  /**
+   * A copy that is not sorted, but in the same order, can replace either direction of natural
+   * order.
+   */
+  private static boolean hasSameComparator(Object expected, Object actual) {
+    Comparator<?> expectedComparator = getComparator(expected);
+    Comparator<?> actualComparator = getComparator(actual);
+    return actualComparator == null
+        ? expectedComparator == null
+            || isComparatorOfClass(expectedComparator, Comparator.naturalOrder())
+            || isComparatorOfClass(expectedComparator, Comparator.reverseOrder())
+        : isComparatorOfClass(
+            Objects.requireNonNullElse(expectedComparator, actualComparator), actualComparator);
+  }
+
+  /** Most comparators are lambdas, whose instances are never equal. */
+  private static boolean isComparatorOfClass(Comparator<?> comparator, Comparator<?> other) {
+    return comparator.getClass() == other.getClass();
+  }
+
+  /** Returns null for a container that is not sorted. */
+  private static @Nullable Comparator<?> getComparator(Object container) {
+    Comparator<?> naturalOrder = Comparator.naturalOrder();
+    return switch (container) {
+      case SortedSet<?> set -> Objects.requireNonNullElse(set.comparator(), naturalOrder);
+      case SortedMap<?, ?> map -> Objects.requireNonNullElse(map.comparator(), naturalOrder);
+      case PriorityQueue<?> queue -> Objects.requireNonNullElse(queue.comparator(), naturalOrder);
+      default -> null;
+    };
   }
 
   private @Nullable String compareMaps(Map<?, ?> expected, Map<?, ?> actual) {
-    if (!expected.keySet().equals(actual.keySet())) {
-      return compareUnordered(expected.entrySet(), actual.entrySet());
+    if (!new HashSet<>(expected.keySet()).equals(new HashSet<>(actual.keySet()))) {
+      return mode == Mode.TRANSFERRED && actual.keySet().stream().allMatch(String.class::isInstance)
+          ? compareWithOwnCopy(expected.values())
+          : compareUnordered(expected.entrySet(), actual.entrySet());
     }
     for (Map.Entry<?, ?> entry : expected.entrySet()) {
       String difference = compare(entry.getValue(), actual.get(entry.getKey()));
@@ -116,7 +278,17 @@ public final class ValueComparison {
         return "[" + entry.getKey() + "]" + difference;
       }
     }
-    return null;
+    return compareSets(expected.keySet(), actual.keySet(), expected instanceof SequencedMap);
+  }
+
+  private @Nullable String compareSets(Set<?> expected, Set<?> actual, boolean isSequenced) {
+    if (compareOrdered(expected, actual) == null) {
+      return null;
+    }
+    String difference = compareUnordered(expected, actual);
+    return difference == null && isSequenced && mode == Mode.RECORDED
+        ? " changes its order"
+        : difference;
   }
 
   private @Nullable String compareOrdered(Collection<?> expected, Collection<?> actual) {
@@ -137,8 +309,19 @@ public final class ValueComparison {
 
   @SuppressWarnings("JdkObsolete") // Matches are removed through an iterator, mostly at the head.
   private @Nullable String compareUnordered(Set<?> expected, Set<?> actual) {
-    List<?> unmatched = new LinkedList<>(actual);
-    return expected.stream().allMatch(element -> removeMatch(element, unmatched))
+    Map<Object, Object> elementsByValue = new LinkedHashMap<>();
+    actual.forEach(element -> elementsByValue.put(element, element));
+    List<Object> unmatchedExpected = new ArrayList<>();
+    for (Object element : expected) {
+      if (elementsByValue.containsKey(element)
+          && compare(element, elementsByValue.get(element)) == null) {
+        elementsByValue.remove(element);
+      } else {
+        unmatchedExpected.add(element);
+      }
+    }
+    List<?> unmatched = new LinkedList<>(elementsByValue.values());
+    return unmatchedExpected.stream().allMatch(element -> removeMatch(element, unmatched))
             && unmatched.isEmpty()
         ? null
         : " changes its elements";
@@ -161,12 +344,13 @@ public final class ValueComparison {
     }
     ancestors.add(pair);
     try {
-      for (Field field : InstanceFields.list(expected.getClass())) {
-        if (!field.isAnnotationPresent(JsonIgnore.class)) {
-          String difference = compare(field.get(expected), field.get(actual));
-          if (difference != null) {
-            return "." + field.getName() + difference;
-          }
+      for (Field field : listComparedFields(expected.getClass())) {
+        if (isHashCodeCache(field, expected) && expected.equals(actual)) {
+          continue;
+        }
+        String difference = compare(field.get(expected), field.get(actual));
+        if (difference != null) {
+          return "." + field.getName() + difference;
         }
       }
       return null;
@@ -175,6 +359,20 @@ public final class ValueComparison {
     } finally {
       ancestors.removeLast();
     }
+  }
+
+  private List<Field> listComparedFields(Class<?> type) {
+    return mappedFields != null
+        ? mappedFields.getLayout(type).fields()
+        : InstanceFields.list(type).stream()
+            .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
+            .toList();
+  }
+
+  private static boolean isHashCodeCache(Field field, Object owner) throws IllegalAccessException {
+    return field.getType() == int.class
+        && field.getName().toLowerCase(Locale.ROOT).contains("hash")
+        && field.getInt(owner) == owner.hashCode();
   }
 
   private static @Nullable String compareText(Object expected, Object actual) {

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
@@ -31,11 +32,13 @@ final class CommitBuffer {
   /** The scheme that the handler uses, if the run can record one and has not. */
   private final @Nullable KeyScheme unrecordedKeyScheme;
 
+  private final @Nullable CodecRecord unrecordedCodec;
   private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
   private @Nullable UnreadEventPolicy policy;
 
-  CommitBuffer(Task task, UnreadEventPolicy policy) {
+  CommitBuffer(Task task, UnreadEventPolicy policy, CodecRecord codec) {
+    this.unrecordedCodec = task.hasCodec() || task.getStateMachineVersion() < 3 ? null : codec;
     this.runId = task.getRunId();
     this.instanceId = task.getInstanceId();
     this.generation = task.getGeneration();
@@ -139,6 +142,9 @@ final class CommitBuffer {
             || commit.hasContinueAsNew()
             || commit.getEntriesList().stream().anyMatch(MarkerRecorder::isVersionMarker))) {
       commit.setKeyScheme(unrecordedKeyScheme);
+    }
+    if (unrecordedCodec != null) {
+      commit.setCodec(unrecordedCodec);
     }
     return Command.newBuilder().setRunId(runId).setCommit(commit).build();
   }

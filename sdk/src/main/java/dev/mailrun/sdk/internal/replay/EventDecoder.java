@@ -7,8 +7,10 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An error is recorded as a marker at the position of the call, and a success records nothing. A
  * replay that finds the marker throws without decoding. A replay that fails to decode where later
- * entries exist, but no marker, knows that the first execution got a value, and parks the run.
+ * entries exist, but no marker, knows that the first execution got a value, and parks the run. It
+ * also parks it at the end of the history if another build may have got a value and started a step.
  *
  * <p>A step is not replayed, so an error inside it needs no position. Its marker follows the step,
  * and only makes the event a dead letter.
@@ -31,6 +34,9 @@ final class EventDecoder implements ScopedState {
   private static final int MAX_MARKER_NAME_CHARS = 128;
 
   private record Call(long sequence, String markerName) {}
+
+  /** A payload, and the {@link CodecVersion} of the entry that has received it. */
+  record Source(long sequence, Payload payload, int codecVersion) {}
 
   private record RecordedError(Failure failure, int position) {}
 
@@ -66,13 +72,19 @@ final class EventDecoder implements ScopedState {
   /**
    * The marker for the type of the event's key omits the type's name, which a deploy may change.
    */
-  <T> T decodeEvent(long sequence, Payload payload, TypeToken<T> type, boolean isKeyType) {
-    var call = new Call(sequence, isKeyType ? KEY_TYPE_MARKER_NAME : formatMarkerName(type));
-    return replayOrDecode(call, payload, type, type.getType() == Void.class);
+  <T> T decodeEvent(Source source, TypeToken<T> type, boolean isKeyType) {
+    var call =
+        new Call(source.sequence(), isKeyType ? KEY_TYPE_MARKER_NAME : formatMarkerName(type));
+    return replayOrDecode(call, source, type, type.getType() == Void.class);
   }
 
-  <T> T decodeChildResult(long sequence, Payload result, TypeToken<T> type) {
-    return replayOrDecode(new Call(sequence, KEY_TYPE_MARKER_NAME), result, type, true);
+  <T> T decodeChildResult(Source source, TypeToken<T> type) {
+    return replayOrDecode(new Call(source.sequence(), KEY_TYPE_MARKER_NAME), source, type, true);
+  }
+
+  /** Call it directly after the entry that has received the event. */
+  Source createSource(long sequence, Payload payload) {
+    return new Source(sequence, payload, values.getCodecVersion());
   }
 
   /** Replays or records the errors that occurred inside the steps that have just ended. */
@@ -87,13 +99,13 @@ final class EventDecoder implements ScopedState {
     }
   }
 
-  private <T> T replayOrDecode(Call call, Payload payload, TypeToken<T> type, boolean allowsNull) {
+  private <T> T replayOrDecode(Call call, Source source, TypeToken<T> type, boolean allowsNull) {
     RecordedError recordedError = recordedErrors.isEmpty() ? null : recordedErrors.get(call);
     if (recordedError != null) {
       throw raiseError(call, recordedError.failure());
     }
     if (!gate.isHandlerActive()) {
-      return decodeInStep(call.sequence(), payload, type, allowsNull);
+      return decodeInStep(source, type, allowsNull);
     }
     MarkerEntry marker = peekMarker();
     if (marker != null && call.equals(new Call(marker.getValue(), marker.getName()))) {
@@ -101,37 +113,50 @@ final class EventDecoder implements ScopedState {
       throw raiseError(call, marker.getFailure());
     }
     try {
-      return decode(payload, type, allowsNull);
+      return decode(source, type, allowsNull);
     } catch (PayloadDecodeException e) {
       if (marker != null && marker.getValue() == call.sequence()) {
         // A deploy has renamed the type.
         cursor.advance();
         throw raiseError(call, marker.getFailure());
       }
+      boolean isUnrecordedError =
+          values.isUnrecordedError(source.codecVersion(), source.payload(), type);
       if (canRecordErrors && cursor.peek() == null) {
+        if (!isUnrecordedError && mayFollowLostTask()) {
+          throw values.parkRun(
+              "event "
+                  + call.sequence()
+                  + ", on which a lost task of another build may have acted,",
+              e);
+        }
         Failure error = Failures.summarize(e);
         appendMarker(call, error);
         throw raiseError(call, error);
       }
-      if (values.isUnrecordedError(payload, type)) {
+      if (isUnrecordedError) {
         throw e;
       }
       throw values.parkRun("event " + call.sequence() + ", which the handler has read,", e);
     }
   }
 
-  private <T> T decodeInStep(
-      long sequence, Payload payload, TypeToken<T> type, boolean allowsNull) {
+  private boolean mayFollowLostTask() {
+    Task task = cursor.getTask();
+    return task.hasEarlierBuilds() && cursor.hasOnlyMarkersFrom(task.getHistoryLength());
+  }
+
+  private <T> T decodeInStep(Source source, TypeToken<T> type, boolean allowsNull) {
     try {
-      return decode(payload, type, allowsNull);
+      return decode(source, type, allowsNull);
     } catch (PayloadDecodeException e) {
-      stepErrorsBySequence.putIfAbsent(sequence, Failures.summarize(e));
+      stepErrorsBySequence.putIfAbsent(source.sequence(), Failures.summarize(e));
       throw e;
     }
   }
 
-  private <T> T decode(Payload payload, TypeToken<T> type, boolean allowsNull) {
-    T value = Payloads.decode(values.codec(), payload, type);
+  private <T> T decode(Source source, TypeToken<T> type, boolean allowsNull) {
+    T value = values.decodeReceived(source.codecVersion(), source.payload(), type);
     if (!allowsNull && isNull(value)) {
       throw Payloads.createDecodeException(type, "the payload is empty or null", null);
     }

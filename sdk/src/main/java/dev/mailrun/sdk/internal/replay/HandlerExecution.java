@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
@@ -42,11 +43,13 @@ public final class HandlerExecution implements Runnable {
     this.input = task.getInput();
     this.signals = new StepSignals(task.getCancelRequested());
     this.gate = new HandlerGate(owner, environment, this::reportEndlessUnwind);
-    var buffer = new CommitBuffer(task, createPolicy(definition));
+    CodecRecord codecRecord = CodecRecords.selectRecord(task);
+    var buffer = new CommitBuffer(task, createPolicy(definition), codecRecord);
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
     // Only workers that record decoding errors support the newer key scheme.
     boolean mayHaveUnrecordedErrors = StepKeys.selectScheme(task) == KeyScheme.KEY_SCHEME_POSITION;
-    this.values = new ValueConverter(definition.codec(), cursor, mayHaveUnrecordedErrors);
+    this.values =
+        new ValueConverter(definition.codec(), codecRecord, cursor, mayHaveUnrecordedErrors);
     var decoder = new EventDecoder(values, gate, task.getStateMachineVersion() >= 2);
     this.context =
         new ReplayContext(
@@ -123,8 +126,10 @@ public final class HandlerExecution implements Runnable {
 
   private Payload encodeResult(@Nullable Object result) {
     try {
-      return values.encode(
-          "the workflow result", result, result == null ? Void.class : Object.class);
+      Payload payload =
+          values.encode("the workflow result", result, result == null ? Void.class : Object.class);
+      values.checkTransfer("the workflow result", result);
+      return payload;
     } catch (ValueConverter.TooLargeException e) {
       throw new TerminalException(String.valueOf(e.getMessage()));
     }

@@ -7,8 +7,16 @@ import dev.mailrun.sdk.workflow.Received;
 import java.time.Instant;
 
 /** A view of a recorded event. */
-record ReceivedEvent<T>(EventDecoder decoder, MailboxEvent event, TypeToken<? extends T> type)
+record ReceivedEvent<T>(
+    EventDecoder decoder,
+    MailboxEvent event,
+    TypeToken<? extends T> type,
+    EventDecoder.Source source)
     implements Received<T> {
+  ReceivedEvent(EventDecoder decoder, MailboxEvent event, TypeToken<? extends T> type) {
+    this(decoder, event, type, decoder.createSource(event.getSequence(), event.getPayload()));
+  }
+
   @Override
   public String name() {
     return event.getName();
@@ -36,8 +44,7 @@ record ReceivedEvent<T>(EventDecoder decoder, MailboxEvent event, TypeToken<? ex
 
   @Override
   public <U> U payloadAs(TypeToken<U> payloadType) {
-    return decoder.decodeEvent(
-        sequence(), event.getPayload(), payloadType, payloadType.equals(type));
+    return decoder.decodeEvent(source, payloadType, payloadType.equals(type));
   }
 
   @Override

@@ -61,7 +61,12 @@ final class RunMessenger implements ScopedState {
     for (StartChildEntry request : starts) {
       HistoryEntry recorded = cursor.peek();
       if (recorded == null) {
-        recorded = cursor.resolve(createBatch(starts.subList(children.size(), starts.size())));
+        HistoryEntry batch = createBatch(starts.subList(children.size(), starts.size()));
+        for (int index = 0; index <= batch.getStartChild().getFollowingCount(); index++) {
+          ChildRequest child = requests.get(children.size() + index);
+          values.checkTransfer("the input of child \"" + child.runId() + "\"", child.input());
+        }
+        recorded = cursor.resolve(batch);
       }
       StartChildEntry start = recorded.getStartChild();
       if (!start.getRunId().equals(request.getRunId())
@@ -144,7 +149,11 @@ final class RunMessenger implements ScopedState {
             .setName(eventName)
             .setPayload(values.encode("the event payload", payload, key.type().getType()));
     HistoryEntry attempted = HistoryEntry.newBuilder().setSendEvent(request).build();
-    HistoryEntry recorded = replayOrResolve(attempted);
+    HistoryEntry recorded = cursor.peek();
+    if (recorded == null) {
+      values.checkTransfer("the payload of event \"" + eventName + "\"", payload);
+      recorded = cursor.resolve(attempted);
+    }
     SendEventEntry send = recorded.getSendEvent();
     if (!send.getRunId().equals(runId) || !send.getName().equals(eventName)) {
       throw cursor.diverge(recorded, Failures.describeCall(attempted));
@@ -183,11 +192,6 @@ final class RunMessenger implements ScopedState {
     }
   }
 
-  private HistoryEntry replayOrResolve(HistoryEntry attempted) {
-    HistoryEntry recorded = cursor.peek();
-    return recorded != null ? recorded : cursor.resolve(attempted);
-  }
-
   private static String formatCode(ResultCode code) {
     return code.name().replace("RESULT_CODE_", "").toLowerCase(Locale.ROOT);
   }
@@ -201,7 +205,7 @@ final class RunMessenger implements ScopedState {
     private final int position;
     private final TypeToken<R> resultType;
     private @Nullable ChildOutcome outcome;
-    private long outcomeSequence;
+    private EventDecoder.@Nullable Source result;
 
     Child(String runId, long instanceId, int position, TypeToken<R> resultType) {
       this.position = position;
@@ -225,7 +229,7 @@ final class RunMessenger implements ScopedState {
         boolean cancelled = outcome.getStatus() == RunStatus.RUN_STATUS_CANCELLED;
         throw new ChildFailedException(runId, cancelled, outcome.getFailure().getMessage());
       }
-      return decoder.decodeChildResult(outcomeSequence, outcome.getResult(), resultType);
+      return decoder.decodeChildResult(Objects.requireNonNull(result), resultType);
     }
 
     String getEventName() {
@@ -245,12 +249,12 @@ final class RunMessenger implements ScopedState {
       if (claim == null && position < cursor.getScopeStartPosition()) {
         claimsByChildPosition.put(position, new Claim(event, cursor.getPosition()));
       }
-      outcomeSequence = event.getSequence();
       try {
         outcome = ChildOutcome.parseFrom(event.getPayload().getData());
       } catch (InvalidProtocolBufferException e) {
         throw cursor.crash(e);
       }
+      result = decoder.createSource(event.getSequence(), outcome.getResult());
       return true;
     }
 

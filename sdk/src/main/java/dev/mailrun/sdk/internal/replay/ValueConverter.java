@@ -1,15 +1,19 @@
 package dev.mailrun.sdk.internal.replay;
 
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.LenientJson;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
+import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.lang.reflect.Type;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +21,15 @@ import org.jspecify.annotations.Nullable;
  * Encodes what a handler records, and decodes its input and step results. A value that would change
  * on the way parks the run. {@link EventDecoder} decodes events.
  *
+ * @param versions the rules by which each value was first decoded, and is decoded in every replay
  * @param mayHaveUnrecordedErrors whether a worker that records no decoding errors may have written
  *     part of the history
  */
-record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveUnrecordedErrors) {
+record ValueConverter(
+    PayloadCodec codec,
+    CodecRecord versions,
+    HistoryCursor cursor,
+    boolean mayHaveUnrecordedErrors) {
   /** A value exceeds {@link Limits#MAX_PAYLOAD_BYTES}. */
   static final class TooLargeException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
@@ -65,8 +74,10 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
   }
 
   <T> T decodeScopeValue(Supplier<String> subject, Payload value, TypeToken<T> type) {
+    boolean isEarlier = cursor.getPosition() <= versions.getFirstPosition();
     try {
-      return Payloads.decodeRecorded(codec, value, type);
+      return decodeRecorded(
+          isEarlier ? CodecVersion.FIRST_STRICT : CodecVersion.CURRENT, value, type);
     } catch (PayloadDecodeException e) {
       throw parkRun(subject.get(), e);
     }
@@ -76,13 +87,25 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
   Payload encodeNextInput(@Nullable Object input, TypeToken<?> type) {
     String description = "the continueAsNew input";
     try {
-      return TypeFactory.rawClass(type.getType()).isInstance(input)
-          ? encodeExactly(description, () -> description, input, type)
-          : encode(description, input, input == null ? Void.class : Object.class);
+      if (TypeFactory.rawClass(type.getType()).isInstance(input)) {
+        return encodeExactly(description, () -> description, input, type);
+      }
+      Payload payload = encode(description, input, input == null ? Void.class : Object.class);
+      checkTransfer(description, input);
+      return payload;
     } catch (IncompatibleValueException e) {
       // As every call of the context, this throws instead inside a step or during an unwind.
       var unused = cursor.peek();
       throw cursor.crash(e);
+    }
+  }
+
+  /** Parks the run if {@code value}, which is new, would change on its way to another run. */
+  void checkTransfer(String description, @Nullable Object value) {
+    String difference = ValueComparison.findTransferDifference(codec, value);
+    if (difference != null && cursor.peek() == null) {
+      throw cursor.crash(
+          new IncompatibleValueException(description + " cannot be recorded: " + difference));
     }
   }
 
@@ -96,7 +119,9 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
     String reason;
     try {
       Payload payload = encode(description, value, type.getType());
-      reason = ValueComparison.findDifference(value, Payloads.decodeRecorded(codec, payload, type));
+      reason =
+          ValueComparison.findDifference(
+              codec, value, Payloads.decodeRecorded(codec, payload, type));
       if (reason == null) {
         return payload;
       }
@@ -111,26 +136,82 @@ record ValueConverter(PayloadCodec codec, HistoryCursor cursor, boolean mayHaveU
 
   <T> T decodeInput(Payload input, TypeToken<T> type) {
     try {
-      return Payloads.decodeRecorded(codec, input, type);
+      return decodeRecorded(getCodecVersion(), input, type);
     } catch (PayloadDecodeException e) {
       throw parkRun("the input", e);
     }
   }
 
   <T> T decodeStepResult(String stepName, Payload result, TypeToken<T> type) {
+    int version = getCodecVersion();
+    // Without a later entry, the error may have parked the run, which the new rules then resume.
+    boolean wasPassed =
+        version != CodecVersion.CURRENT
+            && cursor.peek() != null
+            && cursor.getPosition() < versions.getEarlierLength();
     try {
-      return Payloads.decodeRecorded(codec, result, type);
+      if (wasPassed) {
+        replayLenientError(version, result, type);
+      }
+      return decodeRecorded(version, result, type);
     } catch (PayloadDecodeException e) {
-      if (cursor.peek() != null && isUnrecordedError(result, type)) {
+      if (wasPassed && isUnrecordedError(version, result, type)) {
         throw e;
       }
       throw parkRun("the recorded result of step \"" + stepName + "\"", e);
     }
   }
 
+  /**
+   * Returns the {@link CodecVersion} of the last entry that the handler has passed, or of the
+   * input.
+   */
+  int getCodecVersion() {
+    return versions.getEarlierVersion() != 0
+            && cursor.hasOnlyMarkersFrom(versions.getFirstPosition())
+        ? versions.getEarlierVersion()
+        : CodecVersion.CURRENT;
+  }
+
+  /** Decodes an event or the result of a child, on any thread. */
+  <T> T decodeReceived(int version, Payload payload, TypeToken<T> type) {
+    replayLenientError(version, payload, type);
+    return decode(version, payload, type, rules -> Payloads.decode(rules, payload, type));
+  }
+
   /** Returns whether a worker that records no decoding errors got one for {@code payload}. */
-  boolean isUnrecordedError(Payload payload, TypeToken<?> type) {
-    return mayHaveUnrecordedErrors && !LenientJson.canDecode(payload, type);
+  boolean isUnrecordedError(int version, Payload payload, TypeToken<?> type) {
+    return mayHaveUnrecordedErrors
+        && version != CodecVersion.CURRENT
+        && LenientJson.findError(payload, type) != null;
+  }
+
+  private void replayLenientError(int version, Payload payload, TypeToken<?> type) {
+    PayloadDecodeException error = isLenient(version) ? LenientJson.findError(payload, type) : null;
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  /** Lenient workers had no codecs, so one that is not Jackson's has come with other types. */
+  private boolean isLenient(int version) {
+    return version == CodecVersion.LENIENT && codec instanceof VersionedCodec;
+  }
+
+  private <T> T decodeRecorded(int version, Payload payload, TypeToken<T> type) {
+    return decode(version, payload, type, rules -> Payloads.decodeRecorded(rules, payload, type));
+  }
+
+  private <T> T decode(
+      int version, Payload payload, TypeToken<T> type, Function<PayloadCodec, T> decoder) {
+    if (version == CodecVersion.FIRST_STRICT) {
+      return decoder.apply(VersionedCodec.toFirstStrict(codec));
+    }
+    // Lenient rules alone would hide a type that a deploy has changed.
+    T value = decoder.apply(codec);
+    return isLenient(version) && LenientJson.findError(payload, type) == null
+        ? decoder.apply(LenientJson.CODEC)
+        : value;
   }
 
   Suspension parkRun(String description, PayloadDecodeException cause) {

@@ -1,0 +1,46 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.Commands.createCommit;
+import static dev.mailrun.engine.Commands.createStep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.CodecRecord;
+import dev.mailrun.protocol.CommandBatch;
+import org.junit.jupiter.api.Test;
+
+class CodecRecordsTest {
+  private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
+  private final TestRun run = partition.startRun("order");
+
+  @Test
+  void firstRecordHoldsUntilTheGenerationEnds() {
+    CodecRecord first = CodecRecord.newBuilder().setVersion(3).setFirstPosition(1).build();
+    run.commit(createCommit(createStep("a", "1")).setCodec(first));
+    run.commit(createCommit(createStep("b", "1")).setCodec(first.toBuilder().setFirstPosition(2)));
+    assertThat(run.buildTask(0, 0).getCodec()).isEqualTo(first);
+
+    run.continueAsNew();
+    assertThat(run.buildTask(0, 0).hasCodec()).isFalse();
+  }
+
+  @Test
+  void commitAfterTheLastWorkerOfProtocol1IsFoundBeyondTheFirstPage() {
+    setProtocol1BuildActive(true);
+    for (int index = 0; index < 1100; index++) {
+      run.commit(createCommit(createStep("a", "1")));
+    }
+    setProtocol1BuildActive(false);
+    partition.now += 1000;
+    assertThat(run.buildTask(0, 0).getHasProtocol2Commit()).isFalse();
+
+    run.commit(createCommit(createStep("b", "1")));
+    assertThat(run.buildTask(0, 0).getHasProtocol2Commit()).isTrue();
+  }
+
+  private void setProtocol1BuildActive(boolean active) {
+    var build = BuildRecord.newBuilder().setWorkflow("leg").setActive(active);
+    partition.engine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(partition.now).addBuilds(build).build());
+  }
+}

@@ -1,0 +1,90 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import java.lang.reflect.Field;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Tells, from a mapper's description of a class, which fields a round trip must preserve. */
+final class MappedFields {
+  /**
+   * The result for one class.
+   *
+   * @param hasOwnSerializer whether code other than Jackson's decides what the state of the class
+   *     is
+   */
+  record Layout(List<Field> fields, boolean hasOwnSerializer) {}
+
+  private final ObjectMapper mapper;
+  // The number of classes in the program bounds the cache.
+  private final Map<Class<?>, Layout> layouts = new ConcurrentHashMap<>();
+
+  MappedFields(ObjectMapper mapper) {
+    this.mapper = mapper;
+  }
+
+  Layout getLayout(Class<?> type) {
+    return layouts.computeIfAbsent(type, this::computeLayout);
+  }
+
+  private Layout computeLayout(Class<?> type) {
+    List<Field> fields =
+        InstanceFields.listDeclared(type).stream()
+            .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
+            .toList();
+    if (fields.isEmpty()) {
+      return new Layout(fields, false);
+    }
+    try {
+      Object serializer = mapper.getSerializerProviderInstance().findValueSerializer(type);
+      if (!StrictJson.isGeneric(serializer)) {
+        return new Layout(fields, true);
+      }
+      Set<String> ignoredNames = findIgnoredNames(mapper.constructType(type));
+      return new Layout(
+          fields.stream()
+              .filter(
+                  field ->
+                      ignoredNames.stream().noneMatch(name -> InstanceFields.hasName(field, name)))
+              .toList(),
+          false);
+    } catch (JsonMappingException | IllegalArgumentException e) {
+      // Jackson cannot map the class, so the serializer of an enclosing object has written it.
+      return new Layout(fields, true);
+    }
+  }
+
+  /** Returns the internal names of the properties that annotations exclude from the JSON. */
+  private Set<String> findIgnoredNames(JavaType type) {
+    SerializationConfig config = mapper.getSerializationConfig();
+    BeanDescription written = config.introspect(type);
+    JsonIgnoreProperties.Value ignorals =
+        config.getDefaultPropertyIgnorals(type.getRawClass(), written.getClassInfo());
+    Set<String> listedNames = ignorals == null ? Set.of() : ignorals.findIgnoredForSerialization();
+    // Only a description for reading collects ignored names, and only once it has its properties.
+    BeanDescription read = mapper.getDeserializationConfig().introspect(type);
+    var unused = read.findProperties();
+    Set<String> names = new HashSet<>(read.getIgnoredPropertyNames());
+    names.addAll(listedNames);
+    for (BeanPropertyDefinition property : written.findProperties()) {
+      if (listedNames.contains(property.getName())) {
+        names.add(property.getInternalName());
+      } else if (property.couldSerialize()) {
+        // A read-only property is written, and reading must not lose it.
+        names.remove(property.getName());
+        names.remove(property.getInternalName());
+      }
+    }
+    return names;
+  }
+}

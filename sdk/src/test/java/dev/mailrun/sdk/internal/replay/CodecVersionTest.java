@@ -1,0 +1,321 @@
+package dev.mailrun.sdk.internal.replay;
+
+import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_OCCURRENCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.protocol.WaitResolution;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.PayloadCodec;
+import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A value replays as the worker that first decoded it got it, under every release. */
+final class CodecVersionTest implements TaskOwner {
+  private static final long COMMIT_TIME = 1000;
+  private static final List<String> PORTS = List.of("Shanghai", "Singapore", "Rotterdam", "Berlin");
+  private static final String ROUTE_JSON =
+      "{\"ports\":[\"Shanghai\",\"Singapore\",\"Rotterdam\",\"Berlin\"]}";
+  private static final String MANIFEST_JSON = "{\"id\":\"m\",\"parcels\":[\"p-1\",\"p-2\"]}";
+
+  record Route(Set<String> ports) {}
+
+  record Item(String sku, Map<String, Object> attributes) {}
+
+  record Order(Set<Item> items) {}
+
+  record Payment(long cents, Optional<String> note) {}
+
+  record Invoice(String id) {}
+
+  static final class Manifest {
+    private String mId;
+    private final List<String> mParcels = new ArrayList<>();
+
+    public String getId() {
+      return mId;
+    }
+
+    public void setId(String id) {
+      mId = id;
+    }
+
+    public List<String> getParcels() {
+      return mParcels;
+    }
+  }
+
+  private final Task.Builder task =
+      Task.newBuilder().setRunId("run").setInstanceId(7).setStateMachineVersion(3);
+  private final List<HistoryEntry> history = new ArrayList<>();
+
+  /** What the task has committed before the execution starts. */
+  private final List<HistoryEntry> ownEntries = new ArrayList<>();
+
+  private PayloadCodec codec = JacksonCodec.DEFAULT;
+  private Decision decision;
+
+  @Test
+  void setKeepsTheHashOrderOfTheFirstRelease() {
+    List<Item> items = PORTS.stream().map(sku -> new Item(sku, Map.of("kg", 2))).toList();
+    task.setInput(Payloads.encode(Map.of("items", items)));
+    addStep();
+    Set<Item> expected = new HashSet<>();
+    expected.addAll(items);
+    assertThat(expected).doesNotContainSequence(items);
+
+    assertThat(getResult(Order.class, (context, input) -> runStep(context, input.items())))
+        .isEqualTo(expected.toString());
+  }
+
+  @Test
+  void onlyEntriesOfEarlierWorkersKeepTheirRules() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addEvent(ROUTE_JSON);
+    addStep();
+    addEvent(ROUTE_JSON);
+    Workflow<Void, String> handler =
+        (context, input) ->
+            runStep(context, readEvent(context, Route.class)) + readEvent(context, Route.class);
+    String expected = new Route(new HashSet<>(PORTS)) + "Route[ports=" + PORTS + "]";
+
+    assertThat(getResult(Void.class, handler)).isEqualTo(expected);
+
+    task.setCodec(decision.commands().getLast().getCommit().getCodec());
+    addStep();
+    assertThat(
+            getResult(Void.class, (context, input) -> runStep(context, handler.run(context, null))))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void lastEntryKeepsItsRulesIfALostTaskMayHaveActedOnIt() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE).setEarlierBuilds(EarlierBuilds.getDefaultInstance());
+    addEvent(ROUTE_JSON);
+
+    assertThat(getResult(Void.class, (context, input) -> readEvent(context, Route.class)))
+        .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
+  }
+
+  @Test
+  void uncommittedValueKeepsTheRulesOfTheLostTask() {
+    String hashOrder = new Route(new HashSet<>(PORTS)).toString();
+    String storedOrder = "Route[ports=" + PORTS + "]";
+    task.setInput(createPayload(ROUTE_JSON));
+    task.getEarlierBuildsBuilder().setMinProtocolVersion(2);
+    assertThat(getResult(Route.class, CodecVersionTest::runStep)).isEqualTo(hashOrder);
+
+    task.getEarlierBuildsBuilder().setMinProtocolVersion(3);
+    assertThat(getResult(Route.class, CodecVersionTest::runStep)).isEqualTo(storedOrder);
+
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addEvent(ROUTE_JSON);
+    assertThat(getResult(Void.class, (context, input) -> readEvent(context, Route.class)))
+        .isEqualTo(storedOrder);
+  }
+
+  @Test
+  void collectionWithoutASetterIsEmptyOnlyWhereTheSecondReleaseDecodedIt() {
+    task.setInput(createPayload(MANIFEST_JSON));
+    Workflow<Manifest, String> handler = (context, input) -> runStep(context, input.getParcels());
+    assertThat(getResult(Manifest.class, handler)).isEqualTo("[p-1, p-2]");
+
+    addStep();
+    assertThat(getResult(Manifest.class, handler)).isEqualTo("[p-1, p-2]");
+
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    assertThat(getResult(Manifest.class, handler)).isEqualTo("[]");
+  }
+
+  @Test
+  void errorThatTheFirstReleaseCaughtIsThrownAgain() {
+    addEvent("{\"cents\":900,\"note\":\"deposit\"}");
+    addStep();
+
+    assertThat(getResult(Void.class, CodecVersionTest::readPayment)).isEqualTo("caught");
+  }
+
+  @Test
+  void commitAfterTheLastWorkerOfTheFirstReleaseSelectsTheRulesOfTheSecond() {
+    addEvent("{\"cents\":900,\"note\":\"deposit\"}");
+    addStep();
+    task.setHasProtocol2Commit(true);
+
+    assertThat(getResult(Void.class, CodecVersionTest::readPayment)).contains("deposit");
+  }
+
+  @Test
+  void commitsOfTheTaskItselfDoNotChangeTheRules() {
+    addEvent("{\"cents\":900,\"note\":\"deposit\"}");
+    addStep();
+    ownEntries.add(history.getLast().toBuilder().setRecordedAt(COMMIT_TIME + 1).build());
+
+    assertThat(
+            getResult(Void.class, (context, input) -> runStep(context, readPayment(context, null))))
+        .isEqualTo("caught");
+  }
+
+  @Test
+  void optionalFieldThatADeployAddsIsEmptyInAValueOfTheFirstRelease() {
+    addEvent("{\"cents\":50}");
+    addStep();
+
+    assertThat(getResult(Void.class, CodecVersionTest::readPayment)).contains("Optional.empty");
+  }
+
+  @Test
+  void catchDoesNotSeeAnEventOnWhichALostTaskMayHaveActed() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addEvent("{\"amount\":950}");
+    Command command = runHandler(Void.class, CodecVersionTest::readPayment);
+    assertThat(EventDecoder.isHandlerError(command.getCommit().getEntries(0))).isTrue();
+
+    task.setEarlierBuilds(EarlierBuilds.getDefaultInstance());
+    assertThat(
+            runHandler(Void.class, CodecVersionTest::readPayment)
+                .getFailTask()
+                .getCause()
+                .getMessage())
+        .contains("event 1", "cents");
+  }
+
+  @Test
+  void catchDoesNotSeeAnEventThatThisReleaseDecodedInAGenerationOfTheFirst() {
+    addStep();
+    var unused = getResult(Void.class, (context, input) -> runStep(context, ""));
+    task.setCodec(decision.commands().getLast().getCommit().getCodec());
+    addEvent("{\"cents\":\"many\"}");
+    addStep();
+
+    Command command =
+        runHandler(
+            Void.class, (context, input) -> runStep(context, "") + readPayment(context, null));
+
+    assertThat(command.getFailTask().getCause().getMessage()).contains("event 2", "cents");
+  }
+
+  @Test
+  @ExpectedToFail("0.1.0 records neither errors nor types, so a changed type looks like an error")
+  void catchDoesNotSeeAnEventThatTheFirstReleaseDecodedAsAnotherType() {
+    // The earlier type had a String for this field.
+    addEvent("{\"cents\":\"many\"}");
+    addStep();
+
+    assertThat(runHandler(Void.class, CodecVersionTest::readPayment).hasFailTask()).isTrue();
+  }
+
+  @Test
+  void lenientMapperReadsAnInputWithAnUnknownField() {
+    codec =
+        new JacksonCodec(
+            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+    task.setInput(createPayload("{\"id\":\"i-1\",\"note\":\"fragile\"}"));
+    addStep();
+
+    assertThat(getResult(Invoice.class, (context, input) -> runStep(context, input.id())))
+        .isEqualTo("i-1");
+  }
+
+  @Override
+  public Task getTask() {
+    return task.build();
+  }
+
+  @Override
+  public boolean isOwned() {
+    return true;
+  }
+
+  @Override
+  public void onDecision(Decision decision) {
+    this.decision = decision;
+  }
+
+  private static String readPayment(WorkflowContext context, Void input) {
+    String outcome;
+    try {
+      outcome = readEvent(context, Payment.class);
+    } catch (PayloadDecodeException e) {
+      outcome = "caught";
+    }
+    return runStep(context, outcome);
+  }
+
+  private static String readEvent(WorkflowContext context, Class<?> type) {
+    return context.waitFor(EventKey.of("value", type)).payload().toString();
+  }
+
+  /** Executes or replays a step, and returns the text of {@code value}. */
+  private static String runStep(WorkflowContext context, Object value) {
+    context.step("act", step -> {});
+    return value.toString();
+  }
+
+  private <I> String getResult(Class<I> inputType, Workflow<I, String> handler) {
+    Command command = runHandler(inputType, handler);
+    assertThat(command.getCommit().hasComplete()).as("%s", command).isTrue();
+    return command.getCommit().getComplete().getData().toStringUtf8().replace("\"", "");
+  }
+
+  private <I> Command runHandler(Class<I> inputType, Workflow<I, String> handler) {
+    task.setHistoryLength(history.size());
+    List<HistoryEntry> entries = new ArrayList<>(history);
+    entries.addAll(ownEntries);
+    new HandlerExecution(
+            WorkflowDefinition.of("test", inputType, handler).withCodec(codec),
+            HandlerEnvironment.createInline(() -> 0, new Random(1)),
+            getTask(),
+            new HistorySlice(entries, entries.size(), false),
+            this)
+        .run();
+    return decision.commands().getLast();
+  }
+
+  private void addStep() {
+    var step = StepEntry.newBuilder().setName("act").setResult(createPayload("true"));
+    history.add(HistoryEntry.newBuilder().setRecordedAt(COMMIT_TIME).setStep(step).build());
+  }
+
+  private void addEvent(String json) {
+    var event =
+        MailboxEvent.newBuilder()
+            .setSequence(history.size() + 1L)
+            .setName("value")
+            .setPayload(createPayload(json));
+    var wait =
+        WaitEntry.newBuilder()
+            .addNames("value")
+            .setOpenedAt(COMMIT_TIME - 1)
+            .setResolution(WaitResolution.WAIT_RESOLUTION_EVENTS)
+            .addEvents(event);
+    history.add(HistoryEntry.newBuilder().setRecordedAt(COMMIT_TIME).setWait(wait).build());
+  }
+
+  private static Payload createPayload(String json) {
+    return Payload.newBuilder().setData(ByteString.copyFrom(json, UTF_8)).build();
+  }
+}
