@@ -80,6 +80,23 @@ final class DispatchScenarios {
     scenario.waitForStatus(RunStatus.RUN_STATUS_COMPLETED);
   }
 
+  /** Runs without a marker wake under two builds that depart from their histories, then a third. */
+  static void parkAfterEveryBuild(Simulation simulation) {
+    var scenario = new DispatchScenarios(simulation);
+    SimulatedWorker worker = scenario.addWorker();
+    List<WorkflowDefinition<?>> original = createDefinitions((context, _) -> sleep(context));
+    List<WorkflowDefinition<?>> departing =
+        createDefinitions((context, _) -> context.step("check", Boolean.class, _ -> true));
+    worker.deploy("original", original);
+    scenario.startRuns(RUN_IDS);
+    simulation.scheduler.runFor(SLEEP.dividedBy(2));
+    worker.deploy("first", departing);
+    scenario.addWorker().deploy("second", departing);
+    scenario.waitForStatus(RunStatus.RUN_STATUS_PARKED);
+    worker.deploy("original", original);
+    scenario.waitForStatus(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
   private static boolean sleep(WorkflowContext context) {
     context.sleep(SLEEP);
     return true;

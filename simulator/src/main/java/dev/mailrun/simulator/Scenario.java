@@ -38,6 +38,7 @@ enum Scenario {
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),
+  DEPARTING_BUILDS(DispatchScenarios::parkAfterEveryBuild),
   PIPELINING(PipeliningScenario::run),
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
@@ -63,13 +64,14 @@ enum Scenario {
   BUSY_COMPLETION(ReportedFaults::floodCompletingRun, ClusterShape::drawForHighLoad),
   EXTREME_TIMEOUTS(ReportedFaults::waitWithExtremeTimeouts);
 
-  /** Every scenario but one that takes seconds, and the cheap random ones six times as often. */
+  /** Every scenario but two with their own tests, and the cheap random ones six times as often. */
   private static final List<Scenario> DEFAULT_ROTATION =
       Stream.concat(
               Collections.nCopies(5, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
                   .stream()
                   .flatMap(List::stream),
-              Stream.of(values()).filter(scenario -> scenario != SUSTAINED_RACE))
+              Stream.of(values())
+                  .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS))
           .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.

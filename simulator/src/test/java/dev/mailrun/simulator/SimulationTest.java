@@ -26,6 +26,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.DEAD_LETTERS, 24);
     // Few seeds of the rotation have a short suspension beside rebooted nodes.
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
+    runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);
 
     assertThat(SeedCoverage.listUnreachedMethods()).isEmpty();
 

@@ -39,13 +39,15 @@ public final class Worker implements AutoCloseable {
 
   private Worker(Builder builder, WorkerSettings settings) {
     shutdownTimeout = builder.shutdownTimeout;
+    // Separate pools, so that a parallel step never sees the ThreadLocal of a handler.
+    var stepPool = new HandlerThreadPool("mailrun-step");
     core =
         new WorkerCore(
             loop,
             new NettyNetwork(loop, ClientTls.createContext(builder.connection), null),
-            // Separate pools, so that a parallel step never sees the ThreadLocal of a handler.
-            HandlerEnvironment.createThreaded(new HandlerThreadPool("mailrun-step").createQueue()),
+            HandlerEnvironment.createThreaded(stepPool.createQueue()),
             new HandlerThreadPool("mailrun-handler")::createQueue,
+            stepPool::createQueue,
             settings,
             builder.workflows);
     loop.execute(() -> core.start(() -> attached.complete(null)));

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ final class Assignment {
 
   /** Of a reclaimed task, until it commits more than markers. See {@link StaleChoices}. */
   @Nullable EarlierBuilds unreportedBuilds;
+
+  /** Of a task from a sweep over parked runs: gets {@link #wasAbandoned} at its end. */
+  @Nullable Consumer<Boolean> sweepListener;
+
+  /** Whether the task was released or lost before its first command. */
+  boolean wasAbandoned;
 
   private State state = State.EXECUTING;
   private long commandCount;

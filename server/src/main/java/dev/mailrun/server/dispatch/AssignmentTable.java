@@ -87,7 +87,7 @@ final class AssignmentTable {
   }
 
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
-  void assign(RunHandle run, WorkerSession worker) {
+  Assignment assign(RunHandle run, WorkerSession worker) {
     WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
     if (protocol1Worker != null) {
       // Only runs that start while its build is active in the log get keys that it supports.
@@ -103,6 +103,7 @@ final class AssignmentTable {
     }
     worker.addCredits(-1, -HistoryBlocks.computeExpandedSize(task));
     build.runWhenActive(() -> sendTask(assignment, task));
+    return assignment;
   }
 
   /** The run may have been cancelled or terminated while the task waited for its build's record. */
@@ -311,6 +312,7 @@ final class AssignmentTable {
   private void revoke(Assignment assignment) {
     if (assignment.isHeld()) {
       assignment.build.onTaskLost();
+      assignment.wasAbandoned = !assignment.hasSubmittedCommand();
       transition(
           assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
     }
@@ -347,6 +349,9 @@ final class AssignmentTable {
       assignmentsByCounter.remove(assignment.token.getCounter());
       if (leadership.isActive()) {
         onRunUnassigned.accept(assignment.run);
+        if (assignment.sweepListener != null) {
+          assignment.sweepListener.accept(assignment.wasAbandoned);
+        }
         leadership.getContext().turns().requestTurn();
       }
       assignment.run.unpin();

@@ -55,6 +55,7 @@ final class WorkflowQueue {
   private boolean isSweepNew;
 
   private int loadingCount;
+  private int sweptTaskCount;
 
   WorkflowQueue(TaskRouter router, AssignmentTable assignments, WorkerPool pool) {
     this.leadership = router.leadership();
@@ -142,7 +143,8 @@ final class WorkflowQueue {
       return;
     }
     if (sweep != null
-        && ((sweep.queue().isIdle() && loadingCount == 0) || !pool.hasWorker(sweep.filter()))) {
+        && ((sweep.queue().isIdle() && loadingCount == 0 && sweptTaskCount == 0)
+            || !pool.hasWorker(sweep.filter()))) {
       sweep = null;
     } else if (sweep != null) {
       sweep.queue().refill(END_OF_TIME);
@@ -222,8 +224,20 @@ final class WorkflowQueue {
     if (worker == null) {
       run.unpin();
     } else {
-      assignments.assign(run, worker);
+      Assignment assignment = assignments.assign(run, worker);
+      if (candidate.sweepFilter() != null) {
+        sweptTaskCount++;
+        assignment.sweepListener = wasAbandoned -> onSweptTaskEnded(run, wasAbandoned);
+      }
       leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());
+    }
+  }
+
+  /** A busy worker releases tasks, whose runs it has not retried. */
+  private void onSweptTaskEnded(RunHandle run, boolean wasAbandoned) {
+    sweptTaskCount--;
+    if (wasAbandoned && sweep != null && getIndex(run) == Table.PARKED) {
+      sweep.queue().addRun(createEntry(run, 0));
     }
   }
 

@@ -421,6 +421,21 @@ class DispatcherTest {
   }
 
   @Test
+  void newBuildGetsAParkedRunAgainAfterReleasingIt() {
+    harness.submit(createStart("run"));
+    var defective = new TestWorker(harness, "defective", 10);
+    defective.commit(createParking(defective.takeTasksAfter(50).getFirst(), false));
+    harness.advanceMillis(50);
+    harness.dispatcher.detach(defective.session);
+    var fixed = new TestWorker(harness, "fixed", 10);
+
+    Task task = fixed.takeTasksAfter(1_000).getFirst();
+    fixed.sendFrame(ClientFrame.newBuilder().addReleasedTasks(task.getToken()));
+
+    assertThat(fixed.takeTasksAfter(500)).hasSize(1);
+  }
+
+  @Test
   void restartedWorkerDoesNotGetTheParkedRunThatKilledIt() {
     harness.submit(createStart("run"));
     while (getStatus() != RunStatus.RUN_STATUS_PARKED) {

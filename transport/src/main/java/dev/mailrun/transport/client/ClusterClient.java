@@ -358,7 +358,12 @@ public final class ClusterClient {
         retryTokens += retryTokens < MAX_RETRY_TOKENS ? 1 : 0;
         getWindow(operation.slot).recordAnswer();
         router.confirmLeader(operation);
-        if (operation.call.isFinal(response, operation.inDoubt)) {
+        if (mayHaveIgnoredFilter(operation.call)) {
+          operation.lastFailure =
+              "The overdue filter needs state machine version 2; upgrade every node first";
+          router.refreshMap();
+          backOff(operation);
+        } else if (operation.call.isFinal(response, operation.inDoubt)) {
           operation.resultPending &= Results.isRetryable(response.getResult());
           complete(operation, response);
         } else {
@@ -368,6 +373,14 @@ public final class ClusterClient {
         }
       }
     }
+  }
+
+  /** A leader of release 0.1.0 ignores {@code ListRuns.overdue}, and lists every run. */
+  private boolean mayHaveIgnoredFilter(Call call) {
+    RoutingTable table = router.getTable();
+    return call instanceof Call.OfQuery read
+        && read.listsOverdueRuns()
+        && (table == null || table.getMap().getStateMachineVersion() < 2);
   }
 
   private static String getMessage(Response response) {

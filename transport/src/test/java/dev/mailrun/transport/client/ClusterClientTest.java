@@ -420,6 +420,23 @@ class ClusterClientTest {
   }
 
   @Test
+  void overdueListingNeedsStateMachineVersion2() {
+    var overdue = Query.newBuilder().setListRuns(ListRuns.newBuilder().setOverdue(true));
+    cluster.map = cluster.map.toBuilder().setStateMachineVersion(1).build();
+    connect();
+    first.answerWith(ResultCode.RESULT_CODE_OK);
+
+    query(overdue);
+    cluster.advanceMillis(11_000);
+    cluster.map = cluster.map.toBuilder().setVersion(2).setStateMachineVersion(2).build();
+    query(overdue);
+    cluster.advanceMillis(11_000);
+
+    assertThat(results)
+        .containsExactly(ResultCode.RESULT_CODE_UNAVAILABLE, ResultCode.RESULT_CODE_OK);
+  }
+
+  @Test
   void refusesACursorOutsideTheSlots() {
     query(
         Query.newBuilder()

@@ -33,6 +33,12 @@ public record HandlerEnvironment(
     this(executor, canBlock, nanoClock, wallClockMillis, random, CompletableFuture::join);
   }
 
+  /** Returns a copy with another {@code executor}. */
+  public HandlerEnvironment withExecutor(Executor executor) {
+    return new HandlerEnvironment(
+        executor, canBlock, nanoClock, wallClockMillis, random, awaitCompletion);
+  }
+
   /** Creates the production environment, in which {@code executor} runs jobs concurrently. */
   public static HandlerEnvironment createThreaded(Executor executor) {
     return new HandlerEnvironment(

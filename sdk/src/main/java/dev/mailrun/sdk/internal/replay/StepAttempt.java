@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.replay;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.StepContext;
 import dev.mailrun.sdk.workflow.TerminalException;
+import java.util.OptionalLong;
 
 /** One execution of a step's function, on any thread. */
 final class StepAttempt implements StepContext {
@@ -11,6 +12,7 @@ final class StepAttempt implements StepContext {
   private final boolean cancellable;
   private volatile boolean timedOut;
   private volatile boolean interrupted;
+  private volatile OptionalLong startNanos = OptionalLong.empty();
 
   StepAttempt(StepBranch branch, StepSignals signals, boolean cancellable) {
     this.branch = branch;
@@ -60,6 +62,15 @@ final class StepAttempt implements StepContext {
       signals.exitStep();
     }
     return branch.createSuccess(result);
+  }
+
+  void markStarted(long nowNanos) {
+    startNanos = OptionalLong.of(nowNanos);
+  }
+
+  /** Returns empty while the attempt waits for a thread. */
+  OptionalLong getStartNanos() {
+    return startNanos;
   }
 
   /** Discards the attempt's result, which may be partial once it has seen {@link #isAborted}. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record StepBranch(
     RunIdentity run, ValueConverter values, Step<?> step, int index, long keyIndex, int attempt) {
   private static final String INTERRUPTION_TYPE = "WorkerShutdown";
+  private static final String CRASH_TYPE = "StepCrash";
 
   boolean matches(String name, long branchIndex) {
     return step.name().equals(name) && index == branchIndex;
@@ -65,16 +66,26 @@ record StepBranch(
 
   /** Returns the outcome of an attempt that outlasted its worker. It counts as no attempt. */
   StepEntry createInterruption() {
-    return step.options().isAtMostOnce()
-        ? createUnknownOutcome()
-        : startEntry()
-            .setFailure(Failures.create(INTERRUPTION_TYPE, "the attempt exceeded shutdownTimeout"))
-            .setWillRetry(true)
-            .build();
+    return createUncounted(INTERRUPTION_TYPE, "the attempt exceeded shutdownTimeout");
   }
 
-  static boolean isInterruption(StepEntry entry) {
-    return entry.getFailure().getType().equals(INTERRUPTION_TYPE);
+  /** Returns the outcome of an attempt whose error fails the task. It counts as no attempt. */
+  StepEntry createCrash() {
+    return createUncounted(CRASH_TYPE, "the attempt ended with an error that failed the task");
+  }
+
+  private StepEntry createUncounted(String type, String message) {
+    return step.options().isAtMostOnce()
+        ? startEntry()
+            .setFailure(Failures.create(StepFailedException.OUTCOME_UNKNOWN, message))
+            .build()
+        : startEntry().setFailure(Failures.create(type, message)).setWillRetry(true).build();
+  }
+
+  /** Returns whether {@code entry} counts toward {@code maxAttempts}. */
+  static boolean countsAsAttempt(StepEntry entry) {
+    String type = entry.getFailure().getType();
+    return !type.equals(INTERRUPTION_TYPE) && !type.equals(CRASH_TYPE);
   }
 
   StepEntry createUnknownOutcome() {

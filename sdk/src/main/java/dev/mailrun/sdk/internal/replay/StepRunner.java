@@ -70,7 +70,7 @@ record StepRunner(
     long backoffMillis = 0;
     for (StepBranch branch : branches) {
       if (outcomes[branch.index()].getWillRetry()) {
-        boolean hasFailed = !StepBranch.isInterruption(outcomes[branch.index()]);
+        boolean hasFailed = StepBranch.countsAsAttempt(outcomes[branch.index()]);
         retries.add(hasFailed ? branch.toNextAttempt() : branch);
         backoffMillis = Math.max(backoffMillis, hasFailed ? branch.computeBackoffMillis() : 0);
         reported = reported == null || isCancellable(reported) ? branch : reported;
@@ -132,7 +132,8 @@ record StepRunner(
         attempts.add(new StepAttempt(branch, signals, isCancellable(branch)));
       }
     }
-    for (StepEntry entry : execute(branches.getFirst().step(), attempts)) {
+    AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);
+    for (StepEntry entry : round.entries()) {
       outcomes[entry.getBranchIndex()] = entry;
     }
     if (signals.isAborted()) {
@@ -141,9 +142,12 @@ record StepRunner(
     for (StepBranch branch : branches) {
       cursor.append(HistoryEntry.newBuilder().setStep(outcomes[branch.index()]).build());
     }
+    if (round.error() != null) {
+      throw cursor.crash(round.error());
+    }
   }
 
-  private List<StepEntry> execute(Step<?> firstStep, List<StepAttempt> attempts) {
+  private AttemptExecutor.Round execute(Step<?> firstStep, List<StepAttempt> attempts) {
     gate.enterStep(firstStep);
     cursor.onStepStart();
     try {

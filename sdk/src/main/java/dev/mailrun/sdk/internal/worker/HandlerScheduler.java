@@ -1,15 +1,15 @@
 package dev.mailrun.sdk.internal.worker;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.HistoryBlocks;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,8 @@ final class HandlerScheduler {
    */
   private static final int MAX_TASKS_PER_HANDLER = 4;
 
+  private static final long MAX_HANDLERS_PER_FREE_HANDLER = 3;
+
   /** The most credits that a node counts. */
   private static final int MAX_FREE_TASK_COUNT = 1 << 16;
 
@@ -32,16 +34,19 @@ final class HandlerScheduler {
 
   private final int maxRunningCount;
   private final int maxRunningCountPerWorkflow;
+  private final boolean hasSeveralWorkflows;
   private final long maxBytes;
   private final Map<HostedWorkflow, Integer> runningCountByWorkflow = new HashMap<>();
 
   /** Maps each task to the time at which it was queued. */
   private final SequencedMap<ActiveTask, Long> ready = new LinkedHashMap<>();
 
-  private final SequencedSet<ActiveTask> awaitingMemory = new LinkedHashSet<>();
+  /** Like {@link #ready}, for tasks whose reservation does not fit yet. */
+  private final SequencedMap<ActiveTask, Long> awaitingMemory = new LinkedHashMap<>();
 
   /** Like {@link #ready}, for tasks of a workflow at its limit. They take no credit. */
-  private final SequencedMap<ActiveTask, Long> overLimit = new LinkedHashMap<>();
+  private final Map<HostedWorkflow, SequencedMap<ActiveTask, Long>> overLimit =
+      new LinkedHashMap<>();
 
   /** Like {@link #overLimit}, for tasks whose next step waits for its pacer. */
   private final Map<StepPacer, SequencedMap<ActiveTask, Long>> awaitingPacer =
@@ -62,6 +67,7 @@ final class HandlerScheduler {
             ? maxRunningCount
             : Math.max(1, maxRunningCount - Math.ceilDiv(maxRunningCount, 4));
     this.maxRunningCount = maxRunningCount;
+    this.hasSeveralWorkflows = workflowCount > 1;
     this.maxBytes = maxBytes;
   }
 
@@ -123,7 +129,10 @@ final class HandlerScheduler {
     if (paced != null) {
       paced.remove(task);
     }
-    overLimit.remove(task);
+    SequencedMap<ActiveTask, Long> limited = overLimit.get(task.workflow);
+    if (limited != null) {
+      limited.remove(task);
+    }
     ready.remove(task);
     awaitingMemory.remove(task);
     suspects.remove(task);
@@ -139,31 +148,51 @@ final class HandlerScheduler {
     }
     ActiveTask suspect = suspects.peek();
     if (suspect != null
-        && !isAtLimit(suspect)
+        && !isAtLimit(suspect.workflow)
         && nowNanos - suspects.getNextStartNanos() >= 0
         && reserveMemory(suspect)) {
       return suspect;
     }
-    if (!overLimit.isEmpty() && !isAtLimit(overLimit.firstEntry().getKey())) {
-      Map.Entry<ActiveTask, Long> entry = overLimit.pollFirstEntry();
-      ready.putFirst(entry.getKey(), entry.getValue());
+    if (!overLimit.isEmpty()) {
+      admitLimitedTask();
     }
-    while (!ready.isEmpty()) {
-      ActiveTask task = ready.firstEntry().getKey();
-      if (isAtLimit(task)) {
-        overLimit.put(task, ready.pollFirstEntry().getValue());
-      } else if (task.needsReservation()) {
-        awaitingMemory.add(ready.pollFirstEntry().getKey());
-      } else {
-        break;
-      }
+    while (!ready.isEmpty() && !canStartAtOnce(ready.firstEntry().getKey())) {
+      deferFirstTask(ready);
     }
-    if (!awaitingMemory.isEmpty()
-        && !isAtLimit(awaitingMemory.getFirst())
-        && reserveMemory(awaitingMemory.getFirst())) {
-      return awaitingMemory.getFirst();
+    while (!awaitingMemory.isEmpty() && isAtLimit(awaitingMemory.firstEntry().getKey().workflow)) {
+      deferFirstTask(awaitingMemory);
+    }
+    if (!awaitingMemory.isEmpty() && reserveMemory(awaitingMemory.firstEntry().getKey())) {
+      return awaitingMemory.firstEntry().getKey();
     }
     return ready.isEmpty() ? null : ready.firstEntry().getKey();
+  }
+
+  private boolean canStartAtOnce(ActiveTask task) {
+    return !isAtLimit(task.workflow) && !task.needsReservation();
+  }
+
+  private void deferFirstTask(SequencedMap<ActiveTask, Long> queue) {
+    Map.Entry<ActiveTask, Long> entry = queue.pollFirstEntry();
+    HostedWorkflow workflow = entry.getKey().workflow;
+    SequencedMap<ActiveTask, Long> next =
+        isAtLimit(workflow)
+            ? overLimit.computeIfAbsent(workflow, unused -> new LinkedHashMap<>())
+            : awaitingMemory;
+    next.put(entry.getKey(), entry.getValue());
+  }
+
+  /** Makes the first task of one workflow ready that is no longer at its limit. */
+  private void admitLimitedTask() {
+    overLimit.values().removeIf(Map::isEmpty);
+    for (HostedWorkflow workflow : overLimit.keySet()) {
+      if (!isAtLimit(workflow)) {
+        Map.Entry<ActiveTask, Long> entry =
+            requireNonNull(overLimit.get(workflow)).pollFirstEntry();
+        ready.putFirst(entry.getKey(), entry.getValue());
+        return;
+      }
+    }
   }
 
   private void admitPacedTasks(long nowNanos) {
@@ -200,7 +229,8 @@ final class HandlerScheduler {
 
   /** Returns the tasks that have waited too long for a handler, and have committed nothing. */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
-    return Stream.concat(Stream.of(ready, overLimit), awaitingPacer.values().stream())
+    return Stream.of(List.of(ready, awaitingMemory), overLimit.values(), awaitingPacer.values())
+        .flatMap(Collection::stream)
         .flatMap(tasks -> tasks.entrySet().stream())
         .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
         .map(Map.Entry::getKey)
@@ -208,8 +238,12 @@ final class HandlerScheduler {
         .toList();
   }
 
-  private boolean isAtLimit(ActiveTask task) {
-    return runningCountByWorkflow.getOrDefault(task.workflow, 0) >= maxRunningCountPerWorkflow;
+  /** One of several workflows leaves a share of the free handlers, however many others are busy. */
+  private boolean isAtLimit(HostedWorkflow workflow) {
+    int count = runningCountByWorkflow.getOrDefault(workflow, 0);
+    return count >= maxRunningCountPerWorkflow
+        || (hasSeveralWorkflows
+            && count >= MAX_HANDLERS_PER_FREE_HANDLER * (maxRunningCount - runningCount));
   }
 
   /** Returns false if {@code task} needs a reservation that does not fit. */

@@ -26,7 +26,7 @@ final class HostedWorkflow {
     this.handlerExecutor = handlerExecutor;
   }
 
-  /** Returns a decaying maximum of the sizes of decisions, or 0 while that is small. */
+  /** Returns the expected size of a decision, or 0 while that is small. */
   long getLargeResultBytes() {
     return decisionSize.getLargeBytes();
   }
@@ -47,6 +47,8 @@ final class HostedWorkflow {
     for (Command command : commands) {
       sizeBytes += command.getSerializedSize();
     }
-    decisionSize.recordBytes(sizeBytes);
+    if (!commands.isEmpty()) {
+      decisionSize.recordBytes(sizeBytes);
+    }
   }
 }

@@ -75,19 +75,28 @@ public final class WorkerCore {
       HandlerEnvironment environment,
       WorkerSettings settings,
       List<WorkflowDefinition<?>> workflows) {
-    this(loop, network, environment, environment::executor, settings, workflows);
+    this(
+        loop,
+        network,
+        environment,
+        environment::executor,
+        environment::executor,
+        settings,
+        workflows);
   }
 
   /**
    * Creates a worker that is idle until {@link #start}.
    *
    * @param handlerExecutors supplies the executor for the handlers of each workflow
+   * @param stepExecutors supplies the executor for the parallel and timed steps of each workflow
    */
   public WorkerCore(
       EventLoop loop,
       Network network,
       HandlerEnvironment environment,
       Supplier<Executor> handlerExecutors,
+      Supplier<Executor> stepExecutors,
       WorkerSettings settings,
       List<WorkflowDefinition<?>> workflows) {
     this.loop = loop;
@@ -108,7 +117,12 @@ public final class WorkerCore {
             .build();
     List<HostedWorkflow> hosted =
         workflows.stream()
-            .map(workflow -> new HostedWorkflow(workflow, environment, handlerExecutors.get()))
+            .map(
+                workflow ->
+                    new HostedWorkflow(
+                        workflow,
+                        environment.withExecutor(stepExecutors.get()),
+                        handlerExecutors.get()))
             .toList();
     this.tasks =
         new TaskManager(

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One worker serves so many nodes that each has a window of a few tasks, which keeps changing. */
@@ -95,6 +96,35 @@ class CreditTest {
     assertThat(startCount).hasValue(1);
     loop.advance(MILLISECONDS.toNanos(200));
     assertThat(startCount).hasValue(4);
+  }
+
+  @Test
+  void twoBlockedWorkflowsLeaveHandlersForAThird() {
+    var startCount = new AtomicInteger();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(
+            execution -> startCount.incrementAndGet(), false, loop::getNanoTime, () -> 0, random),
+        Stream.of("first", "second", "third")
+            .<WorkflowDefinition<?>>map(name -> WorkflowDefinition.of(name, Integer.class, handler))
+            .toList());
+    loop.advance(MILLISECONDS.toNanos(100));
+    deliverTasks("first", 2_000);
+    deliverTasks("second", 2_000);
+    int blockedCount = startCount.get();
+
+    deliverTasks("third", 10);
+
+    assertThat(startCount).hasValue(blockedCount + 10);
+  }
+
+  private void deliverTasks(String workflow, int count) {
+    var frame = NodeFrame.newBuilder();
+    for (int index = 0; index < count; index++) {
+      frame.addTasksBuilder().setWorkflow(workflow);
+    }
+    nodes.getFirst().deliver(frame);
+    loop.advance(MILLISECONDS.toNanos(50));
   }
 
   private void startWorker(HandlerEnvironment environment, List<WorkflowDefinition<?>> workflows) {

@@ -310,4 +310,55 @@ final class StepReplayTest {
     assertThat(harness.getResultJson()).isEqualTo("12000");
     assertThat(harness.describe().getHistoryLength()).isEqualTo(12_001);
   }
+
+  @Test
+  void errorInAParallelStepKeepsTheResultsOfTheOthers() {
+    var attempts = new CopyOnWriteArrayList<Integer>();
+    var chargeCount = new AtomicInteger();
+    var reserveCount = new AtomicInteger();
+    Step<Integer> notify =
+        Step.of(
+            "notify",
+            Integer.class,
+            step -> {
+              attempts.add(step.attempt());
+              if (attempts.size() == 1) {
+                throw new NoClassDefFoundError("mail/Client");
+              }
+              return 0;
+            });
+    Step<Integer> reserve =
+        Step.of("reserve", Integer.class, step -> reserveCount.incrementAndGet());
+    Step<Integer> charge =
+        new Step<>(
+            "charge",
+            Integer.class,
+            StepOptions.DEFAULT.atMostOnce(),
+            step -> chargeCount.incrementAndGet());
+    harness.run((context, unused) -> context.parallel(List.of(notify, reserve, charge)));
+    harness.advanceTime(Duration.ofSeconds(1));
+    harness.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(harness.getResultJson()).isEqualTo("[0,1,1]");
+    assertThat(attempts).containsExactly(1, 1);
+  }
+
+  @Test
+  void repeatedErrorInAParallelStepParksTheRun() {
+    Step<Integer> notify =
+        Step.of(
+            "notify",
+            Integer.class,
+            step -> {
+              throw new NoClassDefFoundError("mail/Client");
+            });
+    Step<Integer> reserve = Step.of("reserve", Integer.class, step -> 1);
+    harness.run((context, unused) -> context.parallel(List.of(notify, reserve)));
+    for (int retryCount = 0; retryCount < 8; retryCount++) {
+      harness.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(harness.describe().getFailure().getMessage()).isEqualTo("mail/Client");
+  }
 }

@@ -6,19 +6,25 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What depends on handler threads: the cache, timeouts, concurrency and lost tasks. */
 final class ThreadedWorkerTest {
@@ -359,5 +366,79 @@ final class ThreadedWorkerTest {
     return thread != null
         && Stream.of(thread.getStackTrace())
             .noneMatch(frame -> frame.getClassName().equals(FutureTask.class.getName()));
+  }
+
+  @Test
+  void attemptTimeoutExcludesTheWaitForAThread() {
+    var pool = new HandlerThreadPool("test-handler").createQueue();
+    var delayingPool = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, pool);
+    // The clock stands still once the attempt starts, so its execution takes no time.
+    var clockNanos = new AtomicLong();
+    var environment =
+        new HandlerEnvironment(
+            job ->
+                delayingPool.execute(
+                    () -> {
+                      clockNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+                      job.run();
+                    }),
+            true,
+            clockNanos::get,
+            System::currentTimeMillis,
+            new Random(1));
+    var options = StepOptions.DEFAULT.withMaxAttempts(1).withAttemptTimeout(Duration.ofMillis(1));
+    try (var delayed = new WorkerHarness(environment)) {
+      delayed.run((context, unused) -> context.step("quote", Integer.class, options, step -> 1));
+
+      assertThat(delayed.getResultJson()).isEqualTo("1");
+    }
+  }
+
+  /** The worker has memory for one such round. */
+  @Test
+  void smallStepsOverlapSoonAfterARoundOfLargeResults() {
+    int smallRunCount = 30;
+    var overlap = new CountDownLatch(8);
+    harness.setLimits(100, 8 << 20, 0);
+    harness.run(
+        (context, index) ->
+            index == null
+                ? context
+                    .parallel(
+                        Collections.nCopies(
+                            4, Step.of("export", String.class, step -> "x".repeat(1_000_000))))
+                    .size()
+                : context.step(
+                    "export",
+                    Integer.class,
+                    step -> {
+                      if (index >= smallRunCount) {
+                        overlap.countDown();
+                        overlap.await();
+                      }
+                      return index;
+                    }));
+    for (int index = 0; index < smallRunCount + 8; index++) {
+      harness.submitStart("small-" + index, index);
+      if (index < smallRunCount) {
+        harness.waitUntilIdle();
+      }
+    }
+
+    harness.waitUntil(() -> overlap.getCount() == 0);
+  }
+
+  /** The pacer limits how fast such steps start, but not how many end at one instant. */
+  @Test
+  @ExpectedToFail("steps whose first result has not arrived have no memory bound")
+  void runningStepsOfUnknownResultSizeFitInTheMemoryBudget() {
+    var pacer = new StepPacer(Step.of("export", String.class, step -> ""), 2 << 20);
+
+    long startedCount =
+        IntStream.range(0, 600)
+            .filter(second -> pacer.tryStartAt(TimeUnit.SECONDS.toNanos(second)))
+            .count();
+
+    assertThat(startedCount).isLessThanOrEqualTo(2);
   }
 }

@@ -50,10 +50,14 @@ final class WorkerHarness implements AutoCloseable {
   private int sendCount;
 
   WorkerHarness(boolean threaded) {
-    environment =
+    this(
         threaded
             ? HandlerEnvironment.createThreaded(new HandlerThreadPool("test-handler").createQueue())
-            : HandlerEnvironment.createInline(System::nanoTime, new Random(1));
+            : HandlerEnvironment.createInline(System::nanoTime, new Random(1)));
+  }
+
+  WorkerHarness(HandlerEnvironment environment) {
+    this.environment = environment;
   }
 
   void setLimits(int maxConcurrentTasks, long maxTaskBytes, int maxCachedHandlers) {
