@@ -17,6 +17,7 @@ import dev.mailrun.cli.client.TimeoutsCommand;
 import dev.mailrun.cli.dev.DemoCommand;
 import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.dev.ServerAotTrainingCommand;
+import dev.mailrun.cli.process.ConfirmDiskCommand;
 import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.cli.process.GatewayCommand;
@@ -69,6 +70,7 @@ public final class Main {
           new Subcommand("backup", BackupCommand.class),
           new Subcommand("restore", RestoreCommand.class),
           new Subcommand("fork", ForkCommand.class),
+          new Subcommand("confirm-disk", ConfirmDiskCommand.class),
           new Subcommand("credentials", CredentialsCommand.class),
           new Subcommand("client-aot-training", ClientAotTrainingCommand.class),
           new Subcommand("server-aot-training", ServerAotTrainingCommand.class),

@@ -1,35 +1,32 @@
 package dev.mailrun.raft;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The grants of one vote or pre-vote. A candidate wins with a majority of replicas that are not
- * suspect. It also wins if every voter grants, because it then has the most complete log that
- * remains; that is the only way for a group with a suspect majority to elect a leader.
+ * suspect. It also wins if every voter grants and fewer than a quorum have lost data: each
+ * committed entry, and each change of the membership, is then in a log that it was compared with.
  */
 final class Ballot {
-  private final Map<Integer, Boolean> suspectByVoter = new HashMap<>();
+  private final Map<Integer, Trust> trustByVoter = new HashMap<>();
 
-  void addGrant(int nodeId, boolean suspect) {
-    suspectByVoter.put(nodeId, suspect);
+  void addGrant(int nodeId, Trust trust) {
+    trustByVoter.put(nodeId, trust);
   }
 
   boolean hasGrant(int nodeId) {
-    return suspectByVoter.containsKey(nodeId);
+    return trustByVoter.containsKey(nodeId);
   }
 
   boolean isWon(Membership membership, boolean candidateSuspect) {
-    int grantCount = 0;
-    int trustedCount = 0;
-    for (int voterId : membership.voters()) {
-      Boolean suspect = suspectByVoter.get(voterId);
-      if (suspect != null) {
-        grantCount++;
-        trustedCount += suspect ? 0 : 1;
-      }
-    }
-    return grantCount == membership.voters().size()
+    List<Trust> grants =
+        membership.voters().stream().map(trustByVoter::get).filter(Objects::nonNull).toList();
+    long trustedCount = grants.stream().filter(trust -> trust == Trust.TRUSTED).count();
+    long lostCount = grants.stream().filter(trust -> trust == Trust.LOST).count();
+    return (grants.size() == membership.voters().size() && lostCount < membership.getQuorumSize())
         || (!candidateSuspect && trustedCount >= membership.getQuorumSize());
   }
 }

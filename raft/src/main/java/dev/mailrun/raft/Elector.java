@@ -148,7 +148,7 @@ final class Elector {
       Ballot ballot = new Ballot();
       preVotes = ballot;
       requestPreVotes(ballot);
-      addPreVote(ballot, state.nodeId, state.isSuspect());
+      addPreVote(ballot, state.nodeId, state.getTrust());
     }
   }
 
@@ -161,8 +161,8 @@ final class Elector {
     }
   }
 
-  private void addPreVote(Ballot ballot, int voterId, boolean suspect) {
-    ballot.addGrant(voterId, suspect);
+  private void addPreVote(Ballot ballot, int voterId, Trust trust) {
+    ballot.addGrant(voterId, trust);
     if (ballot.isWon(state.getMembership(), state.isSuspect())) {
       startElection();
     }
@@ -176,7 +176,7 @@ final class Elector {
     state.saveVote(state.getTerm() + 1, state.nodeId);
     supportedCandidateId = state.nodeId;
     votes = new Ballot();
-    votes.addGrant(state.nodeId, state.isSuspect());
+    votes.addGrant(state.nodeId, state.getTrust());
     state.sendAfterSync(state.getMembership().voters(), createRequest(state.getTerm(), false));
   }
 
@@ -200,7 +200,7 @@ final class Elector {
     boolean logSufficient = compareLogs(request) >= 0;
     boolean granted = available && logSufficient && request.term() > state.getTerm();
     long term = granted ? request.term() : state.getTerm();
-    state.host.send(candidateId, new VoteReply(term, true, granted, state.isSuspect()));
+    state.host.send(candidateId, new VoteReply(term, true, granted, state.getTrust()));
     if (available && !logSufficient && getRole() == Role.FOLLOWER) {
       refusedOutdatedCandidate = true;
       startPreVote();
@@ -216,7 +216,7 @@ final class Elector {
       follow(leaderId);
       supportedCandidateId = candidateId;
       state.sendAfterSync(
-          candidateId, new VoteReply(state.getTerm(), false, true, state.isSuspect()));
+          candidateId, new VoteReply(state.getTerm(), false, true, state.getTrust()));
     } else if (votes != null
         && (comparison < 0 || (comparison == 0 && state.nodeId < candidateId))) {
       elapsedTicks = Math.max(elapsedTicks, timeoutTicks - SPLIT_VOTE_RETRY_TICKS);
@@ -225,9 +225,9 @@ final class Elector {
 
   void onVoteGranted(int voterId, VoteReply reply) {
     if (reply.preVote() && preVotes != null && reply.term() == state.getTerm() + 1) {
-      addPreVote(preVotes, voterId, reply.suspect());
+      addPreVote(preVotes, voterId, reply.trust());
     } else if (!reply.preVote() && votes != null && reply.term() == state.getTerm()) {
-      votes.addGrant(voterId, reply.suspect());
+      votes.addGrant(voterId, reply.trust());
     }
   }
 

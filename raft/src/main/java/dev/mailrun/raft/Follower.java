@@ -61,7 +61,7 @@ final class Follower {
   void onHeartbeat(int leaderId, Heartbeat heartbeat) {
     long lastIndex = state.log.getLastIndex();
     if (heartbeat.matchIndex() > lastIndex) {
-      state.saveHardState(new HardState(state.getTerm(), state.getVotedFor(), true));
+      state.markLost();
     }
     // A log that ends in the leader's term is a prefix of the leader's log.
     if (state.getLastTerm() == heartbeat.term()) {
@@ -74,7 +74,7 @@ final class Follower {
   /** Records a vote for the leader, in place of any vote in this term that was forgotten. */
   void onRecovered(int leaderId, Recovered recovered) {
     if (state.isSuspect() && recovered.recoveryId() == state.getRecoveryId()) {
-      state.saveHardState(new HardState(state.getTerm(), leaderId, false));
+      state.saveHardState(new HardState(state.getTerm(), leaderId, Trust.TRUSTED));
     }
   }
 

@@ -57,6 +57,10 @@ final class FollowerProgress {
     return recoveryIndex != 0;
   }
 
+  boolean hasLostData() {
+    return isSuspect() && recoveryId > 0;
+  }
+
   boolean isReplicating() {
     return mode == Mode.REPLICATE;
   }

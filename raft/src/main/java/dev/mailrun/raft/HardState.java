@@ -4,6 +4,13 @@ package dev.mailrun.raft;
  * The state that a replica must remember across restarts, besides its log.
  *
  * @param votedFor the node that received the vote in {@code term}, or 0
- * @param suspect whether the replica may have lost log entries or votes that it had acknowledged
  */
-public record HardState(long term, int votedFor, boolean suspect) {}
+public record HardState(long term, int votedFor, Trust trust) {
+  public boolean suspect() {
+    return trust.isSuspect();
+  }
+
+  public HardState withTrust(Trust newTrust) {
+    return new HardState(term, votedFor, newTrust);
+  }
+}

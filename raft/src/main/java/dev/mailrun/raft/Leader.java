@@ -10,6 +10,7 @@ import dev.mailrun.raft.Message.TimeoutNow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One term of leadership: commitment, reads, membership changes, transfer and recovery.
  *
  * <p>When a follower reports that it is suspect, the leader appends a new entry. The follower has
- * recovered once it holds that entry, and the entry is committed without it or is on every voter. A
+ * recovered once it holds that entry, and the entry is committed without it or is on every voter.
+ * The latter needs fewer than a quorum that have lost data, who could have had a later leader. A
  * round of heartbeats would not be enough: the entry also makes the other voters refuse any
  * candidate that still holds a vote which the follower has forgotten.
  */
@@ -164,7 +166,14 @@ final class Leader {
   boolean hasQuorumContact() {
     int timeoutTicks = state.settings.maxElectionTicks();
     return getQuorumValue(1, follower -> follower.silentTicks < timeoutTicks ? 1 : 0) == 1
-        || Arrays.stream(votingFollowers).allMatch(follower -> follower.silentTicks < timeoutTicks);
+        || isUnanimous(follower -> follower.silentTicks < timeoutTicks);
+  }
+
+  /** Returns whether all other voters pass {@code test}, and no quorum of them has lost data. */
+  private boolean isUnanimous(Predicate<FollowerProgress> test) {
+    return Arrays.stream(votingFollowers).allMatch(test)
+        && Arrays.stream(votingFollowers).filter(FollowerProgress::hasLostData).count()
+            < state.getMembership().getQuorumSize();
   }
 
   void flush() {
@@ -257,8 +266,7 @@ final class Leader {
     return follower.getMatchIndex() >= index
         && (state.getCommitIndex() >= index
             || (state.getDurableIndex() >= index
-                && Arrays.stream(votingFollowers)
-                    .allMatch(voter -> voter.getMatchIndex() >= index)));
+                && isUnanimous(voter -> voter.getMatchIndex() >= index)));
   }
 
   private void sendRecovered(FollowerProgress follower) {

@@ -5,8 +5,9 @@ import java.util.List;
 /**
  * A message between two replicas of one group. Messages may be lost, repeated and reordered.
  *
- * <p>A {@code recoveryId} is 0 unless the sender is suspect. It is random, and new after each
- * restart, so that a leader can distinguish a second loss of data from the first.
+ * <p>A {@code recoveryId} is 0 for a trusted sender, negative for an unverified one and positive
+ * for one that has lost data. It is random, and new after each restart and each change of {@link
+ * Trust}, so that a leader can distinguish a second loss of data from the first.
  */
 public sealed interface Message {
   /** Returns the sender's term, or the proposed term in a pre-vote request and its grant. */
@@ -42,9 +43,8 @@ public sealed interface Message {
   record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)
       implements Message {}
 
-  /** A grant from a {@code suspect} replica counts only in a unanimous election. */
-  record VoteReply(long term, boolean preVote, boolean granted, boolean suspect)
-      implements Message {}
+  /** A grant from a suspect replica counts only in a unanimous election. */
+  record VoteReply(long term, boolean preVote, boolean granted, Trust trust) implements Message {}
 
   /** Transfers leadership: the receiver starts an election without a pre-vote. */
   record TimeoutNow(long term) implements Message {}

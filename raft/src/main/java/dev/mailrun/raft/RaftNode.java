@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica that may have lost acknowledged state starts as {@link HardState#suspect}. It counts
  * toward no majority until a leader has brought it up to date; see {@link Leader} and {@link
- * Ballot}. A replica without any state starts as suspect, with {@link Membership#EMPTY} and a log
- * that ends at index 0. A new group starts with a base index above 0, so that such a replica
- * receives the initial state and membership in a snapshot.
+ * Ballot}. A replica without any state starts as {@link Trust#LOST}, with {@link Membership#EMPTY}
+ * and a log that ends at index 0. A new group starts with a base index above 0, so that such a
+ * replica receives the initial state and membership in a snapshot.
  */
 public final class RaftNode {
   /** A forced membership raises the term by this power of 2, beyond that of any lost replica. */
@@ -240,10 +240,10 @@ public final class RaftNode {
     }
   }
 
-  /** Enters suspect mode, on evidence that the replica lost acknowledged state. */
-  public void markSuspect() {
+  /** Handles evidence that the replica lost acknowledged state. */
+  public void markLost() {
     becomeFollower(0);
-    state.saveHardState(new HardState(getTerm(), state.getVotedFor(), true));
+    state.markLost();
   }
 
   /**
@@ -257,7 +257,7 @@ public final class RaftNode {
     }
     becomeFollower(0);
     long term = getTerm() + (1L << FORCED_TERM_BITS);
-    state.saveHardState(new HardState(term, state.nodeId, false));
+    state.saveHardState(new HardState(term, state.nodeId, Trust.TRUSTED));
     state.append(
         new Entry(state.log.getLastIndex() + 1, term, Entry.Type.MEMBERSHIP, membership.encode()));
     elector.startElection();
@@ -351,7 +351,7 @@ public final class RaftNode {
   private void updateLeadership() {
     if (elector.hasWon()) {
       elector.follow(state.nodeId);
-      state.saveHardState(new HardState(getTerm(), state.nodeId, false));
+      state.saveHardState(new HardState(getTerm(), state.nodeId, Trust.TRUSTED));
       leader = new Leader(state);
     } else if (leader != null
         && state.getCommitIndex() >= leader.getFirstIndex()

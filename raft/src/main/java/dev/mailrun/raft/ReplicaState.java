@@ -56,7 +56,7 @@ final class ReplicaState {
       memberships.put(entry.index(), Membership.decode(entry.data()));
     }
     membership = memberships.lastEntry().getValue();
-    recoveryId = isSuspect() ? createRecoveryId() : 0;
+    recoveryId = isSuspect() ? createRecoveryId(getTrust()) : 0;
   }
 
   long getTerm() {
@@ -65,6 +65,10 @@ final class ReplicaState {
 
   int getVotedFor() {
     return hardState.votedFor();
+  }
+
+  Trust getTrust() {
+    return hardState.trust();
   }
 
   boolean isSuspect() {
@@ -105,23 +109,27 @@ final class ReplicaState {
   }
 
   void saveVote(long term, int votedFor) {
-    saveHardState(new HardState(term, votedFor, isSuspect()));
+    saveHardState(new HardState(term, votedFor, getTrust()));
+  }
+
+  void markLost() {
+    saveHardState(hardState.withTrust(Trust.LOST));
   }
 
   void saveHardState(HardState newState) {
     if (newState.equals(hardState)) {
       return;
     }
-    if (newState.suspect() && !hardState.suspect()) {
-      recoveryId = createRecoveryId();
+    if (newState.suspect() && newState.trust() != hardState.trust()) {
+      recoveryId = createRecoveryId(newState.trust());
     }
     hardState = newState;
     hardStateSequence = ++writeSequence;
     host.saveHardState(newState);
   }
 
-  private long createRecoveryId() {
-    return random.nextLong(1, Long.MAX_VALUE);
+  private long createRecoveryId(Trust trust) {
+    return random.nextLong(1, Long.MAX_VALUE) * (trust == Trust.LOST ? 1 : -1);
   }
 
   void append(Entry entry) {

@@ -87,7 +87,8 @@ class ElectionTest {
     group.get(3).sync();
 
     assertThat(group.inFlight)
-        .containsExactly(new TestGroup.Envelope(3, 1, new VoteReply(9, false, true, false)));
+        .containsExactly(
+            new TestGroup.Envelope(3, 1, new VoteReply(9, false, true, Trust.TRUSTED)));
   }
 
   @Test

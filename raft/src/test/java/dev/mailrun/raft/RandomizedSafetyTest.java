@@ -127,7 +127,8 @@ class RandomizedSafetyTest {
               .filter(r -> group.replicas.stream().anyMatch(o -> isVoterOf(r, o)))
               .anyMatch(r -> r.node.isSuspect() || r.disk.hardState().suspect());
       if (!anySuspect) {
-        replica.restart(backups.getOrDefault(replica.id, DiskImage.createEmpty()).asSuspect());
+        replica.restart(
+            backups.getOrDefault(replica.id, DiskImage.createEmpty()).withTrust(Trust.LOST));
         backups.remove(replica.id);
       }
     }

@@ -19,7 +19,7 @@ class RecoveryTest {
 
     assertThat(group.get(2).log.getLastIndex()).isEqualTo(group.get(1).log.getLastIndex());
     assertThat(group.get(2).disk.hardState())
-        .isEqualTo(new HardState(group.getNode(1).getTerm(), 1, false));
+        .isEqualTo(new HardState(group.getNode(1).getTerm(), 1, Trust.TRUSTED));
   }
 
   @Test
@@ -40,7 +40,7 @@ class RecoveryTest {
   @Test
   void suspectReplicaCountsTowardNoQuorum() {
     group.isolate(3);
-    group.get(2).restart(group.get(2).disk.asSuspect());
+    group.get(2).restart(group.get(2).disk.withTrust(Trust.LOST));
     long index = group.get(1).propose("a");
     long readId = group.getNode(1).requestRead();
     group.runTicks(3);
@@ -79,7 +79,7 @@ class RecoveryTest {
   void suspectMajorityRecoversFromLastCopyOnceEveryReplicaAnswers() {
     commitWithout(3, "a");
     group.get(1).restart(DiskImage.createEmpty());
-    group.get(3).restart(DiskImage.createEmpty());
+    group.get(3).restart(group.get(3).disk.withTrust(Trust.UNVERIFIED));
     group.runTicks(50);
     assertThat(group.getLeaderIds()).isEmpty();
 
@@ -91,14 +91,36 @@ class RecoveryTest {
   }
 
   @Test
-  void groupRestoredFromCopiesElectsLongestLog() {
+  void unverifiedGroupElectsLongestLog() {
     commitWithout(3, "a");
     group.heal();
-    group.replicas.forEach(replica -> replica.restart(replica.disk.asSuspect()));
+    group.replicas.forEach(replica -> replica.restart(replica.disk.withTrust(Trust.UNVERIFIED)));
     group.runUntil(() -> group.replicas.stream().noneMatch(replica -> replica.node.isSuspect()));
     group.runTicks(1);
 
     assertThat(group.get(3).getCommittedCommands()).containsExactly("a");
+  }
+
+  @Test
+  void lostQuorumElectsNobody() {
+    commitWithout(3, "a");
+    group.get(1).restart(DiskImage.createEmpty());
+    group.get(2).restart(DiskImage.createEmpty());
+    group.heal();
+    group.runTicks(100);
+
+    assertThat(group.getLeaderIds()).isEmpty();
+  }
+
+  /** The followers may have elected another leader, and committed entries, while it was paused. */
+  @Test
+  void leaderDoesNotRefillALostQuorum() {
+    group.get(2).restart(DiskImage.createEmpty());
+    group.get(3).restart(DiskImage.createEmpty());
+    group.runTicks(100);
+
+    assertThat(group.getLeaderIds()).isEmpty();
+    assertThat(group.getNode(2).isSuspect()).isTrue();
   }
 
   @Test

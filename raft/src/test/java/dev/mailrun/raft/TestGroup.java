@@ -43,7 +43,8 @@ final class TestGroup {
     random = new SplittableRandom(seed);
     Membership membership =
         Membership.ofVoters(IntStream.rangeClosed(1, voterCount).boxed().toList());
-    DiskImage initial = new DiskImage(new HardState(1, 0, false), new MemoryLog(1, 1), membership);
+    DiskImage initial =
+        new DiskImage(new HardState(1, 0, Trust.TRUSTED), new MemoryLog(1, 1), membership);
     for (int id = 1; id <= voterCount + spareCount; id++) {
       replicas.add(new TestReplica(this, id, id <= voterCount ? initial : DiskImage.createEmpty()));
     }

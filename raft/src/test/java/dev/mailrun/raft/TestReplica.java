@@ -10,12 +10,11 @@ final class TestReplica implements RaftHost {
   /** The durable state of a replica. {@code baseMembership} is that at the log's base index. */
   record DiskImage(HardState hardState, MemoryLog log, Membership baseMembership) {
     static DiskImage createEmpty() {
-      return new DiskImage(new HardState(0, 0, true), new MemoryLog(0, 0), Membership.EMPTY);
+      return new DiskImage(new HardState(0, 0, Trust.LOST), new MemoryLog(0, 0), Membership.EMPTY);
     }
 
-    DiskImage asSuspect() {
-      HardState suspect = new HardState(hardState.term(), hardState.votedFor(), true);
-      return new DiskImage(suspect, log, baseMembership);
+    DiskImage withTrust(Trust trust) {
+      return new DiskImage(hardState.withTrust(trust), log, baseMembership);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.HardState;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupRecord;
 import dev.mailrun.replication.proto.LogRecord;
@@ -17,13 +18,21 @@ final class DurableGroupState {
 
   private HardState hardState;
   private long commitIndex;
+
+  /** The last index of the log when the replica last ceased to be lost, and to be unverified. */
   private long recoveredIndex;
+
+  private long verifiedIndex;
+
+  /** Whether the replica is suspect only because its directory was remounted or copied. */
+  private boolean confirmable;
+
   private @Nullable SlotRange intactSlots;
   private boolean dirty;
 
-  DurableGroupState(int groupId, boolean suspect) {
+  DurableGroupState(int groupId, Trust trust) {
     this.groupId = groupId;
-    this.hardState = new HardState(0, 0, suspect);
+    this.hardState = new HardState(0, 0, trust);
   }
 
   HardState getHardState() {
@@ -34,18 +43,57 @@ final class DurableGroupState {
     return hardState.suspect();
   }
 
+  Trust getTrust() {
+    return hardState.trust();
+  }
+
+  /** Returns whether the replica is suspect only because its directory was remounted. */
+  boolean isRemounted() {
+    return confirmable && getTrust() == Trust.UNVERIFIED;
+  }
+
   void setHardState(HardState newState) {
-    if (newState.suspect()) {
+    confirmable &= newState.trust() == getTrust();
+    if (newState.trust() == Trust.LOST) {
       intactSlots = null;
-    } else if (hardState.suspect()) {
+    } else if (getTrust() == Trust.LOST) {
       recoveredIndex = log.getLastIndex();
+    } else if (isSuspect() && !newState.suspect()) {
+      verifiedIndex = log.getLastIndex();
     }
     hardState = newState;
     dirty = true;
   }
 
-  void setSuspect(boolean suspect) {
-    setHardState(new HardState(hardState.term(), hardState.votedFor(), suspect));
+  /** Sets a trust that {@link #confirmIntact} does not change. */
+  void setTrust(Trust trust) {
+    setHardState(hardState.withTrust(trust));
+    confirmable = false;
+  }
+
+  /** Lowers the trust to {@code trust}, because the directory was remounted or copied. */
+  void lowerTrust(Trust trust) {
+    if (trust.compareTo(getTrust()) > 0) {
+      boolean wasIntact = confirmable || !isSuspect();
+      setTrust(trust);
+      confirmable = wasIntact;
+    }
+  }
+
+  /** Undoes {@link #lowerTrust}. */
+  void confirmIntact() {
+    if (confirmable) {
+      hardState = hardState.withTrust(Trust.TRUSTED);
+      confirmable = false;
+      dirty = true;
+    }
+  }
+
+  /** Accepts whatever the replica has lost so far, since its directory was forked. */
+  void acceptLoss() {
+    setTrust(Trust.UNVERIFIED);
+    recoveredIndex = 0;
+    intactSlots = null;
   }
 
   long getCommitIndex() {
@@ -58,38 +106,47 @@ final class DurableGroupState {
   }
 
   /**
-   * Returns whether this node may have hosted, and then lost, a group that the entry at {@code
-   * splitIndex} creates.
+   * Returns the state of a group that the entry at {@code splitIndex} creates. It is suspect if
+   * this node may have hosted that group before, and lost it.
    */
-  boolean mayHaveLostChild(long splitIndex) {
-    return hardState.suspect() || splitIndex <= recoveredIndex;
+  DurableGroupState createChild(int childId, long splitIndex) {
+    var child = new DurableGroupState(childId, getChildTrust(splitIndex));
+    child.confirmable = confirmable && splitIndex > recoveredIndex;
+    return child;
+  }
+
+  private Trust getChildTrust(long splitIndex) {
+    if (splitIndex <= recoveredIndex) {
+      return Trust.LOST;
+    }
+    return splitIndex <= verifiedIndex && !isSuspect() ? Trust.UNVERIFIED : getTrust();
   }
 
   /** Notes that the replica discards its state, and so will not apply any later split. */
   void onStateDiscarded(SlotRange slots, long appliedIndex) {
-    if (intactSlots == null && !mayHaveLostChild(appliedIndex + 1)) {
+    if (intactSlots == null && getChildTrust(appliedIndex + 1) != Trust.LOST) {
       intactSlots = slots;
       dirty = true;
     }
   }
 
-  /** Returns whether a group that the node has no record of has certainly never run on it. */
+  /** Returns whether a group that the node has no record of has never run on this disk. */
   boolean provesNeverHosted(SlotRange slots) {
     return intactSlots != null
         && intactSlots.firstSlot() < slots.firstSlot()
         && slots.endSlot() <= intactSlots.endSlot();
   }
 
-  /** Makes the log continue from {@code state}. A replica whose log thereby shrinks is suspect. */
+  /** Makes the log continue from {@code state}. A replica whose log thereby shrinks is lost. */
   void alignWith(AppliedState state) {
     if (!log.continues(state)) {
       if (log.isAheadOf(state)) {
-        setSuspect(true);
+        setTrust(Trust.LOST);
       }
       resetLog(state.getIndex(), state.getTerm());
     }
     if (hardState.term() < state.getTerm()) {
-      setHardState(new HardState(state.getTerm(), 0, hardState.suspect()));
+      setHardState(new HardState(state.getTerm(), 0, getTrust()));
     }
     advanceCommitIndex(state.getIndex());
   }
@@ -118,6 +175,9 @@ final class DurableGroupState {
               .setTerm(hardState.term())
               .setVotedFor(hardState.votedFor())
               .setSuspect(hardState.suspect())
+              .setUnverified(getTrust() == Trust.UNVERIFIED)
+              .setConfirmable(confirmable)
+              .setVerifiedIndex(verifiedIndex)
               .setCommitIndex(commitIndex)
               .setRecoveredIndex(recoveredIndex)
               .setPreviousIndex(previousIndex)
@@ -135,7 +195,13 @@ final class DurableGroupState {
   }
 
   void replay(long position, GroupRecord record) {
-    hardState = new HardState(record.getTerm(), record.getVotedFor(), record.getSuspect());
+    hardState =
+        new HardState(
+            record.getTerm(),
+            record.getVotedFor(),
+            Records.decodeTrust(record.getSuspect(), record.getUnverified()));
+    confirmable = record.getConfirmable();
+    verifiedIndex = record.getVerifiedIndex();
     commitIndex = record.getCommitIndex();
     recoveredIndex = record.getRecoveredIndex();
     intactSlots = record.hasIntactSlots() ? Records.decodeSlots(record.getIntactSlots()) : null;

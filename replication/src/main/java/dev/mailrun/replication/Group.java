@@ -11,6 +11,7 @@ import dev.mailrun.raft.RaftHost;
 import dev.mailrun.raft.RaftLog;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.raft.RestoredState;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class Group implements RaftHost, RaftLog, RaftMember {
   /** Whether the member is being created, split, installed or destroyed. */
   boolean busy;
 
-  /** Whether the log was already suspect when the process started. */
+  /** Whether the log was damaged, copied or forked when the process started. */
   boolean hasUnverifiedLog;
 
   /** The version of the configuration that removed the member, or 0. */
@@ -156,6 +157,7 @@ final class Group implements RaftHost, RaftLog, RaftMember {
   /** Empties the log of a member without state. */
   void clearLog() {
     durable.resetLog(0, 0);
+    durable.setTrust(durable.getTrust()); // An emptied log cannot be confirmed as intact.
     hasUnverifiedLog = false;
     stateGeneration++;
     storedIndex = 0;
@@ -273,12 +275,11 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     }
   }
 
-  void markSuspect() {
+  void markLost() {
     if (raft != null) {
-      raft.markSuspect();
-    } else {
-      durable.setSuspect(true);
+      raft.markLost();
     }
+    durable.setTrust(Trust.LOST);
   }
 
   void tick() {

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.Split;
@@ -45,7 +46,7 @@ final class GroupLifecycle {
     Group group = addGroup(recovered.durable());
     ReplicaRecord record = recovered.record();
     group.removedVersion = record.getRemovedVersion();
-    group.hasUnverifiedLog = group.durable.isSuspect();
+    group.hasUnverifiedLog = group.durable.isSuspect() && !group.durable.isRemounted();
     if (record.hasState()) {
       group.attachState(record.getState());
     } else if (recovered.awaitsSplit()) {
@@ -63,7 +64,9 @@ final class GroupLifecycle {
   void addStatelessGroup(int groupId, SlotRange slots) {
     boolean neverHosted =
         groups.values().stream().anyMatch(group -> group.durable.provesNeverHosted(slots));
-    Group group = addGroup(new DurableGroupState(groupId, !neverHosted));
+    Group group =
+        addGroup(
+            new DurableGroupState(groupId, context.peers.ledger.getStatelessTrust(neverHosted)));
     group.setOnRaftStarted(() -> onGroupStarted.accept(groupId));
     group.restartRaft();
   }
@@ -86,13 +89,14 @@ final class GroupLifecycle {
     if (used || groups.isOccupied(slots, groupId)) {
       return;
     }
-    boolean suspect = !context.peers.ledger.trustBootstrap();
-    Group group = existing != null ? existing : addGroup(new DurableGroupState(groupId, suspect));
+    // The operator has accepted the loss of a group that is recreated.
+    Trust trust = recoveryEpoch > 0 ? Trust.TRUSTED : context.peers.ledger.trustBootstrap();
+    Group group = existing != null ? existing : addGroup(new DurableGroupState(groupId, trust));
     group.busy = true;
     group.slots = slots;
-    if (group.durable.isSuspect() && !suspect) {
+    if (trust.compareTo(group.durable.getTrust()) < 0) {
       // A peer's message arrived first and created the member.
-      group.durable.setSuspect(false);
+      group.durable.setTrust(trust);
       group.restartRaft();
     }
     var start =
@@ -133,6 +137,7 @@ final class GroupLifecycle {
         .setStartsLog(true)
         .setIncarnationId(context.peers.ledger.getOwnMark().getIncarnationId())
         .setSuspect(group.durable.isSuspect())
+        .setUnverified(group.durable.getTrust() == Trust.UNVERIFIED)
         .build();
   }
 
@@ -203,7 +208,7 @@ final class GroupLifecycle {
   private Group prepareChild(Group parent, int childId, long splitIndex) {
     Group child = groups.get(childId);
     if (child == null) {
-      child = addGroup(new DurableGroupState(childId, parent.durable.mayHaveLostChild(splitIndex)));
+      child = addGroup(parent.durable.createChild(childId, splitIndex));
     } else if (child.slots != null) {
       throw new IllegalStateException(
           "group %d splits into group %d, which holds %s"

@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import com.google.protobuf.ByteString;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Membership;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.replication.proto.NodeRecord;
@@ -10,6 +11,8 @@ import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.Split;
 import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.DataDirectory.Origin;
+import dev.mailrun.storage.LogEnd;
 import dev.mailrun.storage.WalRecovery;
 import dev.mailrun.storage.WalSettings;
 import dev.mailrun.storage.WriteAheadLog;
@@ -25,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds a node's groups from its store and write-ahead log, and decides whether the node may
- * have lost synced data. One finding makes every replica suspect, since they share the disk.
+ * have lost synced data. One finding applies to every replica, since they share the disk.
  */
 final class HostRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(HostRecovery.class);
@@ -65,11 +68,7 @@ final class HostRecovery {
     groups.values().forEach(this::reconcileStatelessGroup);
 
     var ledger = new IncarnationLedger(nodeRecord, replay.getEndPosition(), environment.random());
-    if (!findings.isEmpty()) {
-      findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
-      ledger.recordLoss(0);
-      groups.values().forEach(group -> group.setSuspect(true));
-    }
+    assignTrust(ledger, directory);
     WriteAheadLog wal =
         replay.openLog(settings, environment.executors().walBackground(), environment.random());
     RecordBatch batch = new RecordBatch(wal.getEndPosition());
@@ -78,10 +77,50 @@ final class HostRecovery {
     batch.appendTo(wal);
 
     directory.delete(DAMAGE_FILE);
-    if (directory.getOrigin() == DataDirectory.Origin.COPY) {
-      directory.acceptCopy();
-    }
+    directory.recordLogEnd(new LogEnd(ledger.getLogId(), wal.getEndPosition()));
+    directory.acceptOrigin();
     return new Result(wal, ledger, groups.values().stream().map(this::describeGroup).toList());
+  }
+
+  private void assignTrust(IncarnationLedger ledger, DataDirectory directory) {
+    findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
+    LogEnd witnessed = findWitnessedEnd();
+    if (!findings.isEmpty()) {
+      ledger.recordLoss(0);
+      groups.values().forEach(group -> group.setTrust(Trust.LOST));
+    } else if (witnessed != null) {
+      ledger.setLogId(witnessed.logId());
+    }
+    if (directory.getOrigin() == Origin.FORK) {
+      ledger.recordFork();
+      groups.values().forEach(DurableGroupState::acceptLoss);
+    } else if (directory.isConfirmedIntact()) {
+      LOG.info("The operator has confirmed that the disk of node {} is current", nodeId);
+      ledger.setUnverified(false);
+      groups.values().forEach(DurableGroupState::confirmIntact);
+    } else if (directory.getOrigin() == Origin.COPY) {
+      LOG.warn("Node {} may have lost data: the data directory is a copy", nodeId);
+      lowerTrust(ledger, Trust.LOST);
+    } else if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
+      LOG.info(
+          "The disk of node {} was mounted again, so it may be a restored volume. Each replica"
+              + " counts once a leader or all its voters have verified it",
+          nodeId);
+      lowerTrust(ledger, Trust.UNVERIFIED);
+    }
+  }
+
+  private void lowerTrust(IncarnationLedger ledger, Trust trust) {
+    ledger.setUnverified(true);
+    groups.values().forEach(group -> group.lowerTrust(trust));
+  }
+
+  /** Returns null unless a witness directory has recorded every sync of this log. */
+  private @Nullable LogEnd findWitnessedEnd() {
+    LogEnd logEnd = environment.directory().getWitnessedLogEnd();
+    return logEnd != null && nodeRecord != null && nodeRecord.getLogId() == logEnd.logId()
+        ? logEnd
+        : null;
   }
 
   private RecoveredGroup describeGroup(DurableGroupState group) {
@@ -100,7 +139,7 @@ final class HostRecovery {
       case GROUP -> {
         DurableGroupState group =
             groups.computeIfAbsent(
-                record.getGroup().getGroupId(), id -> new DurableGroupState(id, true));
+                record.getGroup().getGroupId(), id -> new DurableGroupState(id, Trust.LOST));
         group.replay(position, record.getGroup());
         group.log.cache.evict(getUnneededIndex(group.groupId), 0);
       }
@@ -119,8 +158,13 @@ final class HostRecovery {
 
   private void inspectFiles(WalRecovery replay) {
     DataDirectory directory = environment.directory();
-    if (directory.getOrigin() == DataDirectory.Origin.COPY) {
-      findings.add("the data directory is a copy");
+    LogEnd witnessed = findWitnessedEnd();
+    long syncedPosition =
+        Math.max(directory.getLogEndPosition(), witnessed != null ? witnessed.position() : 0);
+    if (replay.getEndPosition() < syncedPosition) {
+      findings.add(
+          "the log ends at position %d but was synced up to %d"
+              .formatted(replay.getEndPosition(), syncedPosition));
     }
     if (hasDamageFile()) {
       findings.add("the repair of a damaged log was interrupted");
@@ -152,9 +196,12 @@ final class HostRecovery {
   }
 
   private void reconcileStoredGroup(int groupId, ReplicaRecord record) {
-    boolean suspect = !record.getStartsLog() || record.getSuspect() || !isFromThisLog(record);
+    Trust trust =
+        record.getStartsLog() && isFromThisLog(record)
+            ? Records.decodeTrust(record.getSuspect(), record.getUnverified())
+            : Trust.LOST;
     DurableGroupState group =
-        groups.computeIfAbsent(groupId, id -> new DurableGroupState(id, suspect));
+        groups.computeIfAbsent(groupId, id -> new DurableGroupState(id, trust));
     if (!record.hasState()) {
       return;
     }

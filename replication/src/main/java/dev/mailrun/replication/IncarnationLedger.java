@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.replication.proto.NodeRecord;
 import dev.mailrun.replication.proto.PeerBatch;
@@ -29,8 +30,11 @@ final class IncarnationLedger {
   private final Map<Integer, SyncMark> peerMarks = new TreeMap<>();
   private SyncMark current;
   private boolean dataLost;
+  private boolean unverified;
+  private boolean forked;
+  private long logId;
 
-  /** Whether every replica has been suspect in this process, so that no evidence adds anything. */
+  /** Whether every replica has been lost in this process, so that no evidence adds anything. */
   private boolean allSuspected;
 
   private boolean peerMarksChanged;
@@ -48,6 +52,8 @@ final class IncarnationLedger {
       }
       stored.getPeersList().forEach(peer -> peerMarks.put(peer.getNodeId(), peer.getMark()));
       dataLost = stored.getDataLost();
+      unverified = stored.getUnverified();
+      forked = stored.getForked();
       List<SyncMark> marks = stored.getIncarnationsList();
       int firstRetained = Math.max(0, marks.size() - MAX_INCARNATIONS);
       earlierIncarnations.addAll(marks.subList(firstRetained, marks.size() - 1));
@@ -60,6 +66,16 @@ final class IncarnationLedger {
             .setGeneration(generation)
             .setPosition(endPosition)
             .build();
+    logId = current.getIncarnationId();
+  }
+
+  long getLogId() {
+    return logId;
+  }
+
+  /** Keeps the ID of a log that a witness directory has shown to be complete. */
+  void setLogId(long logId) {
+    this.logId = logId;
   }
 
   SyncMark getOwnMark() {
@@ -89,7 +105,7 @@ final class IncarnationLedger {
   /**
    * Notes that all incarnations up to {@code lostGeneration} may have lost data.
    *
-   * @return whether the caller must make every replica suspect, which is needed once per process
+   * @return whether the caller must mark every replica as lost, which is needed once per process
    */
   boolean recordLoss(long lostGeneration) {
     earlierIncarnations.clear();
@@ -97,17 +113,48 @@ final class IncarnationLedger {
     current = current.toBuilder().setGeneration(generation).build();
     dirty = true;
     dataLost = true;
+    forked = false;
     boolean first = !allSuspected;
     allSuspected = true;
     return first;
   }
 
-  /** Returns whether a bootstrapped replica may vote at once. Later evidence can revoke that. */
-  boolean trustBootstrap() {
-    if (!dataLost) {
-      allSuspected = false;
+  /** Notes whether the disk may have been rolled back, although nothing shows that it was. */
+  void setUnverified(boolean unverified) {
+    this.unverified = unverified;
+  }
+
+  /**
+   * Accepts every loss so far. The copies of a fork differ in age, so their marks of each other are
+   * no evidence of a loss in the fork.
+   */
+  void recordFork() {
+    peerMarks.clear();
+    forked = true;
+    unverified = true;
+    dataLost = false;
+    allSuspected = false;
+  }
+
+  /** Returns the trust of a bootstrapped replica. Later evidence can revoke it. */
+  Trust trustBootstrap() {
+    if (dataLost) {
+      return Trust.LOST;
     }
-    return !dataLost;
+    allSuspected = false;
+    return unverified ? Trust.UNVERIFIED : Trust.TRUSTED;
+  }
+
+  /**
+   * Returns the trust of a member that is created without a record or state.
+   *
+   * @param neverHosted whether the disk shows that the group has never run on it
+   */
+  Trust getStatelessTrust(boolean neverHosted) {
+    if (!neverHosted && !forked) {
+      return Trust.LOST;
+    }
+    return unverified || !neverHosted ? Trust.UNVERIFIED : Trust.TRUSTED;
   }
 
   /** Records the sender's mark. Returns false unless it is of the sender's accepted incarnation. */
@@ -147,7 +194,10 @@ final class IncarnationLedger {
             .setFormatVersion(FORMAT_VERSION)
             .addAllIncarnations(earlierIncarnations)
             .addIncarnations(current)
-            .setDataLost(dataLost);
+            .setDataLost(dataLost)
+            .setUnverified(unverified)
+            .setForked(forked)
+            .setLogId(logId);
     peerMarks.forEach(
         (nodeId, mark) -> record.addPeers(PeerMark.newBuilder().setNodeId(nodeId).setMark(mark)));
     batch.add(LogRecord.newBuilder().setNode(record).build());

@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import dev.mailrun.storage.LogEnd;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,9 +61,13 @@ final class LogWriter {
     completions.addAll(afterNextBatch);
     afterNextBatch.clear();
     endPosition = batch.getEndPosition();
+    var logEnd = new LogEnd(context.peers.ledger.getLogId(), endPosition);
     syncTimer.start();
     runOnWriter(
-        () -> batch.appendTo(context.wal),
+        () -> {
+          batch.appendTo(context.wal);
+          context.environment.directory().recordLogEnd(logEnd);
+        },
         () -> {
           syncCount++;
           syncTimer.stop();

@@ -2,6 +2,7 @@ package dev.mailrun.replication;
 
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Message;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.GroupMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,8 @@ final class MessageCodec {
               GroupMessage.VoteReply.newBuilder()
                   .setPreVote(reply.preVote())
                   .setGranted(reply.granted())
-                  .setSuspect(reply.suspect()));
+                  .setSuspect(reply.trust().isSuspect())
+                  .setUnverified(reply.trust() == Trust.UNVERIFIED));
       case Message.TimeoutNow _ -> wire.setTimeoutNow(GroupMessage.TimeoutNow.getDefaultInstance());
       case Message.Recovered recovered ->
           wire.setRecovered(
@@ -103,7 +105,10 @@ final class MessageCodec {
       case VOTE_REPLY -> {
         var reply = wire.getVoteReply();
         yield new Message.VoteReply(
-            term, reply.getPreVote(), reply.getGranted(), reply.getSuspect());
+            term,
+            reply.getPreVote(),
+            reply.getGranted(),
+            Records.decodeTrust(reply.getSuspect(), reply.getUnverified()));
       }
       case TIMEOUT_NOW -> new Message.TimeoutNow(term);
       case RECOVERED -> new Message.Recovered(term, wire.getRecovered().getRecoveryId());

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Message;
 import dev.mailrun.raft.RaftNode;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.PeerBatch;
@@ -110,7 +111,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
     context.peers.holdUntilSynced();
     if (context.peers.ledger.recordLoss(lostGeneration)) {
       LOG.warn("Node {} lost data that node {} knows it had synced", context.nodeId, witnessId);
-      groups.values().forEach(Group::markSuspect);
+      groups.values().forEach(Group::markLost);
     }
   }
 
@@ -221,9 +222,9 @@ final class MessageRouter implements PeerMessenger.Receiver {
     }
     Message message = MessageCodec.decode(wire);
     if (message != null) {
-      boolean wasSuspect = group.durable.isSuspect();
+      boolean wasLost = group.durable.getTrust() == Trust.LOST;
       requireNonNull(group.getRaft()).receive(senderId, message);
-      if (!wasSuspect && group.durable.isSuspect()) {
+      if (!wasLost && group.durable.getTrust() == Trust.LOST) {
         // The leader holds an acknowledgement of entries that the log lacks.
         onDataLost(senderId, 0);
       }

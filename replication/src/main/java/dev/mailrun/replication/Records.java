@@ -9,6 +9,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.EntryType;
 import dev.mailrun.replication.proto.LogEntry;
 import dev.mailrun.replication.proto.ReplicaRecord;
@@ -60,6 +61,14 @@ final class Records {
 
   static SlotRange decodeSlots(StoredSlots slots) {
     return new SlotRange(slots.getFirstSlot(), slots.getEndSlot());
+  }
+
+  /** Earlier releases have only {@code suspect}, which then stands for the worse case. */
+  static Trust decodeTrust(boolean suspect, boolean unverified) {
+    if (!suspect) {
+      return Trust.TRUSTED;
+    }
+    return unverified ? Trust.UNVERIFIED : Trust.LOST;
   }
 
   static LogEntry encodeEntry(Entry entry) {

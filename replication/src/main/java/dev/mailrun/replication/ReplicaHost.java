@@ -399,7 +399,7 @@ public final class ReplicaHost implements ReplicaManager {
       return false;
     }
     Membership single = Membership.ofVoters(List.of(context.nodeId));
-    if (!raft.getMembership().equals(single)) {
+    if (raft.isSuspect() || !raft.getMembership().equals(single)) {
       raft.forceMembership(single);
       context.requestTurn();
     }

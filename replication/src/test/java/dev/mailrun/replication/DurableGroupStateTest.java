@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.HardState;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.WalRecovery;
@@ -21,18 +22,18 @@ import org.junit.jupiter.api.Test;
 class DurableGroupStateTest {
   private static final int GROUP_ID = 7;
 
-  private final DurableGroupState state = new DurableGroupState(GROUP_ID, false);
+  private final DurableGroupState state = new DurableGroupState(GROUP_ID, Trust.TRUSTED);
 
   @Test
   void termAndVoteSurviveAPowerLoss() {
-    state.setHardState(new HardState(5, 2, false));
+    state.setHardState(new HardState(5, 2, Trust.TRUSTED));
 
-    assertThat(writeAndRecover().getHardState()).isEqualTo(new HardState(5, 2, false));
+    assertThat(writeAndRecover().getHardState()).isEqualTo(new HardState(5, 2, Trust.TRUSTED));
   }
 
   @Test
   void suspectFlagSurvivesAPowerLoss() {
-    state.setSuspect(true);
+    state.setTrust(Trust.LOST);
 
     assertThat(writeAndRecover().isSuspect()).isTrue();
   }
@@ -52,14 +53,14 @@ class DurableGroupStateTest {
 
   @Test
   void indexOfTheLastRecoverySurvivesAPowerLoss() {
-    state.setSuspect(true);
+    state.setTrust(Trust.LOST);
     appendEntries(3);
-    state.setSuspect(false);
+    state.setTrust(Trust.TRUSTED);
 
     DurableGroupState recovered = writeAndRecover();
 
-    assertThat(recovered.mayHaveLostChild(3)).isTrue();
-    assertThat(recovered.mayHaveLostChild(4)).isFalse();
+    assertThat(recovered.createChild(2, 3).getTrust()).isEqualTo(Trust.LOST);
+    assertThat(recovered.createChild(2, 4).isSuspect()).isFalse();
   }
 
   @Test
@@ -87,7 +88,7 @@ class DurableGroupStateTest {
     batch.appendTo(wal);
     disk.losePower(random);
 
-    var recovered = new DurableGroupState(GROUP_ID, false);
+    var recovered = new DurableGroupState(GROUP_ID, Trust.TRUSTED);
     WalRecovery.replay(
         disk,
         (position, data) ->

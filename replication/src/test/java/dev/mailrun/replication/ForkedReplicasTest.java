@@ -2,6 +2,7 @@ package dev.mailrun.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.storage.DataDirectory;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,7 @@ class ForkedReplicasTest {
     for (TestNode node : fork.nodes) {
       node.kill();
       node.restore(node.id == 4 ? original.getNode(4).copyFiles() : copies.get(node.id - 1));
+      node.editDirectory(DataDirectory::markAsCopy);
     }
     fork.nodes.forEach(TestNode::start);
     fork.write(10);

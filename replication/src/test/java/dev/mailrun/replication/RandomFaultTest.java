@@ -36,6 +36,13 @@ class RandomFaultTest {
     cluster = TestCluster.createWithGroup(seed, NODE_COUNT);
     random = cluster.random;
     faultyNode = pickNode();
+    if (random.nextBoolean()) {
+      for (TestNode node : cluster.nodes) {
+        node.kill();
+        node.witnessDisk = null;
+        node.start();
+      }
+    }
     cluster.messageFaultRate = random.nextBoolean() ? 0 : 0.03;
     for (int step = 0; step < 150; step++) {
       if (random.nextInt(3) == 0) {
@@ -126,21 +133,15 @@ class RandomFaultTest {
     faultyNode.start();
   }
 
-  /** Only a reachable peer can reveal this fault, so it strikes while the cluster is healthy. */
   private void rollBackFaultyNodeInPlace() {
     if (image == null) {
       image = faultyNode.copyBlocks();
       return;
     }
-    double messageFaultRate = cluster.messageFaultRate;
-    repairCluster();
-    runLoad(300);
     faultyNode.losePower();
     faultyNode.restore(image);
     image = null;
     faultyNode.start();
-    runLoad(100);
-    cluster.messageFaultRate = messageFaultRate;
   }
 
   private void repairCluster() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.raft.DivergenceException;
 import dev.mailrun.storage.MemoryStateStore;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -156,51 +155,6 @@ class RecoveryRuleTest {
     assertThat(cluster.runUntil(380, () -> !cluster.listLeaders().isEmpty())).isFalse();
   }
 
-  /** The undetectable combination of docs/replication.md, and its consequence. */
-  @Test
-  void rollbackInPlaceWithoutAWitnessHaltsTheNodeThatDiverged() {
-    cluster.isolate(lagging.id);
-    cluster.write(5);
-    cluster.runFor(300);
-    leader.kill();
-    faultyNode.kill();
-    cluster.heal();
-    restartDamaged(Damage.RESTORED_BLOCKS);
-    cluster.waitUntil(() -> !cluster.listLeaders().isEmpty());
-    leader.start();
-
-    assertThatThrownBy(() -> cluster.runFor(5_000)).isInstanceOf(DivergenceException.class);
-  }
-
-  @Test
-  void groupRefillsTwoEmptyDisksFromTheThird() {
-    cluster.write(100);
-    cluster.waitForConvergence();
-    for (TestNode node : List.of(leader, faultyNode)) {
-      node.losePower();
-      node.emptyDisk();
-      node.start();
-    }
-    cluster.write(1);
-    cluster.waitForConvergence();
-  }
-
-  @Test
-  void clusterResumesFromCopiesOfAllDirectoriesOnceEveryReplicaAnswers() {
-    cluster.write(100);
-    for (TestNode node : cluster.nodes) {
-      node.losePower();
-      node.restore(node.copyFiles());
-    }
-    leader.start();
-    faultyNode.start();
-    assertThat(cluster.tryWrite(5_000)).isFalse();
-
-    lagging.start();
-    cluster.write(1);
-    cluster.waitForConvergence();
-  }
-
   @Test
   void lateEvidenceOfARepairedLossDoesNotMakeTheNodeSuspectAgain() {
     TestCluster five = new TestCluster(4, 5);
@@ -234,6 +188,7 @@ class RecoveryRuleTest {
     assertThatThrownBy(node::start).hasMessageContaining("group 1 has no other voter");
 
     node.disk.killProcess();
+    node.witnessDisk.killProcess();
     node.corruptLog(); // Flips the same bit back.
     node.start();
     single.waitForConvergence();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.raft.Trust;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,11 +155,11 @@ class SplitTest {
 
   @Test
   void splitThatPrecedesTheRecoveryOfTheParentYieldsASuspectChild() {
-    DurableGroupState parent = new DurableGroupState(PARENT_ID, true);
+    DurableGroupState parent = new DurableGroupState(PARENT_ID, Trust.LOST);
     parent.resetLog(10, 1);
-    parent.setSuspect(false);
+    parent.setTrust(Trust.TRUSTED);
 
-    assertThat(parent.mayHaveLostChild(10)).isTrue();
-    assertThat(parent.mayHaveLostChild(11)).isFalse();
+    assertThat(parent.createChild(CHILD_ID, 10).isSuspect()).isTrue();
+    assertThat(parent.createChild(CHILD_ID, 11).isSuspect()).isFalse();
   }
 }

@@ -125,6 +125,11 @@ final class TestCluster {
     }
   }
 
+  /** Lets a forced recovery reuse the indexes of lost entries. */
+  void forgetDigests() {
+    digests.clear();
+  }
+
   void recordLeader(int groupId, long term, int nodeId) {
     Integer first = leaderIds.putIfAbsent(List.of((long) groupId, term), nodeId);
     if (first != null) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** A node's disk and store, which outlive its processes. */
 final class TestNode {
@@ -23,6 +24,10 @@ final class TestNode {
   final Map<Integer, KeySetMachine> machines = new TreeMap<>();
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();
+
+  /** Null for a node without a witness directory. */
+  MemoryDisk witnessDisk = new MemoryDisk();
+
   TestProcess process;
   ReplicaHost host;
   Throwable fatalError;
@@ -60,7 +65,7 @@ final class TestNode {
             process,
             turns,
             process,
-            DataDirectory.open(disk),
+            DataDirectory.open(disk, witnessDisk),
             store,
             executors,
             cluster.random.split(),
@@ -97,6 +102,9 @@ final class TestNode {
 
   private void stopProcess() {
     process.kill();
+    if (witnessDisk != null) {
+      witnessDisk.killProcess();
+    }
     host = null;
     diskFaultInjected = false;
     machines.clear();
@@ -122,9 +130,18 @@ final class TestNode {
     return new Backup(disk.copyBlocks(), store.copyFlushed());
   }
 
+  /** Also loses the witness directory, as a new machine does. */
   void restore(Backup backup) {
+    witnessDisk = witnessDisk == null ? null : new MemoryDisk();
     disk = backup.disk();
     store = backup.store();
+  }
+
+  /** Applies an operator's command to the directory of the stopped node. */
+  void editDirectory(Consumer<DataDirectory> command) {
+    try (DataDirectory directory = DataDirectory.open(disk)) {
+      command.accept(directory);
+    }
   }
 
   /** Flips a bit in the header of the newest log segment. */

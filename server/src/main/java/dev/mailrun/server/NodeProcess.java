@@ -27,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ public final class NodeProcess implements AutoCloseable {
   /** The settings that only a real process has. */
   public record Settings(
       Path dataDirectory,
+      @Nullable Path witnessDirectory,
       StoreSettings store,
       String httpListenAddress,
       HttpSettings http,
@@ -102,7 +104,11 @@ public final class NodeProcess implements AutoCloseable {
 
   private NodeEnvironment.Storage openStorage(Settings settings, int maxStoreFiles)
       throws IOException {
-    DataDirectory directory = DataDirectory.open(new FileSystemDisk(settings.dataDirectory()));
+    Path witnessPath = settings.witnessDirectory();
+    DataDirectory directory =
+        DataDirectory.open(
+            new FileSystemDisk(settings.dataDirectory()),
+            witnessPath == null ? null : new FileSystemDisk(witnessPath));
     RecordLogStore store =
         storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles));
     Gauge.builder("mailrun.record.log.usage", store::getLimitUsage)

@@ -5,8 +5,11 @@ import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.cluster.NodeStorage;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultKind;
+import dev.mailrun.simulator.fault.SurvivingCopies;
+import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
@@ -60,6 +63,38 @@ final class LostMajorityScenario {
         Simulation.PROGRESS_TIMEOUT);
     simulation.faults.planFaults(FAULT_PERIOD, FAULT_KINDS, MAX_FAULT_DURATION);
     new LostMajorityScenario(simulation, lostNodes).recoverGroups();
+    simulation.heal();
+  }
+
+  /** The two nodes return, with an empty directory, without their store, or from a backup. */
+  static void runWithDamagedDisks(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(8);
+    workloads.planDuplicates(4);
+    List<SimulatedNode> damagedNodes = drawTwoVoters(simulation);
+    List<NodeStorage> backups = damagedNodes.stream().map(n -> n.getStorage().copyFiles()).toList();
+    List<Integer> nodeIds = damagedNodes.stream().map(SimulatedNode::getLastNodeId).toList();
+    simulation.scheduler.runFor(Latency.ofMillis(500, 4_000).draw(simulation.random));
+    simulation.cluster.waitUntil(
+        "the survivors have every committed entry",
+        () -> SurvivingCopies.exist(simulation.cluster, nodeIds),
+        Simulation.PROGRESS_TIMEOUT);
+    for (SimulatedNode node : damagedNodes) {
+      node.kill();
+      node.replaceStorage(
+          switch (simulation.random.nextInt(3)) {
+            case 0 -> NodeStorage.createEmpty();
+            case 1 -> node.getStorage().withEmptyStore();
+            default -> backups.get(damagedNodes.indexOf(node));
+          });
+      node.start();
+    }
+    simulation.scheduler.runFor(Duration.ofSeconds(4));
+    if (simulation.cluster.findLeadersOfAllGroups() != null) {
+      throw new Violation("recovery", "every group has a leader after data loss on " + nodeIds);
+    }
+    new LostMajorityScenario(simulation, List.of()).recoverGroups();
+    simulation.waitUntilReplicasConverge();
     simulation.heal();
   }
 

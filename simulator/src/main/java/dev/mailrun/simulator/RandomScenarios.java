@@ -47,6 +47,7 @@ final class RandomScenarios {
     workloads.planFamilies(2);
     workloads.planDuplicates(4);
     simulation.cluster.addNode();
+    simulation.faults.drawWitnessDirectories();
     simulation.faults.planRandomFaults(
         DURATION, FaultKind.ADD_NODE, FaultKind.DRAIN_NODE, FaultKind.REMOVE_NODE);
     simulation.faults.planCrashAtRandomStage();
@@ -61,6 +62,7 @@ final class RandomScenarios {
     workloads.planMixed(12);
     workloads.planFamilies(3);
     workloads.planRace(10, 4);
+    simulation.faults.drawWitnessDirectories();
     simulation.faults.planRandomFaults(DURATION, FaultKind.ZONE_POWER_LOSS);
     simulation.scheduler.runFor(DURATION);
     simulation.heal();
@@ -104,6 +106,7 @@ final class RandomScenarios {
       simulation.scheduler.runFor(DURATION);
       return;
     }
+    simulation.faults.drawWitnessDirectories();
     simulation.faults.planRandomFaults(DURATION);
     simulation.scheduler.runFor(DURATION);
     simulation.heal();

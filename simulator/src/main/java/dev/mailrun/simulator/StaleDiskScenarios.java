@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 
 /** A restarted node's files look intact, but are not what it has acknowledged. */
 final class StaleDiskScenarios {
@@ -17,7 +19,25 @@ final class StaleDiskScenarios {
 
   /** Files are restored over a directory while no running peer knows of anything newer. */
   static void restoreFilesWithoutWitness(Simulation simulation) {
+    MemoryDisk.RestoreTool[] tools = MemoryDisk.RestoreTool.values();
+    MemoryDisk.RestoreTool tool = tools[simulation.random.nextInt(tools.length)];
+    restoreWithoutWitness(
+        simulation,
+        NodeStorage::copyFiles,
+        (storage, backup) -> storage.restoreFiles(backup, tool));
+  }
+
+  /** The same for a volume snapshot. */
+  static void restoreVolumeWithoutWitness(Simulation simulation) {
+    restoreWithoutWitness(simulation, NodeStorage::copyBlocks, (_, backup) -> backup);
+  }
+
+  private static void restoreWithoutWitness(
+      Simulation simulation,
+      UnaryOperator<NodeStorage> takeBackup,
+      BinaryOperator<NodeStorage> restoreBackup) {
     planWorkloads(simulation);
+    simulation.faults.drawWitnessDirectories();
     List<SimulatedNode> nodes = new ArrayList<>(simulation.cluster.getNodes());
     Collections.shuffle(nodes, simulation.random);
     SimulatedNode restoredNode = nodes.getLast();
@@ -25,12 +45,10 @@ final class StaleDiskScenarios {
 
     laggingNodes.forEach(SimulatedNode::kill);
     runFor(simulation, 0, 1_000);
-    NodeStorage backup = restoredNode.getStorage().copyFiles();
+    NodeStorage backup = takeBackup.apply(restoredNode.getStorage());
     runFor(simulation, 1_100, 2_500);
     nodes.forEach(SimulatedNode::kill);
-    MemoryDisk.RestoreTool[] tools = MemoryDisk.RestoreTool.values();
-    MemoryDisk.RestoreTool tool = tools[simulation.random.nextInt(tools.length)];
-    restoredNode.replaceStorage(restoredNode.getStorage().restoreFiles(backup, tool));
+    restoredNode.replaceStorage(restoreBackup.apply(restoredNode.getStorage(), backup));
 
     restoredNode.start();
     laggingNodes.forEach(SimulatedNode::start);

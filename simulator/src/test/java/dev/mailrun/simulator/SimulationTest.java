@@ -34,7 +34,6 @@ class SimulationTest {
       assertThat(counters).containsKey("faults." + kind);
     }
     assertThat(counters).containsKeys("refusals.overloaded", "refusals.quota");
-    assertThat(counters.get("faults.beyond_minority")).isPositive();
   }
 
   /** The default rotation has so few of these seeds that some stages occur about once. */

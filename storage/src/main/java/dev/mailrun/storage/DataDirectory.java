@@ -8,31 +8,33 @@ import org.jspecify.annotations.Nullable;
  * A node's directory, locked for one process. It holds small named files, which are checksummed and
  * replaced atomically, and detects that its files were restored from a copy.
  *
- * <p>The {@code lock} file is overwritten in place by {@link #touch}, so it differs from every
- * backup and a restore cannot skip it. A restore leaves one of three traces:
+ * <p>The {@code lock} file is overwritten in place after each sync of the write-ahead log, so it
+ * differs from every backup that lacks anything. A restore of files leaves one of these traces:
  *
  * <ul>
+ *   <li>It skips {@code lock}, whose log position is then beyond the end of the log.
  *   <li>It replaces {@code lock}, whose identity is recorded in the {@code format} file.
  *   <li>It overwrites {@code lock} and sets its mtime, which then differs from its ctime.
- *   <li>It overwrites every file, and so changes the ctime of {@code format}, which is recorded in
- *       {@code lock}.
+ *   <li>It overwrites {@code lock}, whose ctime then differs from the time that it contains.
+ *   <li>It overwrites {@code format}, whose ctime is recorded in {@code lock}.
  * </ul>
  *
- * <p>A crash leaves none of them, because no check depends on which touch was the last durable one.
+ * <p>A restored volume has none of them. It needs a new mount, but so does a reboot.
  *
  * <p>Methods block. Calls for different names may run concurrently.
  */
 public final class DataDirectory implements AutoCloseable {
   static final int FORMAT_VERSION = 3;
 
-  private static final String LOCK_PATH = "lock";
   private static final String METADATA_DIRECTORY = "metadata";
   private static final String FORMAT_NAME = "format";
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int MAX_FILE_BYTES = 64 << 20;
 
-  /** The ctime of the format file, and a counter. */
-  private static final int LOCK_BODY_BYTES = 2 * Long.BYTES;
+  /** Exists from {@link #confirmIntact} until {@link #acceptOrigin}. */
+  private static final String CONFIRMATION_NAME = "confirmed-intact";
+
+  private static final ByteString FORK_FORMAT = encodeFormat(new Disk.FileIdentity(0, 0));
 
   /** Where the contents of the directory come from. */
   public enum Origin {
@@ -40,25 +42,32 @@ public final class DataDirectory implements AutoCloseable {
     NEW,
     /** The files are those that the previous process wrote. */
     ORIGINAL,
+    /** The files look original, but are on a new mount, which may be of an older volume. */
+    REMOUNTED,
     /** The files were copied, or the record of their identity is damaged. They may be stale. */
-    COPY
+    COPY,
+    /** The files may be stale, and the operator has accepted that. */
+    FORK;
+
+    public boolean isCopy() {
+      return this == COPY || this == FORK;
+    }
   }
 
   private final Disk disk;
-  private final Disk.OpenFile lockFile;
+  private final LockFile lockFile;
+  private final long mountId;
   private final Origin origin;
+  private @Nullable WitnessFile witnessFile;
+  private long logEndPosition;
 
   /** Set once the files are known to be current, or are recorded as possibly stale. */
-  private volatile @Nullable Long formatChangedNanos;
+  private @Nullable Long formatChangedNanos;
 
-  private long touchCount;
-
-  private DataDirectory(Disk disk, Disk.OpenFile lockFile) {
+  private DataDirectory(Disk disk, LockFile lockFile) {
     this.disk = disk;
     this.lockFile = lockFile;
-    if (!lockFile.tryLock()) {
-      throw new IllegalStateException("data directory " + disk + " is locked by another process");
-    }
+    this.mountId = disk.getMountId();
     disk.createDirectory(METADATA_DIRECTORY);
     // A killed process may have left a rename that is visible but not durable.
     disk.syncDirectory(METADATA_DIRECTORY);
@@ -76,9 +85,16 @@ public final class DataDirectory implements AutoCloseable {
    * @throws IllegalStateException if it is locked or has an unsupported format version
    */
   public static DataDirectory open(Disk disk) {
-    Disk.OpenFile lockFile = disk.open(LOCK_PATH);
+    return open(disk, null);
+  }
+
+  /** Also keeps the end of the log on {@code witnessDisk}, which a restore must not change. */
+  public static DataDirectory open(Disk disk, @Nullable Disk witnessDisk) {
+    var lockFile = new LockFile(disk);
     try {
-      return new DataDirectory(disk, lockFile);
+      var directory = new DataDirectory(disk, lockFile);
+      directory.witnessFile = witnessDisk == null ? null : new WitnessFile(witnessDisk);
+      return directory;
     } catch (RuntimeException e) {
       lockFile.close();
       throw e;
@@ -95,24 +111,59 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** Makes later opens report ORIGINAL. First record durably that the data may be stale. */
-  public void acceptCopy() {
-    recordIdentity();
+  public void acceptOrigin() {
+    if (isConfirmedIntact()) {
+      delete(CONFIRMATION_NAME);
+    }
+    if (origin.isCopy()) {
+      recordIdentity();
+    } else {
+      recordFormatTime();
+    }
   }
 
-  /** Makes later opens report COPY. */
+  /** Makes later opens report FORK. */
   public void markAsCopy() {
-    write(FORMAT_NAME, encodeFormat(new Disk.FileIdentity(0, 0)));
+    write(FORMAT_NAME, FORK_FORMAT);
+  }
+
+  /** Records, for the next start, the operator's statement that the files are the latest ones. */
+  public void confirmIntact() {
+    write(CONFIRMATION_NAME, ByteString.EMPTY);
+  }
+
+  public boolean isConfirmedIntact() {
+    return disk.exists(getPath(CONFIRMATION_NAME));
+  }
+
+  /** Returns a position up to which the log has been synced. A power loss can lower it. */
+  public synchronized long getLogEndPosition() {
+    return logEndPosition;
+  }
+
+  /** Returns the last argument of {@link #recordLogEnd}, or null if no witness disk has one. */
+  public @Nullable LogEnd getWitnessedLogEnd() {
+    return witnessFile == null ? null : witnessFile.read();
+  }
+
+  /** Call it after each sync of the log, before anything relies on the sync. */
+  public void recordLogEnd(LogEnd logEnd) {
+    if (witnessFile != null) {
+      witnessFile.write(logEnd);
+    }
+    synchronized (this) {
+      logEndPosition = logEnd.position();
+      touch();
+    }
   }
 
   /**
    * Makes every existing backup recognizable if it is restored. Call it periodically. It does
-   * nothing on a copy that is not yet accepted, where it would erase the evidence.
+   * nothing before {@link #acceptOrigin} where it would erase evidence.
    */
   public synchronized void touch() {
-    Long changedNanos = formatChangedNanos;
-    if (changedNanos != null) {
-      ByteBuffer body = ByteBuffer.allocate(LOCK_BODY_BYTES).putLong(changedNanos);
-      lockFile.write(0, Checksums.addChecksum(body.putLong(++touchCount).flip()));
+    if (formatChangedNanos != null) {
+      lockFile.write(formatChangedNanos, mountId, logEndPosition);
     }
   }
 
@@ -160,6 +211,9 @@ public final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() {
+    if (witnessFile != null) {
+      witnessFile.close();
+    }
     lockFile.close();
   }
 
@@ -179,25 +233,36 @@ public final class DataDirectory implements AutoCloseable {
           "data directory %s has format version %d; this release supports version %d"
               .formatted(disk, version, FORMAT_VERSION));
     }
-    return hasOriginalFiles(format) ? Origin.ORIGINAL : Origin.COPY;
+    return format.equals(FORK_FORMAT) ? Origin.FORK : inspectLockFile(format);
   }
 
-  private synchronized boolean hasOriginalFiles(ByteString format) {
-    Disk.FileIdentity identity = disk.getIdentity(LOCK_PATH);
-    Disk.FileTimes times = disk.getTimes(LOCK_PATH);
+  private Origin inspectLockFile(ByteString format) {
+    Disk.FileIdentity identity = disk.getIdentity(LockFile.PATH);
+    Disk.FileTimes times = disk.getTimes(LockFile.PATH);
     if (times.modifiedNanos() != times.changedNanos()) {
-      return false;
+      return Origin.COPY;
     }
-    ByteBuffer lockBody = Checksums.readVerified(lockFile, Checksums.BYTES + LOCK_BODY_BYTES);
-    if (lockBody == null) {
-      // The directory was never touched.
-      return format.equals(encodeFormat(identity));
+    LockFile.Contents contents = lockFile.read();
+    if (contents == null) {
+      if (!format.equals(encodeFormat(identity))) {
+        return Origin.COPY;
+      }
+      return lockFile.isEmpty() ? Origin.ORIGINAL : Origin.REMOUNTED;
     }
-    long recordedNanos = lockBody.getLong();
-    touchCount = lockBody.getLong();
     // Only the inode counts: where a file system has no birth time, the JDK reports the mtime.
-    return format.asReadOnlyByteBuffer().getLong(Integer.BYTES) == identity.inode()
-        && recordedNanos == disk.getTimes(getPath(FORMAT_NAME)).changedNanos();
+    if (format.asReadOnlyByteBuffer().getLong(Integer.BYTES) != identity.inode()
+        || contents.formatChangedNanos() != disk.getTimes(getPath(FORMAT_NAME)).changedNanos()) {
+      return Origin.COPY;
+    }
+    LockFile.Stamp stamp = contents.stamp();
+    if (stamp == null) {
+      return Origin.ORIGINAL;
+    }
+    logEndPosition = stamp.logEndPosition();
+    if (stamp.mountId() != mountId) {
+      return Origin.REMOUNTED;
+    }
+    return lockFile.wasWrittenAt(stamp.writtenNanos()) ? Origin.ORIGINAL : Origin.COPY;
   }
 
   /** Returns whether a node has ever used {@code disk}. */
@@ -209,11 +274,11 @@ public final class DataDirectory implements AutoCloseable {
   private void recordIdentity() {
     lockFile.sync();
     disk.syncDirectory("");
-    write(FORMAT_NAME, encodeFormat(disk.getIdentity(LOCK_PATH)));
+    write(FORMAT_NAME, encodeFormat(disk.getIdentity(LockFile.PATH)));
     recordFormatTime();
   }
 
-  private void recordFormatTime() {
+  private synchronized void recordFormatTime() {
     formatChangedNanos = disk.getTimes(getPath(FORMAT_NAME)).changedNanos();
     touch();
     lockFile.sync();

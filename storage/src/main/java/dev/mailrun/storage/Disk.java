@@ -34,6 +34,9 @@ public interface Disk {
 
   long getFreeBytes();
 
+  /** Returns a value that changes with each mount, which the restore of a volume needs. */
+  long getMountId();
+
   FileIdentity getIdentity(String path);
 
   /** What distinguishes a file from its copies. */

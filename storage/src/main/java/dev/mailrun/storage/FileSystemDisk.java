@@ -107,6 +107,11 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public long getMountId() {
+    return call("stat", root, () -> MountIds.readMountId(root));
+  }
+
+  @Override
   public FileIdentity getIdentity(String path) {
     Path file = root.resolve(path);
     return call(

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
  */
 public final class MemoryDisk implements Disk {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long RESTORE_DELAY_NANOS = 1_000_000_000;
 
   /** A command that copies a backup over an existing directory. */
   public enum RestoreTool {
@@ -26,13 +28,19 @@ public final class MemoryDisk implements Disk {
     /** {@code cp -a}: overwrites every file in place, and sets its mtime. */
     CP_ARCHIVE,
     /** {@code cp -r}: overwrites every file in place. */
-    CP_RECURSIVE
+    CP_RECURSIVE,
+    /** {@code rsync -r --inplace}: overwrites the files that differ in place. */
+    RSYNC_IN_PLACE,
+    /** {@code rsync -a --exclude=/lock}. */
+    RSYNC_WITHOUT_LOCK
   }
 
   private final Map<String, Directory> directories = new TreeMap<>();
   private final Set<MemoryFile> lockedFiles = new LinkedHashSet<>();
   private long capacityBytes = 1L << 40;
   private long nextInode = 1;
+  private long mountId;
+  private int copyCount;
   private long lastTimestamp;
   private long operationsUntilFailure = NEVER;
   private boolean syncsFail;
@@ -54,6 +62,7 @@ public final class MemoryDisk implements Disk {
   /** Kills the process, and keeps a random part of the unsynced sectors and directory changes. */
   public synchronized void losePower(RandomGenerator random) {
     killProcess();
+    mountId = new SplittableRandom(mountId).nextLong();
     double survivalProbability = random.nextInt(5) / 4.0;
     for (Directory directory : directories.values()) {
       directory.losePower(random);
@@ -103,7 +112,8 @@ public final class MemoryDisk implements Disk {
   public synchronized MemoryDisk restoreFiles(MemoryDisk backup, RestoreTool tool) {
     MemoryDisk restored = backup.copyBlocks();
     nextInode = Math.max(nextInode, restored.nextInode);
-    lastTimestamp = Math.max(lastTimestamp, restored.lastTimestamp);
+    lastTimestamp = Math.max(lastTimestamp, restored.lastTimestamp) + RESTORE_DELAY_NANOS;
+    restored.mountId = mountId;
     for (Directory directory : restored.directories.values()) {
       directory.files.replaceAll((path, source) -> restoreFile(path, source, tool));
     }
@@ -114,16 +124,24 @@ public final class MemoryDisk implements Disk {
 
   private MemoryFile restoreFile(String path, MemoryFile source, RestoreTool tool) {
     long modifiedNanos = source.getTimes().modifiedNanos();
-    if (tool == RestoreTool.RSYNC
-        && exists(path)
-        && getFile(path).hasSameBytes(source)
-        && getTimes(path).modifiedNanos() == modifiedNanos) {
+    boolean sameBytes = exists(path) && getFile(path).hasSameBytes(source);
+    boolean unchanged = sameBytes && getTimes(path).modifiedNanos() == modifiedNanos;
+    boolean skipped =
+        switch (tool) {
+          case RSYNC -> unchanged;
+          case RSYNC_WITHOUT_LOCK -> unchanged || path.equals(LockFile.PATH);
+          case RSYNC_IN_PLACE -> sameBytes;
+          case CP_ARCHIVE, CP_RECURSIVE -> false;
+        };
+    if (skipped) {
       return getFile(path).copy(getIdentity(path));
     }
-    boolean inPlace = tool != RestoreTool.RSYNC && exists(path);
+    boolean inPlace =
+        tool != RestoreTool.RSYNC && tool != RestoreTool.RSYNC_WITHOUT_LOCK && exists(path);
+    boolean setsTime = tool != RestoreTool.CP_RECURSIVE && tool != RestoreTool.RSYNC_IN_PLACE;
     MemoryFile file = source.copy(inPlace ? getIdentity(path) : createIdentity());
     long now = ++lastTimestamp;
-    file.setTimes(new FileTimes(tool == RestoreTool.CP_RECURSIVE ? now : modifiedNanos, now));
+    file.setTimes(new FileTimes(setsTime ? modifiedNanos : now, now));
     return file;
   }
 
@@ -193,6 +211,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public synchronized long getMountId() {
+    return mountId;
+  }
+
+  @Override
   public synchronized FileIdentity getIdentity(String path) {
     return getFile(path).getIdentity();
   }
@@ -216,6 +239,7 @@ public final class MemoryDisk implements Disk {
               (path, file) -> directoryCopy.files.put(path, copyFile.apply(file)));
           copy.directories.put(name, directoryCopy);
         });
+    copy.mountId = new SplittableRandom(mountId + ++copyCount).nextLong();
     copy.capacityBytes = capacityBytes;
     copy.nextInode = nextInode;
     copy.lastTimestamp = lastTimestamp;

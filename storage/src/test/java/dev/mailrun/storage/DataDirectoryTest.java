@@ -70,7 +70,7 @@ class DataDirectoryTest {
     }
     try (DataDirectory directory = DataDirectory.open(realDisk)) {
       assertThat(directory.getOrigin()).as("before the copy is accepted").isEqualTo(Origin.COPY);
-      directory.acceptCopy();
+      directory.acceptOrigin();
     }
     assertThat(detectOrigin(realDisk)).isEqualTo(Origin.ORIGINAL);
   }
@@ -89,7 +89,7 @@ class DataDirectoryTest {
     assertThat(detectOrigin(copy)).isEqualTo(Origin.COPY);
     try (DataDirectory directory = DataDirectory.open(copy)) {
       assertThat(directory.getOrigin()).isEqualTo(Origin.COPY);
-      directory.acceptCopy();
+      directory.acceptOrigin();
     }
     assertThat(detectOrigin(copy)).isEqualTo(Origin.ORIGINAL);
   }

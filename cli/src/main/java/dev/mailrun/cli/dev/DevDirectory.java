@@ -17,7 +17,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The files of a local cluster besides the nodes' data. {@code cluster.json} exists while the
@@ -72,13 +74,28 @@ final class DevDirectory implements Closeable {
     }
   }
 
-  /** Moves an existing cluster to the layout's ports, since no node starts at another address. */
+  /**
+   * Moves an existing cluster to the layout's ports, since no node starts at another address. If
+   * all its directories are copies, they resume as a fork does.
+   */
   void moveNodes() {
+    List<Boolean> copyFlags = new ArrayList<>();
+    editDataDirectories(
+        directory -> {
+          copyFlags.add(directory.getOrigin().isCopy());
+          Fork.moveNode(directory, "dev-" + layout.basePort(), layout::getAddresses);
+        });
+    if (!copyFlags.contains(false)) {
+      editDataDirectories(DataDirectory::markAsCopy);
+    }
+  }
+
+  private void editDataDirectories(Consumer<DataDirectory> edit) {
     for (int index = 0; index < layout.nodes().count(); index++) {
       var disk = new FileSystemDisk(layout.getDataDirectory(index));
       if (DataDirectory.hasData(disk)) {
         try (DataDirectory directory = DataDirectory.open(disk)) {
-          Fork.moveNode(directory, "dev-" + layout.basePort(), layout::getAddresses);
+          edit.accept(directory);
         } catch (IllegalStateException e) {
           throw new CommandException(String.valueOf(e.getMessage()));
         }

@@ -1,13 +1,9 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.CommandException;
 import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cluster.formation.Fork;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
 import dev.mailrun.protocol.NodeInfo;
-import dev.mailrun.storage.DataDirectory;
-import dev.mailrun.storage.FileSystemDisk;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
@@ -51,22 +47,18 @@ public final class ForkCommand implements Callable<Integer> {
     httpAddressesByNode.forEach(
         (node, address) -> addressesByNode.put(node, NetworkOptions.deriveAddresses(address)));
     var fork = new Fork(name, addressesByNode);
-    if (!Files.isDirectory(dataDirectory)
-        || !DataDirectory.hasData(new FileSystemDisk(dataDirectory))) {
-      throw new IllegalArgumentException(dataDirectory + " is not a data directory");
-    }
-    try (DataDirectory directory = DataDirectory.open(new FileSystemDisk(dataDirectory))) {
-      NodeInfo node = fork.applyTo(directory, new SecureRandom());
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "%s is node %d of cluster %s, at %s.%n"
-                  + "Timeouts are held until 'mailrun timeouts release --cluster'.%n",
-              dataDirectory, node.getId(), fork.getClusterId(), node.getHttpAddress())
-          .flush();
-    } catch (IllegalStateException e) {
-      throw new CommandException(ExitCode.FAILED, String.valueOf(e.getMessage()));
-    }
+    StoppedDirectory.editDirectory(
+        dataDirectory,
+        directory -> {
+          NodeInfo node = fork.applyTo(directory, new SecureRandom());
+          spec.commandLine()
+              .getOut()
+              .printf(
+                  "%s is node %d of cluster %s, at %s.%n"
+                      + "Timeouts are held until 'mailrun timeouts release --cluster'.%n",
+                  dataDirectory, node.getId(), fork.getClusterId(), node.getHttpAddress())
+              .flush();
+        });
     return ExitCode.OK;
   }
 }

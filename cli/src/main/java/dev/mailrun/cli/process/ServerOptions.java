@@ -11,6 +11,7 @@ import dev.mailrun.storage.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -20,6 +21,12 @@ final class ServerOptions {
 
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Default: mailrun-data.")
   private Path dataDirectory = Path.of("mailrun-data");
+
+  @Option(
+      names = "--witness-dir",
+      paramLabel = "DIR",
+      description = "On a disk that is never restored with --data-dir; verifies it after a reboot.")
+  private @Nullable Path witnessDirectory;
 
   @Mixin private NetworkOptions network = new NetworkOptions();
 
@@ -130,6 +137,7 @@ final class ServerOptions {
   NodeProcess.Settings createProcessSettings() throws IOException {
     return new NodeProcess.Settings(
         dataDirectory,
+        witnessDirectory,
         new StoreSettings(recordIndexBytes, blockCacheBytes, memtableBytes),
         network.getHttpListenAddress(),
         http.createSettings(),

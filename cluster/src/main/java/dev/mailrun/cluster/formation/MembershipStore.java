@@ -52,7 +52,7 @@ public final class MembershipStore {
       admissionRecord = storedAdmission;
     }
     membership = files.getMembership();
-    boolean untrusted = files.isDamaged() || directory.getOrigin() == DataDirectory.Origin.COPY;
+    boolean untrusted = files.isDamaged() || directory.getOrigin().isCopy();
     if (getNodeId() != 0 && untrusted) {
       membership = membership.toBuilder().setBootstrapPending(false).build();
       directory.write(MEMBERSHIP_FILE, membership.toByteString());

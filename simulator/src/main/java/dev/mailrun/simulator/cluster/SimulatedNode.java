@@ -19,6 +19,7 @@ import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.storage.CorruptionException;
 import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.StateStore;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.config.MeterFilter;
@@ -47,6 +48,7 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final Latency healthyDiskLatency;
   private NodeStorage storage = NodeStorage.createEmpty();
+  private @Nullable MemoryDisk witnessDisk = new MemoryDisk();
   private KeyValueReader store = storage.store();
   private Latency readLatency = READ_LATENCY;
   private @Nullable Latency slowDiskLatency;
@@ -62,7 +64,6 @@ public final class SimulatedNode {
   private long startNanos;
   private int lastNodeId;
   private int startCount;
-  private long slowWriteEndNanos;
   private long earlierCommandCount;
 
   SimulatedNode(
@@ -168,6 +169,21 @@ public final class SimulatedNode {
     corruptionExpected = true;
   }
 
+  /** Makes later processes run without a witness directory. */
+  public void removeWitnessDirectory() {
+    witnessDisk = null;
+  }
+
+  /** Kills the node, and runs {@code mailrun confirm-disk}. */
+  public void confirmDisk() {
+    kill();
+    scheduler.trace(this, "has its disk confirmed");
+    storage.disk().setCapacityBytes(1L << 40);
+    try (DataDirectory directory = DataDirectory.open(storage.disk())) {
+      directory.confirmIntact();
+    }
+  }
+
   /** Delays every batch of store reads; null restores the healthy latency. */
   public void setSlowReadLatency(@Nullable Latency latency) {
     readLatency = latency == null ? READ_LATENCY : latency;
@@ -175,20 +191,7 @@ public final class SimulatedNode {
 
   /** Delays every write; null restores the healthy latency. */
   public void setSlowDiskLatency(@Nullable Latency latency) {
-    if (slowDiskLatency != null) {
-      slowWriteEndNanos =
-          Math.max(slowWriteEndNanos, scheduler.getNowNanos() + slowDiskLatency.maxNanos());
-    }
     slowDiskLatency = latency;
-  }
-
-  /** Returns whether a slow write may have been in progress during the last {@code period}. */
-  public boolean hadSlowWrite(Duration period) {
-    return hasSlowDisk() || scheduler.getNowNanos() - period.toNanos() < slowWriteEndNanos;
-  }
-
-  public boolean hasSlowDisk() {
-    return slowDiskLatency != null;
   }
 
   /** Replaces the token with which nodes authenticate each other. The node must be down. */
@@ -249,7 +252,7 @@ public final class SimulatedNode {
             loop.createRandom(),
             new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
             new NodeEnvironment.Storage(
-                DataDirectory.open(storage.disk()),
+                DataDirectory.open(storage.disk(), witnessDisk),
                 openStore(),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> READ_LATENCY),
@@ -357,6 +360,11 @@ public final class SimulatedNode {
     powerLossPending = false;
     shuttingDown = false;
     storage = storage.afterCrash(powerLost, random);
+    if (witnessDisk != null && powerLost) {
+      witnessDisk.losePower(random);
+    } else if (witnessDisk != null) {
+      witnessDisk.killProcess();
+    }
   }
 
   @Override

@@ -34,8 +34,6 @@ public enum FaultKind {
   CORRUPT_FILE,
   /** See {@link SingleWitnessRollback}. */
   SINGLE_WITNESS_ROLLBACK,
-  /** Without a power loss the node detects any damage itself, so this overlaps other faults. */
-  CORRUPT_FILE_AFTER_KILL,
   LOST_STORE,
   /** Rolls back the store but not the log, as a truncated RocksDB manifest does. */
   RESTORED_STORE,
@@ -49,39 +47,5 @@ public enum FaultKind {
   WORKER_CLOCK_JUMP,
   ADD_NODE,
   DRAIN_NODE,
-  REMOVE_NODE;
-
-  /** Returns whether a node can lose synced data without any trace on its own disk. */
-  boolean isLocallyInvisible() {
-    return this == RESTORED_VOLUME || this == CORRUPT_FILE;
-  }
-
-  /** Returns whether the node votes with a stale disk until a peer reports the loss. */
-  boolean needsWitness() {
-    return isLocallyInvisible() || this == RESTORED_OLD_VOLUME;
-  }
-
-  Scope getScope() {
-    return switch (this) {
-      case CLOCK_JUMP, CLOCK_DRIFT, KILL_WORKER, PAUSE_WORKER, BLOCK_HANDLERS, WORKER_CLOCK_JUMP ->
-          Scope.NO_WITNESS;
-      case CLUSTER_POWER_LOSS,
-          ZONE_POWER_LOSS,
-          SUSPEND_CLUSTER,
-          SLEEP_CLUSTER,
-          RANDOM_PARTITION,
-          SLOW_NETWORK,
-          SLOW_DISK,
-          SINGLE_WITNESS_ROLLBACK ->
-          Scope.ANY_NODE;
-      default -> Scope.TARGET_NODE;
-    };
-  }
-
-  /** The nodes that a fault can keep from reporting a rollback, or from hearing that report. */
-  enum Scope {
-    NO_WITNESS,
-    TARGET_NODE,
-    ANY_NODE
-  }
+  REMOVE_NODE
 }

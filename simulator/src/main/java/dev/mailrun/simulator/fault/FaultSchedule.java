@@ -3,7 +3,6 @@ package dev.mailrun.simulator.fault;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
-import dev.mailrun.simulator.fault.WitnessBudget.ActiveFault;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Clients;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when faults begin and end. Faults overlap, and a third of them strike the leader that has
@@ -28,13 +26,8 @@ public final class FaultSchedule {
           FaultKind.POWER_LOSS,
           FaultKind.POWER_LOSS,
           FaultKind.EMPTY_DISK,
-          FaultKind.CORRUPT_FILE_AFTER_KILL,
-          FaultKind.RESTORED_OLD_VOLUME);
-  private static final List<FaultKind> DISK_LOSSES =
-      List.of(
-          FaultKind.EMPTY_DISK,
-          FaultKind.LOST_STORE,
-          FaultKind.CORRUPT_FILE_AFTER_KILL,
+          FaultKind.CORRUPT_FILE,
+          FaultKind.RESTORED_VOLUME,
           FaultKind.RESTORED_OLD_VOLUME);
   private static final List<FaultKind> CRASHES =
       List.of(
@@ -42,7 +35,6 @@ public final class FaultSchedule {
           FaultKind.POWER_LOSS,
           FaultKind.POWER_LOSS_DURING_IO,
           FaultKind.CLUSTER_POWER_LOSS);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration STAGE_POLL_INTERVAL = Duration.ofMillis(1);
   private static final List<Latency> DURATIONS =
       List.of(
@@ -55,9 +47,9 @@ public final class FaultSchedule {
   private final Faults faults;
   private final List<Runnable> endActions = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
-  private final WitnessBudget witnessBudget;
   private boolean majorityDestroyed;
   private boolean healed;
+  private boolean witnessDirectoriesRemoved;
 
   public FaultSchedule(
       Scheduler scheduler, SimulatedCluster cluster, Clients clients, SplittableRandom random) {
@@ -66,13 +58,11 @@ public final class FaultSchedule {
     this.clients = clients;
     this.random = random;
     this.faults = new Faults(scheduler, cluster, random);
-    this.witnessBudget = new WitnessBudget(scheduler);
   }
 
   /** Returns how often each kind of fault occurred. */
   public Map<String, Long> collectCounters() {
     Map<String, Long> result = new TreeMap<>(counters);
-    result.put("faults.beyond_minority", faults.getMajorityLossCount());
     result.put("seeds.with_clock_lag", getMaxClockLag().isZero() ? 0L : 1L);
     return result;
   }
@@ -99,6 +89,14 @@ public final class FaultSchedule {
       faults.takeBackup(FaultKind.RESTORED_OLD_VOLUME, node);
     }
     return hasReplica;
+  }
+
+  /** In half of the seeds, the nodes cannot tell a reboot from a restored volume. */
+  public void drawWitnessDirectories() {
+    if (random.nextBoolean()) {
+      witnessDirectoriesRemoved = true;
+      cluster.getNodes().forEach(SimulatedNode::removeWitnessDirectory);
+    }
   }
 
   /** Plans faults of a few random kinds, so that rare combinations repeat within one seed. */
@@ -136,8 +134,6 @@ public final class FaultSchedule {
     Duration duration = faults.draw(DURATIONS).draw(random);
     if (random.nextInt(10) == 0) {
       switchQuorum(duration);
-    } else if (random.nextInt(30) == 0) {
-      clients.onNextAcceptance(_ -> loseSeveralDisks(duration));
     } else if (random.nextInt(3) == 0) {
       clients.onNextAcceptance(
           run ->
@@ -159,6 +155,7 @@ public final class FaultSchedule {
       return;
     }
     SimulatedNode sharedNode = nodes.removeLast();
+    faults.takeBackup(FaultKind.RESTORED_VOLUME, sharedNode);
     List<Runnable> reconnectActions = new ArrayList<>();
     for (SimulatedNode laggingNode : nodes.subList(0, minorityCount)) {
       reconnectActions.add(inject(FaultKind.ISOLATE_NODE, laggingNode, Duration.ofSeconds(4)));
@@ -177,17 +174,6 @@ public final class FaultSchedule {
         };
     scheduler.schedule(
         DURATIONS.get(1).draw(random), () -> clients.onNextAcceptance(_ -> switchOver.run()));
-  }
-
-  /** Makes a majority of one group lose data within a short time, as far as the budget allows. */
-  private void loseSeveralDisks(Duration duration) {
-    List<SimulatedNode> nodes = new ArrayList<>(faults.listNodes());
-    Collections.shuffle(nodes, random);
-    for (SimulatedNode node :
-        nodes.subList(0, Math.min(nodes.size(), cluster.getShape().replicationFactor()) - 1)) {
-      Duration delay = random.nextBoolean() ? Duration.ZERO : DURATIONS.get(0).draw(random);
-      scheduler.schedule(delay, () -> inject(faults.draw(DISK_LOSSES), node, duration));
-    }
   }
 
   /** Crashes the first node that reaches a random stage of a split or move. */
@@ -234,65 +220,26 @@ public final class FaultSchedule {
     if (healed) {
       return Faults.SKIPPED;
     }
-    ActiveFault fault = new ActiveFault(kind, node);
-    Runnable endAction = mustPostpone(fault) ? null : tryBegin(fault, duration);
-    if (endAction == null) {
-      scheduler.schedule(RETRY_DELAY, () -> inject(kind, node, duration));
-      return Faults.SKIPPED;
+    if (kind != FaultKind.SINGLE_WITNESS_ROLLBACK) {
+      return track(kind, node, faults.inject(kind, node), duration);
     }
-    return endAction;
-  }
-
-  /** A power loss between a corruption and its recovery is an undetectable fault. */
-  private boolean mustPostpone(ActiveFault fault) {
-    List<SimulatedNode> nodesBeforeRecovery = faults.listNodesBeforeRecovery();
-    return witnessBudget.mustPostpone(fault)
-        || (!nodesBeforeRecovery.isEmpty() && fault.canAffect(nodesBeforeRecovery));
-  }
-
-  /** Returns null if the fault needs a witness and none is available now. */
-  private @Nullable Runnable tryBegin(ActiveFault fault, Duration duration) {
-    if (fault.kind() == FaultKind.SINGLE_WITNESS_ROLLBACK) {
-      return tryRollBackWithOneWitness(fault);
-    }
-    if (!fault.kind().isLocallyInvisible()) {
-      return track(fault, faults.inject(fault.kind(), fault.node()), duration);
-    }
-    if (!witnessBudget.canReserve(cluster.getNodes())) {
-      return null;
-    }
-    Runnable endAction = faults.inject(fault.kind(), fault.node());
-    if (!endAction.equals(Faults.SKIPPED)) {
-      witnessBudget.reserve(cluster.getNodes(), duration.dividedBy(10));
-    }
-    return track(fault, endAction, duration.dividedBy(10));
-  }
-
-  private @Nullable Runnable tryRollBackWithOneWitness(ActiveFault fault) {
-    SimulatedNode victim = fault.node();
-    SimulatedNode witness = faults.draw(faults.listNodes());
-    List<SimulatedNode> pair = List.of(victim, witness);
-    if (!SingleWitnessRollback.canWitness(witness, victim) || !witnessBudget.canReserve(pair)) {
-      return null;
-    }
-    witnessBudget.reserve(pair, SingleWitnessRollback.TIME_UNTIL_RESTART);
     Runnable endAction =
-        new SingleWitnessRollback(scheduler, cluster, faults, random).begin(victim, witness);
-    return track(fault, endAction, SingleWitnessRollback.DURATION);
+        new SingleWitnessRollback(scheduler, cluster, faults, random)
+            .begin(node, faults.draw(faults.listNodes()));
+    return track(kind, node, endAction, SingleWitnessRollback.DURATION);
   }
 
   /** Records a fault that has begun, and schedules its end. */
-  private Runnable track(ActiveFault fault, Runnable endAction, Duration duration) {
+  private Runnable track(
+      FaultKind kind, SimulatedNode node, Runnable endAction, Duration duration) {
     if (endAction.equals(Faults.SKIPPED)) {
       return endAction;
     }
-    scheduler.trace("FAULT", fault.kind(), fault.node(), "for", duration);
-    counters.merge("faults." + fault.kind(), 1L, Long::sum);
-    witnessBudget.recordStart(fault);
+    scheduler.trace("FAULT", kind, node, "for", duration);
+    counters.merge("faults." + kind, 1L, Long::sum);
     Runnable tracedEndAction =
         () -> {
-          scheduler.trace("END", fault.kind(), fault.node());
-          witnessBudget.recordEnd(fault);
+          scheduler.trace("END", kind, node);
           endAction.run();
         };
     endActions.add(tracedEndAction);
@@ -323,8 +270,23 @@ public final class FaultSchedule {
           .findFirst()
           .ifPresent(SimulatedNode::losePower);
     }
+    confirmDisksIfANodeIsDown();
     correctClocksIfTimeCannotResume();
     scheduler.trace("HEALTHY");
+  }
+
+  /** A rebooted node without a witness directory waits for all voters, or for the operator. */
+  public void confirmDisksIfANodeIsDown() {
+    if (!witnessDirectoriesRemoved
+        || cluster.getNodes().stream().allMatch(node -> node.getProcess() != null)) {
+      return;
+    }
+    for (SimulatedNode node : faults.listNodes()) {
+      if (node.getProcess() != null && !faults.hasDataLoss(node)) {
+        node.confirmDisk();
+        node.start();
+      }
+    }
   }
 
   /**

@@ -43,7 +43,6 @@ final class Faults {
       new EnumMap<>(FaultKind.class);
   private final List<SimulatedNode> destroyedNodes = new ArrayList<>();
   private final List<SimulatedNode> removedNodes = new ArrayList<>();
-  private final List<SimulatedNode> corruptedNodes = new ArrayList<>();
 
   Faults(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -63,8 +62,8 @@ final class Faults {
     return !dataLossBudget.isUnused();
   }
 
-  long getMajorityLossCount() {
-    return dataLossBudget.getMajorityLossCount();
+  boolean hasDataLoss(SimulatedNode node) {
+    return dataLossBudget.isCharged(node);
   }
 
   Duration getMaxClockLag() {
@@ -77,12 +76,6 @@ final class Faults {
 
   boolean isRemovalRequested(SimulatedNode node) {
     return removedNodes.contains(node);
-  }
-
-  /** Returns the nodes whose restart after a corruption has not yet opened the disk. */
-  List<SimulatedNode> listNodesBeforeRecovery() {
-    corruptedNodes.removeIf(node -> node.getProcess() == null || node.hasOpenedDisk());
-    return corruptedNodes;
   }
 
   /** Takes the backup that a later fault of {@code kind} restores. */
@@ -131,12 +124,11 @@ final class Faults {
       case SLOW_DISK -> slowDisks(random.nextBoolean() ? List.of(node) : listNodes());
       case FULL_DISK -> fillDisk(node);
       case FAILED_SYNC -> failSyncs(node);
-      case EMPTY_DISK -> replaceStorage(kind, node, NodeStorage::createEmpty);
+      case EMPTY_DISK -> replaceStorage(node, NodeStorage::createEmpty);
       case RESTORED_FILES, RESTORED_OLD_VOLUME, RESTORED_VOLUME, RESTORED_STORE ->
           restoreBackup(kind, node);
-      case CORRUPT_FILE -> replaceStorage(kind, node, () -> corruptFile(node.getStorage()));
-      case CORRUPT_FILE_AFTER_KILL -> corruptFileAfterKill(node);
-      case LOST_STORE -> replaceStorage(kind, node, () -> node.getStorage().withEmptyStore());
+      case CORRUPT_FILE -> replaceStorage(node, () -> corruptFile(node.getStorage()));
+      case LOST_STORE -> replaceStorage(node, () -> node.getStorage().withEmptyStore());
       case DESTROY_NODE -> destroy(node);
       case CLOCK_JUMP -> breakClock(node, drawClockJump(), 0);
       case CLOCK_DRIFT -> breakClock(node, Duration.ZERO, random.nextDouble(-0.1, 0.1));
@@ -310,9 +302,8 @@ final class Faults {
         });
   }
 
-  private Runnable replaceStorage(
-      FaultKind kind, SimulatedNode node, Supplier<NodeStorage> createStorage) {
-    if (!dataLossBudget.tryCharge(kind, node)) {
+  private Runnable replaceStorage(SimulatedNode node, Supplier<NodeStorage> createStorage) {
+    if (!dataLossBudget.tryCharge(node)) {
       return SKIPPED;
     }
     Runnable restart = stop(node, random.nextBoolean() ? node::kill : node::losePower);
@@ -326,7 +317,6 @@ final class Faults {
       return SKIPPED;
     }
     return replaceStorage(
-        kind,
         node,
         () ->
             kind == FaultKind.RESTORED_STORE
@@ -339,20 +329,8 @@ final class Faults {
     return storage;
   }
 
-  /** Restarts the node at once, so that no power loss comes between the damage and the recovery. */
-  private Runnable corruptFileAfterKill(SimulatedNode node) {
-    if (!dataLossBudget.tryCharge(FaultKind.CORRUPT_FILE_AFTER_KILL, node)) {
-      return SKIPPED;
-    }
-    node.kill();
-    node.replaceStorage(corruptFile(node.getStorage()));
-    node.start();
-    corruptedNodes.add(node);
-    return Faults::keepFault;
-  }
-
   private Runnable destroy(SimulatedNode node) {
-    if (hasDestroyedNode() || !dataLossBudget.tryCharge(FaultKind.DESTROY_NODE, node)) {
+    if (hasDestroyedNode() || !dataLossBudget.tryCharge(node)) {
       return SKIPPED;
     }
     destroyWithoutBudget(node);

@@ -1,6 +1,5 @@
 package dev.mailrun.simulator.fault;
 
-import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.runtime.Machine;
@@ -22,7 +21,7 @@ final class SingleWitnessRollback {
   /** Enough for the witness to learn and store the last position that the others learned. */
   private static final Duration PUBLICATION_TIME = Duration.ofMillis(300);
 
-  static final Duration TIME_UNTIL_RESTART = LAG_TIME.plus(PUBLICATION_TIME);
+  private static final Duration TIME_UNTIL_RESTART = LAG_TIME.plus(PUBLICATION_TIME);
 
   /** Leaves time for an election after the restart. */
   static final Duration DURATION = TIME_UNTIL_RESTART.plusSeconds(3);
@@ -39,16 +38,6 @@ final class SingleWitnessRollback {
     this.cluster = cluster;
     this.faults = faults;
     this.random = random;
-  }
-
-  /** A node publishes its position to the voters of its groups. */
-  static boolean canWitness(SimulatedNode witness, SimulatedNode victim) {
-    List<Integer> nodeIds = List.of(witness.getLastNodeId(), victim.getLastNodeId());
-    return !witness.equals(victim)
-        && victim.listReplicas().stream()
-            .filter(replica -> !replica.changePending())
-            .map(ReplicaStatus::voters)
-            .anyMatch(voters -> voters.containsAll(nodeIds));
   }
 
   /** Returns the action that ends the fault. */
@@ -69,8 +58,7 @@ final class SingleWitnessRollback {
   private void rollBack(SimulatedNode victim, SimulatedNode witness) {
     FaultKind kind = random.nextInt(4) == 0 ? FaultKind.CORRUPT_FILE : FaultKind.RESTORED_VOLUME;
     Runnable restartVictim = faults.inject(kind, victim);
-    // A witness whose disk was stalled has the position only in memory.
-    if (random.nextBoolean() && !witness.hadSlowWrite(PUBLICATION_TIME)) {
+    if (random.nextBoolean() && witness.getProcess() != null) {
       witness.losePower();
       witness.start();
     }

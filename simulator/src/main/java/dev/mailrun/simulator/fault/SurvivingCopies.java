@@ -8,11 +8,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether every committed entry would survive the loss of some disks at this instant. */
-final class SurvivingCopies {
+public final class SurvivingCopies {
   private SurvivingCopies() {}
 
   /** Returns false also if that is unknown, because a group has no leader or is changing. */
-  static boolean exist(SimulatedCluster cluster, Collection<Integer> lostNodeIds) {
+  public static boolean exist(SimulatedCluster cluster, Collection<Integer> lostNodeIds) {
     Map<Integer, ReplicaStatus> leaders = cluster.findLeadersOfAllGroups();
     return leaders != null
         && leaders.values().stream().allMatch(leader -> hasSurvivor(leader, lostNodeIds))

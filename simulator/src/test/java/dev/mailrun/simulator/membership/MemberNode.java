@@ -36,6 +36,7 @@ final class MemberNode {
   String zone;
   List<String> seedAddresses;
   int stateMachineVersion = 1;
+  private final MemoryDisk witnessDisk = new MemoryDisk();
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();
   SimulatedProcess process;
@@ -75,7 +76,7 @@ final class MemberNode {
                 machine.getClock()::getWallMillis,
                 process::getNanoTime,
                 machine.getClock().getBootId()),
-            DataDirectory.open(disk),
+            DataDirectory.open(disk, witnessDisk),
             createThread(),
             this::fail);
     var settings =
@@ -105,6 +106,7 @@ final class MemberNode {
   void losePower() {
     process.losePower();
     disk.losePower(cluster.random);
+    witnessDisk.losePower(cluster.random);
     forgetProcess();
   }
 

@@ -1,0 +1,238 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Disks that may lack acknowledged entries, while no running peer knows whether they do. */
+class StaleDiskTest {
+  private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
+
+  private final TestCluster cluster = TestCluster.createWithGroup(2, 3);
+  private final TestNode first = cluster.getNode(1);
+  private final TestNode second = cluster.getNode(2);
+  private final TestNode lagging = cluster.getNode(3);
+
+  private void stopLaggingNode() {
+    cluster.runFor(300);
+    lagging.kill();
+    cluster.runFor(300);
+  }
+
+  private void commitAndStopOthers() {
+    cluster.write(5);
+    first.kill();
+    second.kill();
+  }
+
+  private void verifyWaitForFirstNode() {
+    second.start();
+    lagging.start();
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+    second.kill();
+    second.start();
+    assertThat(cluster.tryWrite(5_000)).as("progress after another restart").isFalse();
+
+    first.start();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredVolumeWaitsForTheNodeThatHasTheEntries(boolean offlineSnapshot) {
+    stopLaggingNode();
+    if (offlineSnapshot) {
+      second.kill();
+    }
+    TestNode.Backup image = second.copyBlocks();
+    if (offlineSnapshot) {
+      second.start();
+    }
+    commitAndStopOthers();
+    second.restore(image);
+
+    verifyWaitForFirstNode();
+  }
+
+  @Test
+  void witnessDirectoryRevealsARestoredVolume() {
+    stopLaggingNode();
+    TestNode.Backup image = second.copyBlocks();
+    commitAndStopOthers();
+    second.disk = image.disk();
+    second.store = image.store();
+    second.editDirectory(DataDirectory::confirmIntact);
+
+    verifyWaitForFirstNode();
+  }
+
+  @ParameterizedTest
+  @EnumSource(MemoryDisk.RestoreTool.class)
+  void restoredFilesWaitForTheNodeThatHasTheEntries(MemoryDisk.RestoreTool tool) {
+    stopLaggingNode();
+    TestNode.Backup files = second.copyFiles();
+    commitAndStopOthers();
+    second.restore(
+        new TestNode.Backup(second.disk.restoreFiles(files.disk(), tool), files.store()));
+
+    verifyWaitForFirstNode();
+  }
+
+  @Test
+  void killedNodeCountsAtOnceWithoutAWitnessDirectory() {
+    stopLaggingNode();
+    commitAndStopOthers();
+    second.witnessDisk = null;
+    second.start();
+    lagging.start();
+
+    assertThat(cluster.tryWrite(3_000)).isTrue();
+  }
+
+  @Test
+  void powerLossOfAllNodesNeedsNoOperator() {
+    stopLaggingNode();
+    commitAndStopOthers();
+    cluster.nodes.forEach(this::rebootWithoutWitnessDirectory);
+
+    assertThat(cluster.tryWrite(3_000)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  @ExpectedToFail("without a witness directory, a reboot cannot be told from a restored volume")
+  void rebootedNodeCountsWhileAnotherIsDown() {
+    first.kill();
+    rebootWithoutWitnessDirectory(second);
+
+    assertThat(cluster.tryWrite(5_000)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("volumes of a quorum that are restored together look like a power loss")
+  void quorumOfRestoredVolumesWaitsForTheOperator() {
+    stopLaggingNode();
+    List<TestNode.Backup> images = List.of(first.copyBlocks(), second.copyBlocks());
+    commitAndStopOthers();
+    first.restore(images.getFirst());
+    second.restore(images.getLast());
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmedDiskCountsWhileAnotherNodeIsDown(boolean copied) {
+    stopLaggingNode();
+    commitAndStopOthers();
+    lagging.start();
+    second.restore(copied ? second.copyFiles() : second.copyBlocks());
+    second.start();
+    assertThat(cluster.tryWrite(3_000)).isFalse();
+
+    confirmAndRestart(second);
+    cluster.write(1);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void confirmationDoesNotOverrideAPeersEvidence() {
+    TestNode.Backup image = second.copyBlocks();
+    cluster.block(first.id, lagging.id);
+    cluster.write(100);
+    commitAndStopOthers();
+    cluster.heal();
+    second.restore(image);
+    second.start();
+    cluster.runFor(1_000);
+    confirmAndRestart(second);
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quorumThatLostDataWaitsForARecovery(boolean emptied) {
+    stopLaggingNode();
+    List<TestNode.Backup> copies = List.of(first.copyFiles(), second.copyFiles());
+    int survivingCount = cluster.acknowledged.size();
+    commitAndStopOthers();
+    for (TestNode node : List.of(first, second)) {
+      node.restore(copies.get(node.id - 1));
+      if (emptied) {
+        node.emptyDisk();
+      }
+    }
+    cluster.nodes.forEach(TestNode::start);
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+    cluster.nodes.forEach(this::rebootWithoutWitnessDirectory);
+    assertThat(cluster.tryWrite(5_000)).as("progress after a reboot").isFalse();
+
+    cluster.acknowledged.subList(survivingCount, cluster.acknowledged.size()).clear();
+    cluster.forgetDigests();
+    assertThat(lagging.host.forceSingleVoter(GROUP_ID)).isTrue();
+    cluster.requestOnLeader(GROUP_ID, host -> host.addLearner(GROUP_ID, first.id));
+    cluster.write(1);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void forkedCopiesResumeOnceEveryReplicaAnswers() {
+    cluster.write(100);
+    for (TestNode node : cluster.nodes) {
+      node.losePower();
+      node.restore(node.copyFiles());
+      node.editDirectory(DataDirectory::markAsCopy);
+    }
+    first.start();
+    second.start();
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+
+    lagging.start();
+    cluster.write(1);
+    cluster.waitForConvergence();
+  }
+
+  /** The group may have gained other voters since the copy was taken. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfAnOnlyVoterWaitsForTheOperator(boolean confirmed) {
+    TestCluster single = new TestCluster(1, 1);
+    TestNode node = single.getNode(1);
+    single.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    single.write(10);
+    node.kill();
+    node.restore(node.copyFiles());
+    node.start();
+    assertThat(single.tryWrite(5_000)).isFalse();
+
+    if (confirmed) {
+      confirmAndRestart(node);
+    } else {
+      assertThat(node.host.forceSingleVoter(GROUP_ID)).isTrue();
+    }
+    single.write(1);
+    single.waitForConvergence();
+  }
+
+  private void rebootWithoutWitnessDirectory(TestNode node) {
+    node.losePower();
+    node.witnessDisk = null;
+    node.start();
+  }
+
+  private static void confirmAndRestart(TestNode node) {
+    node.kill();
+    node.editDirectory(DataDirectory::confirmIntact);
+    node.start();
+  }
+}
