@@ -83,6 +83,7 @@ class ServerSettingsTest {
         "zone = \"a\" # was \"b\" | line 1: put a comment on its own line",
         "zone = a # was \"b\" | line 1: put a comment on its own line",
         "zone = \"a | line 1: a quoted value has one pair of double quotes",
+        "data-dir = d;witness-dir = ./d/w | --witness-dir must be outside --data-dir",
         "data-dir = | line 1: the value is empty",
         "run-retention = 30 | '30' is not a duration",
         "run-retention = 999999999d | is too large",

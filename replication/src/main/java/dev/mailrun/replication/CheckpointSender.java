@@ -56,6 +56,12 @@ final class CheckpointSender {
     return minAppliedIndex;
   }
 
+  /** Returns 0 if the follower is silent or has no state. */
+  long getAppliedIndex(int nodeId) {
+    Follower follower = followers.get(nodeId);
+    return follower == null ? 0 : follower.appliedIndex;
+  }
+
   /** Keeps the entries for a follower, which it holds in memory, in step with its checkpoints. */
   long getMaxEntryIndex(int nodeId) {
     Follower follower = followers.get(nodeId);
@@ -117,8 +123,7 @@ final class CheckpointSender {
     long minIndex = Long.MAX_VALUE;
     for (int nodeId : leader.getMembership().getMembers()) {
       if (nodeId != context.nodeId) {
-        Follower follower = followers.get(nodeId);
-        minIndex = Math.min(minIndex, follower == null ? 0 : follower.appliedIndex);
+        minIndex = Math.min(minIndex, getAppliedIndex(nodeId));
       }
     }
     return minIndex;

@@ -90,7 +90,7 @@ final class EntryLoader {
   }
 
   /** Asks truncation to keep the entries from {@code index} on for one to two pin periods. */
-  void pin(long index) {
+  private void pin(long index) {
     pinnedIndex = Math.min(pinnedIndex, index);
   }
 

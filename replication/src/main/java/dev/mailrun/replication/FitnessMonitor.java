@@ -145,6 +145,9 @@ final class FitnessMonitor {
   }
 
   private boolean exceedsPeers(long pathMicros, long applyMicros) {
+    if (!peers.hasReports()) {
+      return Math.max(pathMicros, applyMicros) >= STALL_MICROS;
+    }
     // The peers' apply delays are rounded down to ticks.
     return pathMicros > computeLimitMicros(peerLatencyMicros)
         || applyMicros > computeLimitMicros(peerLatencyMicros + tickMicros);

@@ -36,6 +36,7 @@ final class Group implements RaftHost, RaftLog, RaftMember {
   final CheckpointSender checkpointSender;
   final CheckpointInbox inbox;
   final BacklogHandover handover = new BacklogHandover();
+  final Refills refills = new Refills();
   final ApplyDelay applyDelay = new ApplyDelay();
 
   /** The followers for which the core has asked for a snapshot in this turn. */
@@ -287,6 +288,7 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     retainedCheckpoints.releaseUpTo(
         context.checkpointFiles.isDiskSpaceLow() ? Long.MAX_VALUE : log.getBaseIndex());
     checkpointSender.tick();
+    refills.tick(this);
     if (raft != null) {
       raft.tick();
     }

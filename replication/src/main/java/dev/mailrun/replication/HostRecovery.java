@@ -104,7 +104,8 @@ final class HostRecovery {
     } else if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
       LOG.info(
           "The disk of node {} was mounted again, so it may be a restored volume. Each replica"
-              + " counts once a leader or all its voters have verified it",
+              + " counts once a leader or all its voters have verified it, or after 'mailrun"
+              + " confirm-disk'",
           nodeId);
       lowerTrust(ledger, Trust.UNVERIFIED);
     }

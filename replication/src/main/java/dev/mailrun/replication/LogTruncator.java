@@ -118,8 +118,16 @@ final class LogTruncator {
     }
     long endPosition = context.wal.getEndPosition();
     long position = endPosition - settings.retainedBytes() / (isSpaceLow ? LOW_SPACE_DIVISOR : 1);
+    // The free space shrinks as the log grows, so a refill takes at most half of the spare space.
+    long maxRefillBytes =
+        settings.maxRetainedBytes() + (hasSpareSpace ? freeBytes - settings.spareDiskBytes() : 0);
     for (Group group : groups.values()) {
       position = Math.min(position, getRequiredPosition(group, endPosition));
+      position =
+          Math.min(
+              position,
+              getRetainablePosition(
+                  group.log, group.refills.getNextIndex(), endPosition, maxRefillBytes));
       if (hasSpareSpace) {
         position = Math.min(position, getSlowestVoterPosition(group, endPosition));
       }
@@ -144,7 +152,9 @@ final class LogTruncator {
     long position =
         unflushedIndex < log.cache.getFirstIndex() ? log.getPosition(unflushedIndex) : endPosition;
     return Math.min(
-        position, getRetainablePosition(log, group.loader.getPinnedIndex(), endPosition));
+        position,
+        getRetainablePosition(
+            log, group.loader.getPinnedIndex(), endPosition, settings.maxRetainedBytes()));
   }
 
   /**
@@ -167,15 +177,20 @@ final class LogTruncator {
                 ? matchIndex + 1
                 : Math.min(
                     leader.getLeaderFirstIndex(), group.retainedCheckpoints.getFirstMissedIndex());
-        position = Math.min(position, getRetainablePosition(group.log, nextIndex, endPosition));
+        position =
+            Math.min(
+                position,
+                getRetainablePosition(
+                    group.log, nextIndex, endPosition, settings.maxRetainedBytes()));
       }
     }
     return position - settings.files().segmentBytes();
   }
 
   /** Returns {@code endPosition} if the entry is released, or too old to keep for a follower. */
-  private long getRetainablePosition(GroupLog log, long index, long endPosition) {
+  private static long getRetainablePosition(
+      GroupLog log, long index, long endPosition, long maxBytes) {
     long position = index > log.getBaseIndex() ? log.getPosition(index) : endPosition;
-    return position >= endPosition - settings.maxRetainedBytes() ? position : endPosition;
+    return endPosition - position <= maxBytes ? position : endPosition;
   }
 }

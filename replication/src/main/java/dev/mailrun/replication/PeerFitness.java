@@ -141,6 +141,11 @@ final class PeerFitness {
     return peer == null ? FitnessReport.getDefaultInstance() : peer.report;
   }
 
+  /** Returns false on a node that is alone, is cut off, or has only peers of the first release. */
+  boolean hasReports() {
+    return !peersById.isEmpty();
+  }
+
   long getRoundTripMicros(int nodeId) {
     Peer peer = peersById.get(nodeId);
     return peer == null ? 0 : peer.roundTripMicros;

@@ -27,6 +27,7 @@ final class SnapshotReceiver {
     final long term;
     final long transferId;
     final AppliedState state;
+    final long reservedBytes;
     long nextSequence;
     boolean writing = true;
     int silentTicks;
@@ -37,6 +38,7 @@ final class SnapshotReceiver {
       this.term = group.durable.getHardState().term();
       this.transferId = offer.getTransferId();
       this.state = offer.getState();
+      this.reservedBytes = Math.max(0, offer.getEstimatedBytes() - group.sizeBytes);
     }
   }
 
@@ -99,11 +101,16 @@ final class SnapshotReceiver {
         || groups.isOccupied(Records.decodeSlots(state.getSlots()), group.id)
         || group.hasCommittedSplit()
         || group.log.isAheadOf(state)
-        || !hasSpaceFor(offer.getEstimatedBytes() - group.sizeBytes)) {
+        || !hasSpaceFor(computeReservedBytes() + offer.getEstimatedBytes() - group.sizeBytes)) {
       return false;
     }
     return group.getApplier() == null
         || raft.offerSnapshot(senderId, message.getTerm(), state.getIndex(), state.getTerm());
+  }
+
+  /** An installation keeps its whole reservation: written rows reach the disk only with a flush. */
+  private long computeReservedBytes() {
+    return installations.values().stream().mapToLong(i -> i.reservedBytes).sum();
   }
 
   private boolean hasSpaceFor(long additionalBytes) {
@@ -125,6 +132,11 @@ final class SnapshotReceiver {
   private void writeChunk(Installation installation, SnapshotChunk chunk) {
     if (!RowCodec.isIntact(chunk.getRows())) {
       LOG.warn("Snapshot chunk from node {} has a wrong checksum", installation.senderId);
+      abort(installation);
+      return;
+    }
+    if (!hasSpaceFor(0)) {
+      LOG.warn("The disk has no space for the snapshot of group {}", installation.group.id);
       abort(installation);
       return;
     }

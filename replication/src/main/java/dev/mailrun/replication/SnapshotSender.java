@@ -162,7 +162,7 @@ final class SnapshotSender {
     }
 
     void tick() {
-      target.group().loader.pin(pinnedIndex);
+      target.group().refills.recordTransfer(target.nodeId(), pinnedIndex);
       if (target.group().getLeader() == null || ++silentTicks > TIMEOUT_TICKS) {
         end();
       } else if (silentTicks % RETRANSMIT_TICKS == 0

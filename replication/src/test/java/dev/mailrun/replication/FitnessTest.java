@@ -54,6 +54,22 @@ class FitnessTest {
   }
 
   @Test
+  void nodeWhosePeersReportNothingIsSlowOnlyDuringAStall() {
+    cluster.dropsFitnessReports = true;
+    leader.walDelayMicros = 5_000_000;
+    cluster.waitUntil(
+        () -> {
+          cluster.propose();
+          return leader.host.getFitness() == Fitness.FITNESS_SLOW;
+        });
+
+    leader.walDelayMicros = 100_000;
+    cluster.tryWrite(Integer.MAX_VALUE / 2, 10_000, cluster::propose);
+
+    assertThat(leader.host.getFitness()).isNotEqualTo(Fitness.FITNESS_SLOW);
+  }
+
+  @Test
   void transferLeavesNoProposalInDoubt() {
     leader.walDelayMicros = 30_000;
     int acknowledgedCount = cluster.acknowledged.size();

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.MemoryDisk;
+import dev.mailrun.storage.WalRecovery;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +89,32 @@ class StaleDiskTest {
     verifyWaitForFirstNode();
   }
 
+  /** The power loss takes the unsynced header and lock file, which would reveal the damage. */
+  @Test
+  void damagedLastBatchAfterAPowerLossWaitsForTheNodeThatHasIt() {
+    stopLaggingNode();
+    ByteBuffer header = ByteBuffer.allocate(512);
+    String name =
+        second.disk.list("wal").stream().filter(n -> n.endsWith(".wal")).toList().getLast();
+    String segment = "wal/" + name;
+    MemoryDisk before = second.disk.copyBlocks();
+    commitAndStopOthers();
+    second.losePower();
+    second.witnessDisk = null;
+    for (String path : List.of(segment, "lock")) {
+      before.open(path).read(0, header.clear());
+      second.disk.open(path).write(0, header.flip());
+    }
+    second.disk.flipBit(
+        segment, 512 + readSyncedPosition(before) - HexFormat.fromHexDigitsToLong(name, 0, 16), 0);
+
+    verifyWaitForFirstNode();
+  }
+
+  private static long readSyncedPosition(MemoryDisk disk) {
+    return WalRecovery.replay(disk, (_, _) -> {}).getEndPosition();
+  }
+
   @Test
   void killedNodeCountsAtOnceWithoutAWitnessDirectory() {
     stopLaggingNode();
@@ -142,6 +171,21 @@ class StaleDiskTest {
     confirmAndRestart(second);
     cluster.write(1);
     cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @EnumSource(MemoryDisk.RestoreTool.class)
+  void restoreDoesNotRenewAConfirmation(MemoryDisk.RestoreTool tool) {
+    stopLaggingNode();
+    second.kill();
+    second.editDirectory(DataDirectory::confirmIntact);
+    TestNode.Backup files = second.copyFiles();
+    second.start();
+    commitAndStopOthers();
+    second.restore(
+        new TestNode.Backup(second.disk.restoreFiles(files.disk(), tool), files.store()));
+
+    verifyWaitForFirstNode();
   }
 
   @Test

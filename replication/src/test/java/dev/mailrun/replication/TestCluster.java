@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.transport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,10 +27,14 @@ final class TestCluster {
 
   final ManualEventLoop loop = new ManualEventLoop();
   final SplittableRandom random;
-  final ReplicationSettings settings = ReplicationSettings.TINY;
+  ReplicationSettings settings = ReplicationSettings.TINY;
   final List<TestNode> nodes = new ArrayList<>();
   final List<ByteString> acknowledged = new ArrayList<>();
   int confirmedReadCount;
+
+  /** Whether batches lack their fitness reports, as those of release 0.1.0 do. */
+  boolean dropsFitnessReports;
+
   int messageCount;
 
   /** The share of messages that are lost, and the share that are repeated after a long delay. */
@@ -106,7 +111,9 @@ final class TestCluster {
     Runnable delivery =
         () -> {
           if (getNode(receiverId).isUp()) {
-            getNode(receiverId).process.deliver(senderId, message);
+            getNode(receiverId)
+                .process
+                .deliver(senderId, dropsFitnessReports ? removeFitnessReport(message) : message);
           }
         };
     long nowNanos = loop.getNanoTime();
@@ -116,6 +123,13 @@ final class TestCluster {
     if (random.nextDouble() < messageFaultRate) {
       loop.schedule(random.nextLong(3_000_000_000L), delivery);
     }
+  }
+
+  private static ByteString removeFitnessReport(ByteString batch) {
+    return Records.parse(PeerBatch.parser(), batch).toBuilder()
+        .clearFitness()
+        .build()
+        .toByteString();
   }
 
   void recordDigest(int groupId, long index, long digest) {

@@ -31,7 +31,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int MAX_FILE_BYTES = 64 << 20;
 
-  /** Exists from {@link #confirmIntact} until {@link #acceptOrigin}. */
+  /** Holds the ctime of {@code lock}, from {@link #confirmIntact} until {@link #acceptOrigin}. */
   private static final String CONFIRMATION_NAME = "confirmed-intact";
 
   private static final ByteString FORK_FORMAT = encodeFormat(new Disk.FileIdentity(0, 0));
@@ -58,6 +58,7 @@ public final class DataDirectory implements AutoCloseable {
   private final LockFile lockFile;
   private final long mountId;
   private final Origin origin;
+  private final boolean confirmedIntact;
   private @Nullable WitnessFile witnessFile;
   private long logEndPosition;
 
@@ -72,6 +73,7 @@ public final class DataDirectory implements AutoCloseable {
     // A killed process may have left a rename that is visible but not durable.
     disk.syncDirectory(METADATA_DIRECTORY);
     this.origin = detectOrigin();
+    this.confirmedIntact = hasValidConfirmation();
     if (origin == Origin.NEW) {
       recordIdentity();
     } else if (origin == Origin.ORIGINAL) {
@@ -112,7 +114,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Makes later opens report ORIGINAL. First record durably that the data may be stale. */
   public void acceptOrigin() {
-    if (isConfirmedIntact()) {
+    if (disk.exists(getPath(CONFIRMATION_NAME))) {
       delete(CONFIRMATION_NAME);
     }
     if (origin.isCopy()) {
@@ -129,11 +131,27 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Records, for the next start, the operator's statement that the files are the latest ones. */
   public void confirmIntact() {
-    write(CONFIRMATION_NAME, ByteString.EMPTY);
+    lockFile.sync();
+    write(CONFIRMATION_NAME, encodeLockTime());
   }
 
+  /** Returns whether {@link #open} found a confirmation that was given for these very files. */
   public boolean isConfirmedIntact() {
-    return disk.exists(getPath(CONFIRMATION_NAME));
+    return confirmedIntact;
+  }
+
+  /** A backup may contain a confirmation, which its restore must not renew. */
+  private boolean hasValidConfirmation() {
+    try {
+      return encodeLockTime().equals(read(CONFIRMATION_NAME));
+    } catch (CorruptionException e) {
+      return false;
+    }
+  }
+
+  private ByteString encodeLockTime() {
+    long changedNanos = disk.getTimes(LockFile.PATH).changedNanos();
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(changedNanos).flip());
   }
 
   /** Returns a position up to which the log has been synced. A power loss can lower it. */

@@ -22,6 +22,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteOptions;
 
@@ -69,6 +70,7 @@ final class RocksOptions implements AutoCloseable {
   final List<ColumnFamilyDescriptor> families;
   final ColumnFamilyOptions emptyFamily = own(new ColumnFamilyOptions());
   final ReadOptions read = own(new ReadOptions());
+  final ReadOptions cachedRead = own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
 
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
   final CompactRangeOptions rangeCompaction = createCompactionOptions();

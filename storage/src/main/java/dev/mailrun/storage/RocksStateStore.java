@@ -206,9 +206,21 @@ public final class RocksStateStore implements StateStore {
   public byte @Nullable [] getIfCached(Table table, byte[] key) {
     ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
     byte[] storedKey = StoreKeys.encodeKey(table, key);
-    return guard.call(() -> database.keyMayExist(family, options.read, storedKey, null))
-        ? UNCACHED
-        : null;
+    return guard.call(() -> isKnownAbsent(family, storedKey)) ? null : UNCACHED;
+  }
+
+  /**
+   * {@code keyMayExist} also returns false after an error, so a read confirms it. That read alone
+   * would throw an exception for each block that is not cached.
+   */
+  private boolean isKnownAbsent(ColumnFamilyHandle family, byte[] storedKey) {
+    try {
+      return !database.keyMayExist(family, options.read, storedKey, null)
+          && database.get(family, options.cachedRead, storedKey) == null;
+    } catch (RocksDBException e) {
+      // The caller's blocking read reports the error, unless it was an eviction from the cache.
+      return false;
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStateStoreTest extends StateStoreContract {
   private static final StoreSettings SMALL_SETTINGS = new StoreSettings(1 << 20, 8 << 20, 1 << 20);
@@ -86,6 +91,23 @@ class RocksStateStoreTest extends StateStoreContract {
       assertThatThrownBy(() -> keys.forEach(key -> store.get(table, key)))
           .isInstanceOf(CorruptionException.class);
       assertThatThrownBy(() -> readAllValues(cursor)).isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  /** The store has no merge operator for TIMERS, so the read fails even if its block is cached. */
+  @Test
+  void failedReadFromTheCacheIsNoMissingKey() throws RocksDBException {
+    RocksDB.loadLibrary();
+    try (var options = new Options().setCreateIfMissing(true).setMergeOperatorName("max");
+        var database = RocksDB.open(options, directory.toString());
+        var flushOptions = new FlushOptions()) {
+      database.merge(StoreKeys.encodeKey(Table.TIMERS, COUNTER_KEY), new byte[1]);
+      database.flush(flushOptions);
+    }
+    try (StateStore store = openStore()) {
+      assertThatThrownBy(() -> store.get(Table.TIMERS, COUNTER_KEY))
+          .isInstanceOf(UncheckedIOException.class);
+      assertThat(store.getIfCached(Table.TIMERS, COUNTER_KEY)).isSameAs(StateStore.UNCACHED);
     }
   }
 

@@ -135,6 +135,13 @@ final class ServerOptions {
   }
 
   NodeProcess.Settings createProcessSettings() throws IOException {
+    if (witnessDirectory != null
+        && witnessDirectory
+            .toAbsolutePath()
+            .normalize()
+            .startsWith(dataDirectory.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException("--witness-dir must be outside --data-dir");
+    }
     return new NodeProcess.Settings(
         dataDirectory,
         witnessDirectory,

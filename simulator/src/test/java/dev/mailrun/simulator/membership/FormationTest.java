@@ -17,10 +17,13 @@ import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.storage.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,26 @@ class FormationTest {
 
     cluster.waitUntilSettled();
     cluster.verifyKeys();
+  }
+
+  @Test
+  void restartedNodeIsReadyOnlyWithTheEntriesThatItMissed() {
+    var cluster = MemberCluster.form(1, 3, 1);
+    MemberNode node = cluster.getNode(2);
+    node.losePower();
+    cluster.runSeconds(60);
+    Map<Integer, Long> commitIndexes =
+        cluster.getNode(0).member.listReplicas().stream()
+            .collect(Collectors.toMap(ReplicaStatus::groupId, ReplicaStatus::commitIndex));
+
+    node.start();
+    assertThat(cluster.scheduler.runUntil(() -> node.member.isReady(), Duration.ofMinutes(1)))
+        .isTrue();
+
+    assertThat(node.member.listReplicas())
+        .filteredOn(replica -> replica.groupId() != 0)
+        .hasSize(12)
+        .allMatch(replica -> replica.lastIndex() >= commitIndexes.get(replica.groupId()));
   }
 
   @Test

@@ -115,6 +115,7 @@ final class MemberNode {
         () -> {
           process.kill();
           disk.killProcess();
+          witnessDisk.killProcess();
           forgetProcess();
         });
     cluster.waitUntil(name + " stops", () -> !isUp());

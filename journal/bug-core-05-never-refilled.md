@@ -1,0 +1,13 @@
+# An emptied node was never refilled under load
+
+Found by an independent tester, a model. Promises: STORE-4, STORE-1.
+
+**How it showed.** With 1,000 MiB a partition and 32 MiB/s of sends, the node discarded each finished snapshot for a new one.
+
+**Cause.** The WAL kept at most 1 GiB for a follower. It grew by more during a transfer, so the entries after the snapshot were gone.
+
+**Fix.** `Refills` tracks each follower from the start of its transfer until it has caught up. For those entries the WAL may also take half of the spare disk space. Moves and repairs use the same transfer.
+
+**Cost.** A leader's WAL can exceed 1 GiB, and a restart then reads more of it. On a disk too small for the traffic of one transfer, the snapshot still repeats.
+
+**Test.** `RefillTest.logOutlastsASnapshotThatIsSlowerThanTheTraffic`. The tester's script exits with 0.

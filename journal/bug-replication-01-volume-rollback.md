@@ -1,0 +1,41 @@
+# A rolled-back volume and a lagging peer formed a majority
+
+Found by an independent tester, a model. Promise: P1.
+
+**How it showed.** Nodes 1 and 2 acknowledged sends while node 3 was down. Node 2 returned on a snapshot
+of its volume, with node 3. All 20 sends were gone.
+
+**Cause.** A disk counted as current unless a peer contradicted it.
+
+**Fix.** `lock` records the boot ID and the unique mount ID. A restored volume needs a new mount, so after
+any new mount the replicas are *unverified*, and count only through a leader or with all voters. Two
+things end that wait: `--witness-dir`, where the WAL's end is synced before each acknowledgement, and
+`mailrun confirm-disk`. A confirmation holds the ctime of `lock`, since the first version was renewed by
+the restore of a backup that contained it. The simulator no longer reserves a witness for rollbacks and corruptions.
+
+**Rules that were considered and not built.**
+
+| Rule | Why not |
+|---|---|
+| Trust a peer that saw the node until its last write | The snapshot may be of the stopped node, which ran again later |
+| Trust a peer that has run without interruption | The same history, with that peer cut off instead of killed |
+| A witness node that the disk names in advance | Every start must ask it, also a restart on the same mount: otherwise that start is the unseen later run. Then half of the cases in which two processes are killed and one returns would wait |
+| A witness directory by default | No path is known to be outside a VM image, and one inside it would vouch for the rollback |
+
+**What no rule can fix.** Without outside state, these pairs give every running node the same disks and messages:
+
+1. Nodes 2 and 1 lose power and 2 returns, beside 3; or 2 is stopped, copied, runs with 1 while 3 is away,
+   and is restored. P7 demands service in the first and P1 forbids it in the second. The node waits.
+2. All nodes lose power; or nodes 1 and 2 are restored to one moment after 3 had stopped. Waiting would
+   need an operator after every power loss, so the group resumes.
+
+`StaleDiskTest` has an expected failure for each.
+
+**Cost.** Without a witness directory, a rebooted node completes no majority while another replica is down,
+and a power loss of all nodes waits for all replicas. A new container is a new mount. With one, each commit
+has a second sync; its latency was not measured. A process restart on the same mount costs nothing. The
+first start after an upgrade trusts the disk, since earlier releases record no mount.
+
+**Test.** `StaleDiskTest`, and the simulator's `restored-volume`. The tester's script exits with 0 for both
+snapshots. Tests that expect a bare majority to resume after a power loss now give their nodes witness
+directories, or confirm the disks.

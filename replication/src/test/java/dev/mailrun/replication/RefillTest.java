@@ -1,0 +1,97 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Slots;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An emptied node receives snapshots while the log grows, or while its disk is small. */
+class RefillTest {
+  private static final int GROUP_ID = TestCluster.FIRST_GROUP_ID;
+  private static final long MIN_FREE_BYTES = 1L << 30;
+
+  private final TestCluster cluster = TestCluster.createWithGroup(1, 3);
+  private final TestNode leader = cluster.getNode(1);
+  private final TestNode emptied = cluster.getNode(3);
+
+  @Test
+  void logOutlastsASnapshotThatIsSlowerThanTheTraffic() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(3_000);
+    emptyNode();
+    long maxWalBytes = 0;
+    for (int round = 0; round < 100 && !isRefilled(); round++) {
+      cluster.write(200);
+      maxWalBytes = Math.max(maxWalBytes, leader.host.getStatistics().walBytes());
+    }
+
+    assertThat(isRefilled()).isTrue();
+    assertThat(emptied.host.getStatistics().installedSnapshotCount()).isEqualTo(1);
+    assertThat(maxWalBytes).isGreaterThan(cluster.settings.log().maxRetainedBytes());
+    cluster.write(600);
+    assertThat(leader.host.getStatistics().walBytes())
+        .isLessThan(cluster.settings.log().maxRetainedBytes() / 2);
+  }
+
+  @Test
+  void concurrentSnapshotsDoNotCountTheSameFreeSpace() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.requestOnLeader(GROUP_ID, host -> host.splitGroup(GROUP_ID, Slots.COUNT / 2, 2));
+    cluster.write(4_000);
+    cluster.runFor(4_000);
+    long sizeBytes = cluster.listLeaders().stream().mapToLong(ReplicaStatus::sizeBytes).sum();
+    emptyNode();
+    cluster.runFor(50);
+    limitFreeBytes(MIN_FREE_BYTES + sizeBytes * 3 / 4);
+
+    cluster.waitUntil(() -> !emptied.host.listReplicas().isEmpty());
+
+    // The test's store takes no disk space, so the second snapshot fits once the first has ended.
+    assertThat(emptied.countKeys()).isLessThan(leader.countKeys() * 2 / 3);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void installationEndsWhenTheFreeSpaceRunsOut() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(2_000);
+    emptyNode();
+    cluster.waitUntil(() -> emptied.countKeys() > 0);
+    limitFreeBytes(MIN_FREE_BYTES / 2);
+    cluster.runFor(20_000);
+    assertThat(emptied.countKeys()).isZero();
+
+    limitFreeBytes(2 * MIN_FREE_BYTES);
+    cluster.waitForConvergence();
+  }
+
+  private void restartWithSnapshotRate(long bytesPerSecond) {
+    ReplicationSettings tiny = cluster.settings;
+    cluster.settings =
+        new ReplicationSettings(
+            tiny.tickInterval(),
+            tiny.raft(),
+            tiny.log(),
+            tiny.apply(),
+            new ReplicationSettings.Snapshots(4 << 10, bytesPerSecond, MIN_FREE_BYTES));
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(TestNode::start);
+  }
+
+  private void emptyNode() {
+    emptied.kill();
+    emptied.emptyDisk();
+    emptied.start();
+  }
+
+  private void limitFreeBytes(long freeBytes) {
+    emptied.disk.setCapacityBytes(Long.MAX_VALUE);
+    emptied.disk.setCapacityBytes(Long.MAX_VALUE - emptied.disk.getFreeBytes() + freeBytes);
+  }
+
+  private boolean isRefilled() {
+    List<ReplicaStatus> replicas = emptied.host.listReplicas();
+    return !replicas.isEmpty() && !replicas.getFirst().suspect();
+  }
+}
