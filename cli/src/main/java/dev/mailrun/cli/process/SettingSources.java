@@ -118,7 +118,7 @@ final class SettingSources {
             case List<?> items -> items.stream().map(Object::toString).collect(joining(","));
             case Object value -> value.toString();
           };
-      if (!text.isEmpty()) {
+      if (!text.isEmpty() && !option.hidden()) {
         output.println(
             option.longestName().substring(2)
                 + " = "
