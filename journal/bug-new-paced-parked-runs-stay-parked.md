@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at e02860d.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -30,7 +30,8 @@ On a new worker, `StepPacer` knows no result size, so it delays all but 32 of th
 On the node, `WorkflowQueue.addRun` puts a released parked run back at its retry time, and the `ParkedSweep`
 has already passed it. From reading, any other release or loss of a swept task has the same effect.
 
-## Proposed fix
+## Fix
 
-Remember in the `Assignment` that a sweep yielded the run. If it ends without a command, queue the run again
-as due now, with the sweep's filter. This is untested.
+A sweep lasts until its tasks have ended, and takes back each run whose task was released or lost before its first command.
+
+`DispatcherTest.newBuildGetsAParkedRunAgainAfterReleasingIt` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at e02860d.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -37,7 +37,9 @@ Two workflows fill all of them, and `countFreeTasks` stays at 0.
 From reading, the run without pacing failed because a task whose commit is in flight counts toward neither the credits nor the
 node's `executingCount`, so slow commits also let a workflow exceed its share.
 
-## Proposed fix
+## Fix
 
-Apply the node's rule in `HandlerScheduler.isAtLimit`: a workflow of several starts a handler only while it runs
-fewer than three times the free handlers. That covers both paths. This is untested.
+One of several workflows starts a handler only while it runs fewer than three times the free handlers. Tasks over
+that limit wait in one queue for each workflow. The cost is that two equally busy workflows use six sevenths of the handlers.
+
+`CreditTest.twoBlockedWorkflowsLeaveHandlersForAThird` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at e02860d.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -30,7 +30,10 @@ ordinary step runs a second time. The at-most-once step, which succeeded, is rec
 `StepRunner.execute` then fails the task with no entry of the round. From reading, a result that does not survive
 its round trip (`IncompatibleValueException`) takes the same path.
 
-## Proposed fix
+## Fix
 
-Await all attempts, and commit the finished ones before the `FailTask`. Entries are in branch order, so either let a
-replay accept them in any order within a round, or record the branch with the `Error` as an attempt to retry. This is untested.
+`AttemptExecutor` awaits all attempts. Unless each has thrown, the round is committed before the task fails. The
+attempt with the `Error` is recorded as a retry that counts as no attempt, so it then fails alone and parks the run as before.
+The cost is that the failure is reported only when the slowest step of the round has ended.
+
+`StepReplayTest.errorInAParallelStepKeepsTheResultsOfTheOthers` failed without the fix. The script exits with 0.

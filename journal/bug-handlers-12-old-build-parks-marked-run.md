@@ -1,0 +1,13 @@
+# An old build parked a marked run although a new build was attached
+
+Found by an independent tester, a model. Promise: DEPLOY-3.
+
+**How it showed.** The old build failed to decode an event before it reached the version marker. Half of 20 runs parked.
+
+**Cause.** The leader tried other builds only after a divergence at a version marker. Any other failure of one build counted as the run's.
+
+**Fix.** `AssignmentTable.recordDecline` treats each failure that would park a run at once as a decline, while some node has a build that has not declined it. A failure after a step has started is still recorded at once, since another build would repeat the step.
+
+**Cost.** A run that no build can execute takes one task on each before it parks.
+
+**Test.** `DispatcherTest.runParksOnlyAfterEveryAttachedBuildHasFailed`, which failed without the fix. The tester's script exits with 0.

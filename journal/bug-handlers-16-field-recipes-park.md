@@ -1,0 +1,13 @@
+# Renaming or removing a field parked runs during the deploy
+
+Found by an independent tester, a model. Promise: VALUE-9.
+
+**How it showed.** The old build could not decode a step result of the new one. 4 of 20 runs parked for each recipe.
+
+**Cause.** The leader tried other builds only after a divergence at a version marker. Any other failure of one build counted as the run's.
+
+**Fix.** `AssignmentTable.recordDecline` treats each failure that would park a run at once as a decline, while some node has a build that has not declined it. A failure after a step has started is still recorded at once, since another build would repeat the step.
+
+**Cost.** A run that no build can execute takes one task on each before it parks.
+
+**Test.** `DispatcherTest.runParksOnlyAfterEveryAttachedBuildHasFailed`, which failed without the fix. The tester's script exits with 0.

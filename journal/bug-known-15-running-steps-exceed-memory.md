@@ -1,0 +1,15 @@
+# Steps that end together can exhaust a worker's heap
+
+Found by a model. Promise: HANDLER-9.
+
+Status: open
+
+**How it shows.** 300 runs with steps of 3 s and results of 1 MiB killed a worker with 512 MB.
+
+**Cause.** A result's size is known only when the step has returned, and by then it is on the heap.
+
+**Attempt.** `StepPacer` starts steps of unknown result size at a limited rate, with which that load completes; see [task-lifecycle.md](task-lifecycle.md#memory). Steps that started at different times and end at one instant, such as after the outage of a partner, remain bounded only by `maxConcurrentTasks`. So are steps whose results were small and turn large.
+
+A hard bound must reserve 1 MiB for each running step, which allows 32 steps on that heap and so breaks HANDLER-8. A user who needs the bound can set `maxConcurrentTasks` to that number.
+
+**Test.** `ThreadedWorkerTest.runningStepsOfUnknownResultSizeFitInTheMemoryBudget` is expected to fail.
