@@ -15,6 +15,9 @@ public interface ConnectionHandler {
    */
   void onFrame(Connection connection, byte[] frame) throws InvalidProtocolBufferException;
 
+  /** Called when bytes arrive that leave a frame incomplete, which shows that the peer is alive. */
+  default void onPartialFrame(Connection connection) {}
+
   /**
    * Returns whether an exception from {@link #onFrame} is a failure of the whole loop. Otherwise it
    * closes only this connection.

@@ -6,13 +6,15 @@ import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection without flow control, for tests. A subclass is the remote end: it receives frames in
+ * A connection for tests, whose flow control delays nothing. A subclass is the remote end: it receives frames in
  * {@link #send} and answers with {@link #deliver}.
  */
 public abstract class ManualConnection implements Connection {
   private final EventLoop loop;
   private final ConnectionHandler handler;
   private boolean closed;
+  private boolean writable = true;
+  private boolean reading = true;
 
   protected ManualConnection(EventLoop loop, ConnectionHandler handler) {
     this.loop = loop;
@@ -38,13 +40,23 @@ public abstract class ManualConnection implements Connection {
     return closed;
   }
 
-  @Override
-  public final boolean isWritable() {
-    return true;
+  public final boolean isReading() {
+    return reading;
+  }
+
+  public final void setWritable(boolean writable) {
+    this.writable = writable;
   }
 
   @Override
-  public final void setReading(boolean enabled) {}
+  public final boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public final void setReading(boolean enabled) {
+    reading = enabled;
+  }
 
   @Override
   public void close() {

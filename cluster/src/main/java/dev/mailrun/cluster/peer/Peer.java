@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The outbound queue and the connection to one other member.
  *
- * <p>Each side answers messages with some frame within two ticks. Silence after a message therefore
+ * <p>Each side answers messages, also partly received ones, with some frame within two ticks. Silence after a message therefore
  * means that the connection is dead, and it is replaced long before TCP would give up. Timeouts
  * count ticks, not time, so that a pause of this process does not expire them.
  */
@@ -251,6 +251,20 @@ final class Peer {
     }
 
     @Override
+    public void onPartialFrame(Connection source) {
+      if (established) {
+        awaitingFrameSinceTick = NEVER;
+        oweAcknowledgement();
+      }
+    }
+
+    private void oweAcknowledgement() {
+      if (owingFrameSinceTick == NEVER) {
+        owingFrameSinceTick = tickCount;
+      }
+    }
+
+    @Override
     public void onWritable(Connection source) {
       flush();
       host.onWritable();
@@ -336,9 +350,7 @@ final class Peer {
         return;
       }
       lastUsedTick = tickCount;
-      if (owingFrameSinceTick == NEVER) {
-        owingFrameSinceTick = tickCount;
-      }
+      oweAcknowledgement();
       for (Envelope envelope : frame.getMessagesList()) {
         host.onMessage(nodeId, envelope);
       }

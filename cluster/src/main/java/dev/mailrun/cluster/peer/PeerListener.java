@@ -80,6 +80,13 @@ public final class PeerListener {
     }
 
     @Override
+    public void onPartialFrame(Connection connection) {
+      if (link != null) {
+        link.onPartialFrame(connection);
+      }
+    }
+
+    @Override
     public void onWritable(Connection connection) {
       if (link != null) {
         link.onWritable(connection);

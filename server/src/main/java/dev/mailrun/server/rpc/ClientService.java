@@ -156,7 +156,7 @@ public final class ClientService {
     long nowNanos = getNanoTime();
     List<ClientSession> silent =
         sessions.stream()
-            .filter(session -> nowNanos - session.getLastFrameNanos() > getTimeoutNanos(session))
+            .filter(session -> nowNanos - session.getLastProgressNanos() > getTimeoutNanos(session))
             .toList();
     silent.forEach(ClientSession::close);
   }

@@ -1,5 +1,6 @@
 package dev.mailrun.server.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's end of one client or worker connection. Its output leaves as one frame per turn. */
 final class ClientSession implements ConnectionHandler, WorkerSession.Link, QueryCaller {
+  /** Below a client's shortest silence timeout, and the time after which a worker suspects a node. */
+  private static final long PROGRESS_REPORT_NANOS = MILLISECONDS.toNanos(200);
+
   private final ClientService service;
   private final Dispatcher dispatcher;
   private final Map<Long, QueryExecution> queriesByRequestId = new LinkedHashMap<>();
@@ -49,6 +53,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   /** The same time on the {@link ExpiryClock}. */
   private long lastFrameMillis;
 
+  private long lastProgressNanos;
   private OptionalLong lastSentNanos = OptionalLong.empty();
   private boolean closed;
 
@@ -81,10 +86,15 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return lastFrameNanos;
   }
 
+  /** Returns about when the last bytes arrived. Before the hello, only whole frames count. */
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
   @Override
   public void onOpen(Connection connection) {
     this.connection = connection;
-    lastFrameNanos = service.getNanoTime();
+    lastProgressNanos = service.getNanoTime();
     if (!service.add(this)) {
       reject(Results.create(ResultCode.RESULT_CODE_OVERLOADED, "Too many client connections"));
     }
@@ -93,6 +103,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
     lastFrameNanos = service.getNanoTime();
+    lastProgressNanos = lastFrameNanos;
     if (!closed && rights.isEmpty()) {
       clientHello = ClientFrames.parseHello(bytes);
       authenticate(clientHello);
@@ -106,6 +117,18 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
     if (!closed) {
       handleFrame(frame);
+    }
+  }
+
+  /** On a slow link the client's pings wait behind a large frame, so this answers in their place. */
+  @Override
+  public void onPartialFrame(Connection connection) {
+    long nowNanos = service.getNanoTime();
+    if (!rights.isEmpty()
+        && dialBack == null
+        && nowNanos - lastProgressNanos >= PROGRESS_REPORT_NANOS) {
+      lastProgressNanos = nowNanos;
+      getOutput();
     }
   }
 
@@ -353,8 +376,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       }
       frame.header.setNodeMillis(service.getExpiryClock().readMillis(service.getNanoTime()));
       connection.send(frame.buildFrame());
-      if (!connection.isWritable()) {
-        // A client that does not read its answers cannot make the node buffer more of them.
+      if (worker == null && !connection.isWritable()) {
+        // A client that does not read its answers cannot make the node buffer more of them. A
+        // worker's heartbeats must still arrive, and its tasks and pages wait for writability.
         connection.setReading(false);
       }
     }

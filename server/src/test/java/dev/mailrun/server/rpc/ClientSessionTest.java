@@ -225,6 +225,43 @@ class ClientSessionTest {
     assertThat(listResultCodes()).containsExactly(RESULT_CODE_INVALID_ARGUMENT);
   }
 
+  @Test
+  void workerIsAnsweredAndNotTimedOutWhileItsFrameArrivesSlowly() throws Exception {
+    sendWorkerHello("worker", "workflow");
+    connection.frames.clear();
+
+    for (int count = 0; count < 50; count++) {
+      harness.advanceMillis(100);
+      session.onPartialFrame(connection);
+    }
+
+    assertThat(connection.isClosed()).isFalse();
+    assertThat(connection.frames).hasSizeBetween(20, 25);
+    harness.advanceMillis(3_000);
+    assertThat(connection.isClosed()).isTrue();
+  }
+
+  @Test
+  void partialHelloDoesNotKeepAConnectionOpen() {
+    for (int count = 0; count < 110; count++) {
+      harness.advanceMillis(100);
+      session.onPartialFrame(connection);
+    }
+
+    assertThat(connection.isClosed()).isTrue();
+    assertThat(connection.frames).isEmpty();
+  }
+
+  @Test
+  void heartbeatsOfAWorkerAreReadWhileItsOutputIsBackedUp() throws Exception {
+    connection.setWritable(false);
+
+    sendWorkerHello("worker", "workflow");
+
+    assertThat(connection.frames).isNotEmpty();
+    assertThat(connection.isReading()).isTrue();
+  }
+
   private static Request.Builder createLongPoll() {
     var describe = DescribeRun.newBuilder().setWaitMs(60_000);
     return Request.newBuilder()

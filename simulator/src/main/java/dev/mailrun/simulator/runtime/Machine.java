@@ -86,8 +86,12 @@ public final class Machine {
   /** Queues a frame on the machine's link, and returns for how long that delays it. */
   long enqueueFrame(int sizeBytes) {
     long nowNanos = network.scheduler.getNowNanos();
-    linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + sizeBytes * 1_000_000_000L / bytesPerSecond;
+    linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + getTransferNanos(sizeBytes);
     return linkIdleNanos - nowNanos;
+  }
+
+  long getTransferNanos(int sizeBytes) {
+    return sizeBytes * 1_000_000_000L / bytesPerSecond;
   }
 
   /** Returns for how long a frame waits for the retransmission of a lost packet, or 0. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedConnection implements Connection {
   private static final int HIGH_WATER_BYTES = 64 << 10;
+  private static final long PARTIAL_FRAME_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_CONNECT_ATTEMPTS = 6;
   private static final Latency RETRANSMISSION_DELAY = Latency.ofMillis(1, 200);
   private static final Latency REPEAT_DELAY = Latency.ofMillis(0, 1_500);
@@ -132,6 +133,26 @@ final class SimulatedConnection implements Connection {
       outbound.add(new QueuedSegment(arrivalNanos + lossDelayNanos, segment));
       outboundBytes += getSizeBytes(segment);
       startTransmission();
+      for (long remainingNanos = process.machine.getTransferNanos(getSizeBytes(segment));
+          remainingNanos > PARTIAL_FRAME_INTERVAL_NANOS;
+          remainingNanos -= PARTIAL_FRAME_INTERVAL_NANOS) {
+        network.scheduler.scheduleAt(arrivalNanos - remainingNanos, this::transmitPart);
+      }
+    }
+  }
+
+  private void transmitPart() {
+    SimulatedConnection receiver = peer;
+    if (receiver != null
+        && !outbound.isEmpty()
+        && receiver.reading
+        && network.canDeliver(process.machine, receiver.process.machine)) {
+      receiver.process.runNow(
+          () -> {
+            if (!receiver.closed && receiver.handler != null) {
+              receiver.handler.onPartialFrame(receiver);
+            }
+          });
     }
   }
 

@@ -83,6 +83,19 @@ class ConnectionMessengerTest {
   }
 
   @Test
+  void frameThatTakesLongerThanTheSilenceTimeoutKeepsItsConnection() {
+    first.send(2, "a");
+    runMillis(1_000);
+    first.machine.setBytesPerSecond(200_000);
+
+    first.send(2, "x".repeat(1 << 20));
+    runMillis(7_000);
+
+    assertThat(first.disconnectCount + second.disconnectCount).isZero();
+    assertThat(second.received).hasSize(2);
+  }
+
+  @Test
   void aPauseOfTheSenderDoesNotCloseTheConnection() {
     first.send(2, "a");
     runMillis(100);

@@ -338,6 +338,11 @@ public final class NodeConnection {
     }
 
     @Override
+    public void onPartialFrame(Connection source) {
+      ticksSinceReceive = 0;
+    }
+
+    @Override
     public void onWritable(Connection source) {
       requestFlush();
     }

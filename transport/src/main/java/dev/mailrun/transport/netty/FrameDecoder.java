@@ -86,6 +86,10 @@ final class FrameDecoder {
     return frame;
   }
 
+  boolean hasPartialFrame() {
+    return state == State.BODY;
+  }
+
   /** Forgets the current frame. */
   void releaseFrame() {
     memory.release(holder);

@@ -180,6 +180,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       while (open && !closed && (frame = decoder.readFrame(input)) != null) {
         handler.onFrame(this, frame);
       }
+      if (!closed && decoder.hasPartialFrame()) {
+        handler.onPartialFrame(this);
+      }
     } catch (ProtocolException | InvalidProtocolBufferException malformed) {
       closeWithCause(malformed);
     } catch (Throwable failure) {

@@ -1,5 +1,7 @@
 package dev.mailrun.transport.netty;
 
+import java.util.concurrent.TimeUnit;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -302,6 +304,25 @@ class NettyNetworkTest {
     for (int count = 0; count < 2; count++) {
       loop.execute(connect);
       assertThat(server.events.poll(20, SECONDS)).isEqualTo(createFrame(1));
+    }
+  }
+
+  @Test
+  void reportsTheBytesOfAnIncompleteFrame() throws Exception {
+    var server =
+        new Recorder() {
+          @Override
+          public void onPartialFrame(Connection connection) {
+            events.add("partial");
+          }
+        };
+    listen(server);
+
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      var bytes = ByteBuffer.allocate(20).putInt(FrameDecoder.MAGIC).putInt(FrameDecoder.WIRE_VERSION);
+      socket.getOutputStream().write(bytes.putInt(1_000).array());
+
+      assertThat(server.events.poll(10, TimeUnit.SECONDS)).isEqualTo("partial");
     }
   }
 }
