@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at e02860d.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -38,8 +38,11 @@ and not of commits, and add up over all workers. `OutcomeLimiter` covers only th
 replica takes 8 MiB of unapplied entries. `refuseQueued` needs a whole second without a proposal, so it
 never runs while the partition makes progress. `ClientSession` goes on reading meanwhile.
 
-## Proposed fix
+## Fix
 
-Charge `CommitTask` and `FailTask` to a byte budget of the node until they are applied. Above it, answer
-`OVERLOADED` and leave the assignment executing; `TaskManager.onResponse` already repeats such a commit.
-Pausing the connection instead would need the worker's timeout to be suspended too.
+`Dispatcher.submit` charges each command of a worker to a budget of the node until it is answered: 64 MiB for
+commands above 16 KiB, and 128 MiB for all. Beyond that it answers `OVERLOADED`, and the worker keeps the task and
+repeats the command after 100 ms. Workers of 0.1.0 are exempt, because they would drop the task.
+
+`DispatcherTest.commitsBeyondTheMemoryLimitAreRefusedUntilEarlierOnesAreApplied` fails without the limit, and the
+script exits with 0. The cost is that a refused commit is transmitted again.

@@ -163,8 +163,7 @@ final class Leader {
   }
 
   /** Returns whether a quorum, or else every voter including the suspect ones, replied lately. */
-  boolean hasQuorumContact() {
-    int timeoutTicks = state.settings.maxElectionTicks();
+  boolean hasQuorumContact(int timeoutTicks) {
     return getQuorumValue(1, follower -> follower.silentTicks < timeoutTicks ? 1 : 0) == 1
         || isUnanimous(follower -> follower.silentTicks < timeoutTicks);
   }

@@ -104,6 +104,11 @@ public final class RaftNode {
     return progress == null ? 0 : progress.getMatchIndex();
   }
 
+  /** Returns whether this is a leader that no quorum has answered for half an election timeout. */
+  public boolean isIsolated() {
+    return leader != null && !leader.hasQuorumContact(state.settings.minElectionTicks() / 2);
+  }
+
   /** Returns whether a follower of this leader replies, accepts entries and is not suspect. */
   public boolean isFollowerResponsive(int nodeId) {
     if (leader == null) {
@@ -120,7 +125,7 @@ public final class RaftNode {
       return;
     }
     leader.tick();
-    if (!leader.hasQuorumContact()) {
+    if (!leader.hasQuorumContact(state.settings.maxElectionTicks())) {
       becomeFollower(0);
     }
   }

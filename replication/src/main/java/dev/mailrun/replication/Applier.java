@@ -447,6 +447,12 @@ final class Applier implements Replica {
   }
 
   @Override
+  public boolean isIsolated() {
+    RaftNode leader = group.getLeader();
+    return leader != null && leader.isIsolated();
+  }
+
+  @Override
   public void confirmRead(ReadCallback callback) {
     RaftNode leader = getCurrentLeader();
     if (leader == null) {

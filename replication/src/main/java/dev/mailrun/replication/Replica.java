@@ -32,6 +32,9 @@ public interface Replica {
    */
   boolean hasDiskSpace();
 
+  /** Returns whether no majority has answered this leader for half an election timeout. */
+  boolean isIsolated();
+
   /**
    * Confirms leadership with a majority. The callback runs exactly once: with true when the state
    * machine has applied every entry that was committed before this call, or else with false.

@@ -39,6 +39,7 @@ enum Scenario {
   DAMAGED_MAJORITY(LostMajorityScenario::runWithDamagedDisks, ClusterShape::drawMedium),
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
+  STEP_CONNECTIVITY(StepScenario::runWithConnectivityFaults, ClusterShape::drawAnySize),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),
   DEPARTING_BUILDS(DispatchScenarios::parkAfterEveryBuild),
   PIPELINING(PipeliningScenario::run),

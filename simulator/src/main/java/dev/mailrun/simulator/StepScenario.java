@@ -1,15 +1,19 @@
 package dev.mailrun.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.ThreadedWorker;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.simulator.workload.SteppingWorkflow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +35,11 @@ final class StepScenario {
   private static final Latency RESTART_DELAY = Latency.ofMillis(100, 1_000);
   private static final Latency PAUSE_DURATION = Latency.ofMillis(0, 6_000);
   private static final int RUN_COUNT = 12;
+
+  /** So many that each leaves some nodes of a small cluster. */
+  private static final int MANY_WORKERS = 100;
+
+  private static final int MAX_NODES_WITH_MANY_WORKERS = 8;
 
   /** These cut no worker off from a leader. */
   private static final List<FaultKind> NODE_FAULTS =
@@ -55,9 +64,18 @@ final class StepScenario {
   }
 
   static void run(Simulation simulation) {
+    runScript(simulation, StepScenario::runSteps);
+  }
+
+  /** Every worker stays healthy and reaches every running node, so no step may repeat. */
+  static void runWithConnectivityFaults(Simulation simulation) {
+    runScript(simulation, StepScenario::injectConnectivityFault);
+  }
+
+  private static void runScript(Simulation simulation, Consumer<StepScenario> script) {
     var scenario = new StepScenario(simulation);
     try {
-      scenario.runSteps();
+      script.accept(scenario);
     } finally {
       scenario.finished = true;
       scenario.workers.forEach(ThreadedWorker::kill);
@@ -89,6 +107,52 @@ final class StepScenario {
     if (hasLethalRun) {
       repairLethalRun();
     }
+    waitForCompletions();
+  }
+
+  private void injectConnectivityFault() {
+    SplittableRandom random = simulation.random;
+    List<SimulatedNode> nodes =
+        simulation.cluster.getNodes().stream().filter(SimulatedNode::isReady).toList();
+    int workerCount = nodes.size() <= MAX_NODES_WITH_MANY_WORKERS ? MANY_WORKERS : 3;
+    while (workers.size() < workerCount) {
+      String name = "threaded" + workers.size();
+      workers.add(startWorker(simulation.cluster.getNetwork().addMachine(name)));
+    }
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    for (int index = 0; index < 3 * RUN_COUNT; index++) {
+      pollRun("stepping-" + index, random.nextBoolean());
+    }
+    simulation.scheduler.runFor(Latency.ofMillis(500, 3_000).draw(random));
+    switch (random.nextInt(3)) {
+      case 0 -> {
+        simulation.scheduler.trace("FAULT", "reset the workers' connections");
+        workers.forEach(ThreadedWorker::resetConnections);
+      }
+      case 1 -> pauseNodes(nodes, Latency.ofMillis(4_000, 12_000).draw(random));
+      default -> isolateFromPeers(simulation.cluster.findLeader("stepping-0").orElseThrow(), nodes);
+    }
+    waitForCompletions();
+  }
+
+  private void pauseNodes(List<SimulatedNode> nodes, Duration duration) {
+    simulation.scheduler.trace("FAULT", "pause all nodes", duration);
+    List<SimulatedProcess> processes =
+        nodes.stream().map(node -> requireNonNull(node.getProcess())).toList();
+    processes.forEach(process -> process.pause(false));
+    simulation.scheduler.runFor(duration);
+    processes.forEach(SimulatedProcess::resume);
+  }
+
+  private void isolateFromPeers(SimulatedNode node, List<SimulatedNode> nodes) {
+    simulation.scheduler.trace("FAULT", "isolate from peers", node);
+    List<Machine> machines = nodes.stream().map(SimulatedNode::getMachine).toList();
+    Runnable heal = simulation.cluster.getNetwork().partition(List.of(node.getMachine()), machines);
+    simulation.scheduler.runFor(MAX_NODE_FAULT);
+    heal.run();
+  }
+
+  private void waitForCompletions() {
     simulation.cluster.waitUntil(
         "every run completes",
         () -> statusByRunId.values().stream().allMatch(RunStatus.RUN_STATUS_COMPLETED::equals),

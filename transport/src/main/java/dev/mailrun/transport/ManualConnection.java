@@ -6,8 +6,8 @@ import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection for tests, whose flow control delays nothing. A subclass is the remote end: it receives frames in
- * {@link #send} and answers with {@link #deliver}.
+ * A connection for tests, whose flow control delays nothing. A subclass is the remote end: it
+ * receives frames in {@link #send} and answers with {@link #deliver}.
  */
 public abstract class ManualConnection implements Connection {
   private final EventLoop loop;

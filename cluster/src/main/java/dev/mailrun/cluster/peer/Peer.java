@@ -23,9 +23,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The outbound queue and the connection to one other member.
  *
- * <p>Each side answers messages, also partly received ones, with some frame within two ticks. Silence after a message therefore
- * means that the connection is dead, and it is replaced long before TCP would give up. Timeouts
- * count ticks, not time, so that a pause of this process does not expire them.
+ * <p>Each side answers messages, also partly received ones, with some frame within two ticks.
+ * Silence after a message therefore means that the connection is dead, and it is replaced long
+ * before TCP would give up. Timeouts count ticks, not time, so that a pause of this process does
+ * not expire them.
  */
 final class Peer {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);

@@ -1,5 +1,6 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.engine.CommandValidator;
@@ -35,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A run has at most one assignment, and an assignment at most one command of its worker in
  * flight. A token is checked here before a command is proposed, and the engine checks the history
  * position when it is applied, so a worker that lost its task records nothing. A reclaim is as safe
- * as a new assignment: it succeeds only if the run is unassigned and its history is the one that
- * the worker has. Whenever an assignment ends, the run's own state decides whether it is queued
- * again, so no wake-up is lost.
+ * as a new assignment: it succeeds only if no other worker has the run and its history is the one
+ * that the worker has. Whenever an assignment ends, the run's own state decides whether it is
+ * queued again, so no wake-up is lost.
  */
 final class AssignmentTable {
   private static final CommandResult OK = Results.create(ResultCode.RESULT_CODE_OK, "");
@@ -126,6 +127,10 @@ final class AssignmentTable {
       run.unpin();
       return Response.newBuilder().setResult(refusal);
     }
+    Assignment previous = assignmentsByRunId.get(run.getRunId());
+    if (previous != null) {
+      revoke(previous);
+    }
     BuildTracker.Build build = builds.addHolder(run.getWorkflow(), worker.hello);
     Assignment assignment = addAssignment(run, worker, createToken(), build, 0);
     assignment.unreportedBuilds = build.findEarlierBuilds(run);
@@ -137,14 +142,24 @@ final class AssignmentTable {
 
   private @Nullable CommandResult checkReclaim(
       RunHandle run, WorkerSession worker, ReclaimTask request) {
-    if (!leadership.isActive()) {
+    if (!leadership.isActive() || leadership.getReplica().isIsolated()) {
       return NodeResults.NOT_LEADER;
     }
+    Assignment previous = assignmentsByRunId.get(run.getRunId());
+    boolean hasReconnected =
+        previous != null
+            && previous.isHeld()
+            && previous.worker != worker
+            && previous.worker.hello.equals(worker.hello);
+    if (hasReconnected && requireNonNull(previous).getState() == State.COMMITTING) {
+      return NodeResults.UNAVAILABLE;
+    }
+    boolean wasAssignedEarlier =
+        reclaimWindow.isInherited(run) || hints.getWorkerLosses(run.getRunId()).count() > 0;
     boolean canReclaim =
-        !isAssigned(run.getRunId())
+        (previous == null ? wasAssignedEarlier : hasReconnected)
             && !leadership.getEngine().isRestoring()
             && run.matchesTask(request)
-            && (reclaimWindow.isInherited(run) || hints.getWorkerLosses(run.getRunId()).count() > 0)
             && worker.canReclaimTask(run.getWorkflow());
     return canReclaim ? null : NodeResults.TASK_LOST;
   }
@@ -257,8 +272,8 @@ final class AssignmentTable {
     }
   }
 
-  /** Revokes the tasks of a worker that disconnected or timed out, and returns their number. */
-  int onWorkerLost(WorkerSession worker) {
+  /** Revokes the tasks of a worker that was lost at {@code lossNanos}, and returns their number. */
+  int onWorkerLost(WorkerSession worker, long lossNanos) {
     List<Assignment> lost =
         assignmentsByRunId.values().stream()
             .filter(assignment -> assignment.worker == worker && assignment.isHeld())
@@ -270,7 +285,7 @@ final class AssignmentTable {
           startNanos.isPresent()
               && hints.addWorkerLoss(
                   assignment.run.getRunId(),
-                  NANOSECONDS.toMicros(getNanoTime() - startNanos.getAsLong()));
+                  NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()));
       if (isRepeatedLoss && assignment.isExecutingAlone()) {
         fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run)));
       } else {
@@ -292,6 +307,13 @@ final class AssignmentTable {
     } else {
       sendNotice(assignment, TaskNotice.Kind.KIND_CANCELLATION_REQUESTED);
     }
+  }
+
+  /** Lets the workers look for a new leader before this one steps down. */
+  void onLeaderIsolated() {
+    assignmentsByRunId
+        .values()
+        .forEach(assignment -> sendNotice(assignment, TaskNotice.Kind.KIND_LEADER_ISOLATED));
   }
 
   void onLeadershipEnd() {

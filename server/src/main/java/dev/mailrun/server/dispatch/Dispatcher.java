@@ -45,6 +45,11 @@ public final class Dispatcher {
   /** Workers send a frame at least once a second. */
   private static final long HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_250);
 
+  /** Bounds the unanswered commands of all workers. Large ones get half, so that others pass. */
+  static final long MAX_PENDING_COMMAND_BYTES = 128 << 20;
+
+  private static final int LARGE_COMMAND_BYTES = 16 << 10;
+
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final long startNanos;
@@ -57,6 +62,9 @@ public final class Dispatcher {
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
   private long turnStartNanos;
+  private long lastActivityNanos;
+  private long pauseRecoveryEndNanos;
+  private long pendingCommandBytes;
   private int delayedRunCount;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
@@ -65,6 +73,8 @@ public final class Dispatcher {
     this.loop = loop;
     this.turns = turns;
     this.startNanos = loop.getNanoTime();
+    this.lastActivityNanos = startNanos;
+    this.pauseRecoveryEndNanos = startNanos;
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
     metrics.addGauge("mailrun.workers", "Attached workers", sessions::size);
@@ -76,6 +86,7 @@ public final class Dispatcher {
 
   private void startTurn(long nowNanos) {
     turnStartNanos = nowNanos;
+    recordActivity(nowNanos);
     if (needsUnstoredRuns) {
       needsUnstoredRuns = false;
       partitionsById.values().forEach(p -> p.getLeadership().announceUnstoredRuns());
@@ -162,17 +173,51 @@ public final class Dispatcher {
     return session;
   }
 
-  /** Reassigns the tasks of a worker whose connection has closed. */
+  /** Reassigns the tasks of a worker that has timed out or was rejected. */
   public void detach(WorkerSession session) {
+    removeSession(session);
+    reassignTasks(session, loop.getNanoTime());
+  }
+
+  /**
+   * Reassigns the tasks of a worker whose connection has closed, unless it reclaims them in time. A
+   * reset looks like a death, and a worker also closes its connection to a node that is paused.
+   */
+  public void detachAfterReconnectPeriod(WorkerSession session) {
+    removeSession(session);
+    long lossNanos = loop.getNanoTime();
+    loop.schedule(
+        MILLISECONDS.toNanos(ReclaimWindow.CONNECT_MILLIS),
+        () -> loop.schedule(getPauseRecoveryNanos(), () -> reassignTasks(session, lossNanos)));
+  }
+
+  /** Returns for how long the workers, which all reconnect after a pause, may still be at it. */
+  private long getPauseRecoveryNanos() {
+    long nowNanos = loop.getNanoTime();
+    recordActivity(nowNanos);
+    return Math.max(0, pauseRecoveryEndNanos - nowNanos);
+  }
+
+  private void recordActivity(long nowNanos) {
+    if (nowNanos - lastActivityNanos > PauseDetector.MIN_PAUSE_NANOS) {
+      pauseRecoveryEndNanos = nowNanos + MILLISECONDS.toNanos(ReclaimWindow.MAX_DURATION_MILLIS);
+    }
+    lastActivityNanos = nowNanos;
+  }
+
+  private void removeSession(WorkerSession session) {
     session.markDetached();
     session.getWorkflows().forEach(workflow -> getPool(workflow).remove(session));
     sessions.remove(session);
     lastFrameNanosBySession.remove(session);
     hasChangedPoolSizes = true;
+    partitionsById.values().forEach(p -> p.getReclaimWindow().removeWorker(session));
+  }
+
+  private void reassignTasks(WorkerSession session, long lossNanos) {
     int lostTaskCount = 0;
     for (PartitionDispatcher partition : partitionsById.values()) {
-      partition.getReclaimWindow().removeWorker(session);
-      lostTaskCount += partition.getAssignments().onWorkerLost(session);
+      lostTaskCount += partition.getAssignments().onWorkerLost(session, lossNanos);
     }
     if (lostTaskCount > 0) {
       LOG.info(
@@ -210,10 +255,22 @@ public final class Dispatcher {
   /** Validates and proposes the CommitTask or FailTask of {@code request}. */
   public void submit(WorkerSession session, Request request, Consumer<CommandResult> callback) {
     AssignmentTable table = findAssignments(request.getTaskToken());
+    int sizeBytes = request.getCommand().getSerializedSize();
+    long limitBytes = MAX_PENDING_COMMAND_BYTES / (sizeBytes > LARGE_COMMAND_BYTES ? 2 : 1);
     if (table == null) {
       callback.accept(NodeResults.NOT_LEADER);
+    } else if (pendingCommandBytes >= limitBytes && !session.usesProtocol1()) {
+      // The worker keeps the task and repeats the command. One of protocol 1 would drop both.
+      callback.accept(NodeResults.OVERLOADED);
     } else {
-      table.submit(session, request, callback);
+      pendingCommandBytes += sizeBytes;
+      table.submit(
+          session,
+          request,
+          result -> {
+            pendingCommandBytes -= sizeBytes;
+            callback.accept(result);
+          });
     }
   }
 

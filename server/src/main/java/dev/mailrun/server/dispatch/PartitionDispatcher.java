@@ -25,6 +25,8 @@ final class PartitionDispatcher implements Leadership.Service {
   /** The queues that are not idle, so that a turn costs nothing for a workflow without work. */
   private final Set<WorkflowQueue> activeQueues = new LinkedHashSet<>();
 
+  private boolean isolated;
+
   PartitionDispatcher(
       Leadership leadership,
       long nodeStartNanos,
@@ -84,7 +86,7 @@ final class PartitionDispatcher implements Leadership.Service {
             ? !reclaimWindow.isInherited(run)
             : expiredDeadline == Long.MAX_VALUE;
     WorkflowQueue queue = enqueue(run, isLive, expiredDeadline);
-    if (queue != null && !leadership.getEngine().isRestoring() && pauseDetector.checkLeadership()) {
+    if (queue != null && !leadership.getEngine().isRestoring() && checkLeadership()) {
       queue.startOnlyLiveRun();
     }
   }
@@ -118,7 +120,7 @@ final class PartitionDispatcher implements Leadership.Service {
 
   @Override
   public void poll() {
-    if (!pauseDetector.checkLeadership()) {
+    if (!checkLeadership()) {
       return;
     }
     builds.poll();
@@ -128,6 +130,16 @@ final class PartitionDispatcher implements Leadership.Service {
         activeQueues.remove(queue);
       }
     }
+  }
+
+  /** Returns whether tasks may be dispatched. An isolated leader may have a successor. */
+  private boolean checkLeadership() {
+    boolean wasIsolated = isolated;
+    isolated = leadership.getReplica().isIsolated();
+    if (isolated && !wasIsolated) {
+      assignments.onLeaderIsolated();
+    }
+    return pauseDetector.checkLeadership() && !isolated;
   }
 
   int countDelayedRuns() {

@@ -10,7 +10,7 @@ import dev.mailrun.server.partition.Leadership;
  */
 final class PauseDetector {
   /** Shorter than an election timeout, and several times the interval of heartbeats. */
-  private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(600);
+  static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(600);
 
   private final Leadership leadership;
   private long lastCheckNanos;

@@ -1,6 +1,7 @@
 package dev.mailrun.server.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
@@ -34,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's end of one client or worker connection. Its output leaves as one frame per turn. */
 final class ClientSession implements ConnectionHandler, WorkerSession.Link, QueryCaller {
-  /** Below a client's shortest silence timeout, and the time after which a worker suspects a node. */
+  /**
+   * Below a client's shortest silence timeout, and the time after which a worker suspects a node.
+   */
   private static final long PROGRESS_REPORT_NANOS = MILLISECONDS.toNanos(200);
 
   private final ClientService service;
@@ -120,7 +123,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
   }
 
-  /** On a slow link the client's pings wait behind a large frame, so this answers in their place. */
+  /**
+   * On a slow link the client's pings wait behind a large frame, so this answers in their place.
+   */
   @Override
   public void onPartialFrame(Connection connection) {
     long nowNanos = service.getNanoTime();
@@ -394,6 +399,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void onClose(Connection connection, @Nullable Throwable cause) {
     this.connection = connection;
+    if (!closed && worker != null) {
+      dispatcher.detachAfterReconnectPeriod(worker);
+      worker = null;
+    }
     close();
   }
 }

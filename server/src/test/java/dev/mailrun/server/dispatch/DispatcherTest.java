@@ -211,6 +211,84 @@ class DispatcherTest {
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void reconnectedWorkerKeepsItsTask(boolean nodeSawClose) {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    Task task = holder.takeTasksAfter(50).getFirst();
+    var other = new TestWorker(harness, "build", 1);
+    if (nodeSawClose) {
+      harness.dispatcher.detachAfterReconnectPeriod(holder.session);
+    }
+
+    assertThat(other.takeTasksAfter(400)).isEmpty();
+    assertThat(reclaim(other, task).getResult().getCode()).isEqualTo(RESULT_CODE_TASK_LOST);
+    TestWorker reconnected = holder.reconnect();
+    TaskToken token = reclaim(reconnected, task).getTaskToken();
+
+    assertThat(other.takeTasksAfter(5_000)).isEmpty();
+    reconnected.commit(createCompletion(task.toBuilder().setToken(token).build()));
+    harness.advanceMillis(50);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  void taskOfAWorkerThatDoesNotReconnectMoves() {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+    var other = new TestWorker(harness, "build", 1);
+
+    harness.dispatcher.detachAfterReconnectPeriod(holder.session);
+
+    assertThat(other.takeTasksAfter(ReclaimWindow.CONNECT_MILLIS + 50)).hasSize(1);
+  }
+
+  @Test
+  void isolatedLeaderNotifiesHoldersAndDispatchesNothing() {
+    harness.submit(createStart("first"));
+    harness.submit(createStart("second"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+
+    harness.isolated = true;
+    holder.addCredits(1);
+
+    assertThat(holder.takeTasksAfter(200)).isEmpty();
+    assertThat(holder.notices)
+        .map(TaskNotice::getKind)
+        .containsExactly(TaskNotice.Kind.KIND_LEADER_ISOLATED);
+    harness.isolated = false;
+    holder.addCredits(1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+  }
+
+  @Test
+  void commitsBeyondTheMemoryLimitAreRefusedUntilEarlierOnesAreApplied() {
+    IntStream.range(0, 100).forEach(index -> harness.submit(createStart("run-" + index)));
+    var worker = new TestWorker(harness, "build", 100);
+    List<Task> tasks = worker.takeTasksAfter(500);
+    var result = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+    var step = StepEntry.newBuilder().setName("step").setResult(result);
+    var commit = CommitTask.newBuilder().addEntries(HistoryEntry.newBuilder().setStep(step));
+
+    var results =
+        tasks.subList(0, 99).stream()
+            .map(task -> worker.commit(createCommit(task, commit)))
+            .toList();
+    var smallResult = worker.commit(createCompletion(tasks.getLast()));
+    harness.advanceMillis(500);
+    var repeatedResult = worker.commit(createCommit(tasks.get(98), commit));
+    harness.advanceMillis(500);
+
+    assertThat(results)
+        .filteredOn(answer -> answer.get().getCode() == ResultCode.RESULT_CODE_OVERLOADED)
+        .hasSize(99 - 64);
+    assertThat(smallResult.get().getCode()).isEqualTo(RESULT_CODE_OK);
+    assertThat(repeatedResult.get().getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
   @Test
   void holdEndsOnceEveryHolderHasReported() {
     harness.submit(createStart("run"));

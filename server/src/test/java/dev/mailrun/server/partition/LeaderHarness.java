@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** The leader of one partition on virtual time, over a log whose commits the test can delay. */
 public final class LeaderHarness implements Replica {
+  public boolean isolated;
   public static final int READ_BUDGET_BYTES = 64 << 20;
 
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
@@ -216,6 +217,11 @@ public final class LeaderHarness implements Replica {
   @Override
   public boolean hasDiskSpace() {
     return true;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isolated;
   }
 
   @Override

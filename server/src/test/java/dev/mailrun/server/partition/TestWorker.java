@@ -19,6 +19,7 @@ public final class TestWorker implements WorkerSession.Link {
 
   public final WorkerSession session;
   private final LeaderHarness harness;
+  private final WorkerHello.Builder hello;
   private final List<Task> tasks = new ArrayList<>();
 
   public final List<TaskNotice> notices = new ArrayList<>();
@@ -31,7 +32,8 @@ public final class TestWorker implements WorkerSession.Link {
   /** Attaches a worker that has granted no credits in bytes. */
   public TestWorker(LeaderHarness harness, WorkerHello.Builder hello, int credits) {
     this.harness = harness;
-    if (hello.getProtocolVersion() >= 3) {
+    this.hello = hello;
+    if (hello.getProtocolVersion() >= 3 && hello.getInstanceId() == 0) {
       hello.setInstanceId(LAST_INSTANCE_ID.incrementAndGet());
     }
     session = harness.dispatcher.attach(this, hello.build());
@@ -44,6 +46,11 @@ public final class TestWorker implements WorkerSession.Link {
         .setWorkerId(buildId)
         .setBuildId(buildId)
         .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION);
+  }
+
+  /** Attaches the same worker on another connection. */
+  public TestWorker reconnect() {
+    return new TestWorker(harness, hello, 0);
   }
 
   public void addCredits(int credits) {

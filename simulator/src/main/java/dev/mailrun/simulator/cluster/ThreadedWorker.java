@@ -76,6 +76,10 @@ public final class ThreadedWorker {
     return process::resume;
   }
 
+  public void resetConnections() {
+    process.resetConnections();
+  }
+
   public void kill() {
     threads.killProcess();
   }

@@ -1,7 +1,5 @@
 package dev.mailrun.transport.netty;
 
-import java.util.concurrent.TimeUnit;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,7 @@ import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -319,7 +319,8 @@ class NettyNetworkTest {
     listen(server);
 
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      var bytes = ByteBuffer.allocate(20).putInt(FrameDecoder.MAGIC).putInt(FrameDecoder.WIRE_VERSION);
+      var bytes =
+          ByteBuffer.allocate(20).putInt(FrameDecoder.MAGIC).putInt(FrameDecoder.WIRE_VERSION);
       socket.getOutputStream().write(bytes.putInt(1_000).array());
 
       assertThat(server.events.poll(10, TimeUnit.SECONDS)).isEqualTo("partial");

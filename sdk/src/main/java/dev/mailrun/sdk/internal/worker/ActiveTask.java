@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.internal.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
@@ -9,6 +11,7 @@ import dev.mailrun.sdk.internal.replay.TaskOwner;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,9 @@ final class ActiveTask implements TaskOwner {
     void postDecision(ActiveTask task, Decision decision);
   }
 
+  /** Within this time, an isolated leader has regained its majority or stepped down. */
+  private static final long MAX_ISOLATION_NANOS = MILLISECONDS.toNanos(1_300);
+
   final HostedWorkflow workflow;
   final TaskHandler handler;
   final HistoryPager pager;
@@ -73,6 +79,7 @@ final class ActiveTask implements TaskOwner {
   private State state = State.QUEUED;
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
+  private OptionalLong isolationNanos = OptionalLong.empty();
   private int slot = -1;
   private long commitCount;
   private volatile long reservedBytes;
@@ -140,6 +147,16 @@ final class ActiveTask implements TaskOwner {
       lastToken = next.token();
     }
     assignment = next;
+    isolationNanos = OptionalLong.empty();
+  }
+
+  void markLeaderIsolated() {
+    isolationNanos = OptionalLong.of(nanoClock.getAsLong());
+  }
+
+  boolean isLeaderIsolated() {
+    return isolationNanos.isPresent()
+        && nanoClock.getAsLong() - isolationNanos.getAsLong() < MAX_ISOLATION_NANOS;
   }
 
   /** Gives the assignment, if there is one, back to its node. */

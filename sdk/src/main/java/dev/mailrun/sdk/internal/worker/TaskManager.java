@@ -79,6 +79,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       WorkerSettings settings,
       List<HostedWorkflow> workflows,
       Map<String, NodeSession> sessionsByAddress,
+      Runnable sessionOpener,
       LongSupplier commitIds) {
     this.loop = loop;
     this.turns = turns;
@@ -87,7 +88,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     this.scheduler =
         new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
-    this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, this);
+    this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, sessionOpener, this);
     workflows.forEach(workflow -> workflowsByName.put(workflow.definition.name(), workflow));
     turns.addStage(TurnScheduler.Phase.APPLY, this::runTurn);
   }
@@ -213,12 +214,19 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         case KIND_LEADERSHIP_STARTED ->
             reclaimer.onLeadershipStarted(session, notice, List.copyOf(unfinishedTasks));
         case KIND_LEADER_CHANGED -> task.ifPresent(this::beginReclaim);
+        case KIND_LEADER_ISOLATED -> task.ifPresent(this::onLeaderIsolated);
         case KIND_RUN_CLOSED -> task.ifPresent(this::end);
         case KIND_CANCELLATION_REQUESTED ->
             task.ifPresent(held -> held.handler.requestCancellation());
         case KIND_UNSPECIFIED, UNRECOGNIZED -> {}
       }
     }
+  }
+
+  private void onLeaderIsolated(ActiveTask task) {
+    task.markLeaderIsolated();
+    reclaimer.add(task);
+    releaseIfIdle(task);
   }
 
   private Map<TaskToken, ActiveTask> listTasksByToken(NodeSession session) {

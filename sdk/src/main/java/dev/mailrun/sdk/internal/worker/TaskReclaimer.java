@@ -28,9 +28,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the leader for tasks whose node has stopped leading, has disconnected or is silent. One
- * task of each partition probes its replicas, and the others follow to the node that answers as
- * leader. A new leader to which this worker is attached announces itself, and waits for a report.
+ * Finds the leader for tasks whose node has stopped leading, has disconnected, or is silent or
+ * isolated. One task of each partition probes its replicas, and the others follow to the node that
+ * answers as leader. A new leader to which this worker is attached announces itself, and waits for
+ * a report.
  */
 final class TaskReclaimer {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -44,6 +45,7 @@ final class TaskReclaimer {
 
   private final EventLoop loop;
   private final Map<String, NodeSession> sessionsByAddress;
+  private final Runnable sessionOpener;
   private final Listener listener;
 
   /** Each task, with the sessions that have yet to answer for it. */
@@ -53,8 +55,18 @@ final class TaskReclaimer {
   private @Nullable RoutingTable table;
   private boolean probeScheduled;
 
-  /** {@code sessionsByAddress} is a view of the worker's sessions. */
-  TaskReclaimer(EventLoop loop, Map<String, NodeSession> sessionsByAddress, Listener listener) {
+  /**
+   * Creates a reclaimer without tasks.
+   *
+   * @param sessionsByAddress a view of the worker's sessions
+   * @param sessionOpener opens the missing sessions to {@link #listReplicaAddresses}
+   */
+  TaskReclaimer(
+      EventLoop loop,
+      Map<String, NodeSession> sessionsByAddress,
+      Runnable sessionOpener,
+      Listener listener) {
+    this.sessionOpener = sessionOpener;
     this.loop = loop;
     this.sessionsByAddress = sessionsByAddress;
     this.listener = listener;
@@ -149,13 +161,16 @@ final class TaskReclaimer {
   private void probeReplicas() {
     probeScheduled = false;
     tasks.keySet().removeIf(TaskReclaimer::hasResponsiveNode);
+    if (!sessionsByAddress.keySet().containsAll(listReplicaAddresses())) {
+      sessionOpener.run();
+    }
     groupByPartition().forEach(this::probePartition);
     scheduleProbe(PROBE_INTERVAL_NANOS);
   }
 
   private static boolean hasResponsiveNode(ActiveTask task) {
     TaskAssignment assignment = task.getAssignment();
-    return assignment != null && !assignment.session().isSilent();
+    return assignment != null && !assignment.session().isSilent() && !task.isLeaderIsolated();
   }
 
   private void probePartition(int partitionIndex, List<ActiveTask> group) {

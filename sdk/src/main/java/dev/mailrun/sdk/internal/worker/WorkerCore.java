@@ -131,6 +131,7 @@ public final class WorkerCore {
             settings,
             hosted,
             Collections.unmodifiableMap(sessions),
+            this::reconcileSessions,
             () -> ++lastCommitId);
     // A single-threaded worker has nothing to wait for: its handlers finish before the turn.
     turns.setLingerNanos(environment.canBlock() ? TimeUnit.MILLISECONDS.toNanos(1) : 0);
