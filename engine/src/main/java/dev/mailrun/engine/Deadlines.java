@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.WaitEntry;
 
 /**
@@ -31,14 +32,14 @@ final class Deadlines {
   }
 
   /** Moves the open wait's deadline by the catch-up since the last call. Returns whether it did. */
-  static boolean applyCatchUp(Run run, long totalCatchUpMillis) {
-    WaitEntry wait = run.record.getOpenWait();
+  static boolean applyCatchUp(RunRecord.Builder record, long totalCatchUpMillis) {
+    WaitEntry wait = record.getOpenWait();
     long shiftMillis =
         Math.min(wait.getPossibleLagMs(), totalCatchUpMillis - wait.getTotalCatchUpMs());
     if (shiftMillis <= 0) {
       return false;
     }
-    run.record.setOpenWait(
+    record.setOpenWait(
         wait.toBuilder()
             .setDeadline(wait.getDeadline() + shiftMillis)
             .setPossibleLagMs(wait.getPossibleLagMs() - shiftMillis)

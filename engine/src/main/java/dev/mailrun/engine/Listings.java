@@ -30,7 +30,8 @@ public final class Listings {
    * any thread. {@code store} must be a snapshot, because a listing reads an index and then
    * records.
    */
-  public static QueryResult list(KeyValueReader store, SlotRange slots, Query query) {
+  public static QueryResult list(
+      KeyValueReader store, SlotRange slots, Query query, TimeAdjustment times) {
     ListCursor cursor =
         query.hasListRuns()
             ? query.getListRuns().getCursor()
@@ -50,7 +51,8 @@ public final class Listings {
       nextKey =
           switch (selectIndex(query)) {
             case TIMERS ->
-                new OverdueListing(store, query.getListRuns(), result).fillPage(keys, startKey);
+                new OverdueListing(store, query.getListRuns(), times, result)
+                    .fillPage(keys, startKey);
             case LISTING ->
                 new RunListing(store, query.getListRuns(), result).fillPage(keys, startKey);
             default ->

@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class OverdueListing {
   private final KeyValueReader store;
   private final ListRuns filter;
+  private final TimeAdjustment times;
   private final QueryResult.Builder page;
   private long pageBytes;
 
-  OverdueListing(KeyValueReader store, ListRuns filter, QueryResult.Builder page) {
+  OverdueListing(
+      KeyValueReader store, ListRuns filter, TimeAdjustment times, QueryResult.Builder page) {
     this.store = store;
     this.filter = filter;
+    this.times = times;
     this.page = page;
   }
 
@@ -44,6 +47,7 @@ final class OverdueListing {
   }
 
   private void addIfMatching(Run run) {
+    times.adjustCopy(run.record);
     RunDescription description = RunQueries.describeRun(run, false).build();
     if (Rewinds.toIndexTime(run, Waits.getDeadline(run)) <= filter.getOverdueAt()
         && description.getOpenWait().getNamesCount() > 0

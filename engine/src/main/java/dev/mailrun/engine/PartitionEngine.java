@@ -179,6 +179,11 @@ public final class PartitionEngine {
     return context.rewinds().getTotalMs();
   }
 
+  /** Returns the adjustment for records that are read from the store off the engine's thread. */
+  public TimeAdjustment getTimeAdjustment() {
+    return new TimeAdjustment(context, catchUp.getState().getGapMs());
+  }
+
   public long getLogTime() {
     return context.now();
   }
@@ -409,8 +414,7 @@ public final class PartitionEngine {
   }
 
   private CommandResult applyToRun(RunHandle handle, Run run, Command command) {
-    boolean rewound = Rewinds.adjustRun(run, context);
-    boolean deadlineMoved = Deadlines.applyCatchUp(run, context.totalCatchUpMillis());
+    boolean timesAdjusted = TimeAdjustment.adjustRecord(run.record, context);
     boolean timedOut = expireOpenWait(run);
     CommandResult result = executeCommand(run, command);
     if (command.hasSetTimeoutHold()) {
@@ -420,8 +424,7 @@ public final class PartitionEngine {
     boolean stampRecorded = DeliveryFence.recordAnswer(run, command, context);
     if (modifiesRun(command, result)
         || stampRecorded
-        || rewound
-        || deadlineMoved
+        || timesAdjusted
         || entryExpired
         || timedOut) {
       commitChange(handle, run);
@@ -471,7 +474,7 @@ public final class PartitionEngine {
 
   private void commitChange(RunHandle handle, @Nullable Run run) {
     if (run != null) {
-      Rewinds.adjustRun(run, context);
+      Rewinds.adjustRecord(run.record, context);
       TimerEntry.updateSchedule(run, context);
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);

@@ -140,8 +140,8 @@ final class Restore {
     byte[] value = row.getValue().toByteArray();
     if (kind == null) {
       Run run = cache.decodeRun(handle, value);
-      // The backup lacks the catch-up counter of its partition, so assume the largest catch-up.
-      Deadlines.applyCatchUp(run, Long.MAX_VALUE);
+      // This cluster's time has any lag of the backup's cluster behind it.
+      Deadlines.applyCatchUp(run.record, Long.MAX_VALUE);
       run.record.setTotalRewindMs(context.rewinds().getTotalMs());
       handle.update(run);
     } else {

@@ -43,10 +43,9 @@ final class Rewinds {
   }
 
   /**
-   * Adjusts {@code run} to the rewinds since its last change, and returns whether there was one.
+   * Adjusts {@code record} to the rewinds since its last change, and returns whether there was one.
    */
-  static boolean adjustRun(Run run, LogContext context) {
-    RunRecord.Builder record = run.record;
+  static boolean adjustRecord(RunRecord.Builder record, LogContext context) {
     long rewindMillis = context.rewinds().getTotalMs() - record.getTotalRewindMs();
     if (rewindMillis == 0) {
       return false;
@@ -54,13 +53,12 @@ final class Rewinds {
     long rewoundAt = context.rewinds().getRewoundAt();
     record
         .setTotalRewindMs(context.rewinds().getTotalMs())
+        .setPrecedesRewind(true)
         .clearEarlyTimerAt()
         .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
         .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis));
     if (!context.isVersionAtLeast(3)) {
-      record
-          .setPrecedesRewind(true)
-          .setDeliveryFence(Math.min(record.getDeliveryFence(), rewoundAt));
+      record.setDeliveryFence(Math.min(record.getDeliveryFence(), rewoundAt));
     }
     WaitEntry wait = record.getOpenWait();
     // The wait opened before the rewind, but log time does not tell how long before.
@@ -71,12 +69,12 @@ final class Rewinds {
               .setDeadline(deadline)
               .setPossibleLagMs(wait.getPossibleLagMs() + wait.getDeadline() - deadline)
               .setTotalCatchUpMs(context.rewinds().getTotalCatchUpMs()));
-      Deadlines.applyCatchUp(run, context.totalCatchUpMillis());
+      Deadlines.applyCatchUp(record, context.totalCatchUpMillis());
     }
     return true;
   }
 
-  private static long subtractIfSet(long time, long rewindMillis) {
+  static long subtractIfSet(long time, long rewindMillis) {
     return time == 0 || time == Long.MAX_VALUE ? time : Math.max(time - rewindMillis, 1);
   }
 }

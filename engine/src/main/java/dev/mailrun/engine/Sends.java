@@ -37,11 +37,7 @@ final class Sends {
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
       return RunResults.RUN_NOT_FOUND;
     }
-    if (isRunToRun(send)
-        && !context.isVersionAtLeast(3)
-        && !send.hasStart()
-        && !run.record.getPrecedesRewind()
-        && run.record.getStartedAt() > send.getDeliveryStamp()) {
+    if (isStartedAfterSend(run, send)) {
       return RunResults.RUN_NOT_FOUND;
     }
     CommandResult result = storeEvent(run, command, fence, context);
@@ -49,6 +45,15 @@ final class Sends {
       run.record.clearAwaitingForwards();
     }
     return result;
+  }
+
+  /** A run-to-run send counts as made when its sender recorded it, at or before its stamp. */
+  private static boolean isStartedAfterSend(Run run, SendEvent send) {
+    return isRunToRun(send)
+        && !send.hasStart()
+        && send.getRemainingForwardCount() == 0
+        && !run.record.getPrecedesRewind()
+        && run.record.getStartedAt() > send.getDeliveryStamp();
   }
 
   private static CommandResult storeEvent(

@@ -7,11 +7,60 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ResultCode;
 import org.junit.jupiter.api.Test;
 
 /** An attempt of a delivery arrives long after the sender recorded the answer to another. */
 class DeliveryFenceTest extends EngineTestBase {
   private static final long RETENTION_MILLIS = PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+
+  @Test
+  void revertedStepOfTheWallClocksNeitherDelaysNorRefusesSends() {
+    TestRun receiver = partition.startRun("receiver");
+    partition.possibleLagMillis = RETENTION_MILLIS;
+    run.sendToRun("absent", "a");
+    TestRun refused = partition.startRun("refused");
+    refused.sendToRun("receiver", "a");
+    partition.possibleLagMillis = 0;
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1));
+    refused.deliverNext();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    run.sendToRun("receiver", "b");
+    run.deliverNext();
+    assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("b"));
+  }
+
+  @Test
+  void sendThatIsPendingAtARewindIsAnswered() {
+    run.sendToRun("absent", "a");
+    partition.now -= RETENTION_MILLIS;
+
+    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  void receiverThatStartsAfterTheSendWasRecordedIsNotFound() {
+    run.sendToRun("receiver", "a");
+    partition.now++;
+    TestRun receiver = partition.startRun("receiver");
+
+    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    assertThat(receiver.listEvents()).isEmpty();
+  }
+
+  @Test
+  void childStartIsAnsweredWhileAClosedRunOutlivesAShortenedRetention() {
+    partition.startRun("child").complete();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunRetentionMs(4_000));
+    partition.now += 5_000;
+    run.startChild("child");
+    run.deliverNext();
+
+    assertThat(run.readHistory().getLast().getStartChild().getResult())
+        .isEqualTo(RESULT_CODE_ALREADY_EXISTS);
+  }
 
   @Test
   void refusedChildDoesNotStartAfterThePurgeOfTheRunWithItsId() {
@@ -103,6 +152,11 @@ class DeliveryFenceTest extends EngineTestBase {
     earlierSender.deliverNext();
 
     assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("a"));
+  }
+
+  private ResultCode deliverAndGetResult() {
+    run.deliverNext();
+    return run.readHistory().getLast().getSendEvent().getResult();
   }
 
   private Command deliverAndGetAttempt() {

@@ -4,15 +4,11 @@ import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_INHERITED_POSITION;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_OCCURRENCE;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_UNSPECIFIED;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.BuildRecord;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.KeyScheme;
-import dev.mailrun.protocol.RestoreAction;
-import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import java.time.Duration;
@@ -27,7 +23,7 @@ class KeySchemeRestoreTest {
   private TestPartition source = new TestPartition(InlineLimits.DEFAULT);
 
   @Test
-  void backupBeforeTheSwitchToVersion2() {
+  void backupBeforeTheSwitchFromVersion1() {
     source = new TestPartition(InlineLimits.DEFAULT, 1);
     TestPartition restored = startRunAndRestore();
     source.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
@@ -68,6 +64,15 @@ class KeySchemeRestoreTest {
     assertSchemes(startRunAndRestore(), KEY_SCHEME_OCCURRENCE);
   }
 
+  @Test
+  void backupAtVersion2() {
+    source = new TestPartition(InlineLimits.DEFAULT, 2);
+    TestPartition restored = startRunAndRestore();
+    source.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertSchemes(restored, KEY_SCHEME_OCCURRENCE);
+  }
+
   private void setReleasedBuildActive(boolean active) {
     var build = BuildRecord.newBuilder().setWorkflow("leg").setActive(active);
     source.engine.beginBatch(
@@ -81,16 +86,7 @@ class KeySchemeRestoreTest {
     RunRow row = new RunRowReader(source.store, List.of(SlotRange.ALL)).readChunk().getRows(0);
     var target = new TestPartition(InlineLimits.DEFAULT);
     target.now = source.now;
-    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true));
-    for (RestoreAction action :
-        List.of(
-            RestoreAction.RESTORE_ACTION_BEGIN,
-            RestoreAction.RESTORE_ACTION_LOAD_ROW,
-            RestoreAction.RESTORE_ACTION_FINISH)) {
-      var step = RestoreStep.newBuilder().setBackupId("b1").setAction(action).setRow(row);
-      assertThat(target.getRun("order").apply(Command.newBuilder().setRestore(step)).getCode())
-          .isEqualTo(RESULT_CODE_OK);
-    }
+    target.restoreRows(List.of(row), source.engine.getPolicy().getStateMachineVersion());
     return target;
   }
 

@@ -77,7 +77,10 @@ class ListingsTest {
       var request = ListRuns.newBuilder().setLimit(2).setCursor(page.getNextCursor());
       page =
           Listings.list(
-              partition.store, SlotRange.ALL, Query.newBuilder().setListRuns(request).build());
+              partition.store,
+              SlotRange.ALL,
+              Query.newBuilder().setListRuns(request).build(),
+              partition.engine.getTimeAdjustment());
       page.getRunsList().forEach(run -> listedIds.add(run.getRunId()));
     } while (page.hasNextCursor());
 
@@ -115,7 +118,13 @@ class ListingsTest {
   void cursorOfAnotherPartitionIsRedirected() {
     Query query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance()).build();
 
-    assertThat(Listings.list(partition.store, new SlotRange(1, 2), query).getCode())
+    assertThat(
+            Listings.list(
+                    partition.store,
+                    new SlotRange(1, 2),
+                    query,
+                    partition.engine.getTimeAdjustment())
+                .getCode())
         .isEqualTo(RESULT_CODE_SLOT_MOVED);
   }
 

@@ -93,7 +93,7 @@ class ResendTest extends EngineTestBase {
     partition.startRun("target");
 
     assertThat(completeResend(run, createResend("target"))).isEqualTo(RESULT_CODE_ACCEPTED);
-    assertThat(partition.apply(delayedAttempt)).matches(DeliveryFence::isFenced);
+    assertThat(partition.apply(delayedAttempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
     assertThat(partition.getRun("late").listEvents()).isEmpty();
   }
 

@@ -18,7 +18,10 @@ import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RestoreAction;
+import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
@@ -148,6 +151,23 @@ final class TestPartition {
     openEngine(slots);
   }
 
+  /** Loads the rows of a backup of {@code backupVersion}, and leaves the timeouts held. */
+  void restoreRows(List<RunRow> rows, int backupVersion) {
+    setPolicy(engine.getPolicy().toBuilder().setTimeoutsHeld(true));
+    var step = RestoreStep.newBuilder().setBackupId("b1").setStateMachineVersion(backupVersion);
+    applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_BEGIN));
+    for (RunRow row : rows) {
+      applyRestoreStep(
+          row.getRunId(), step.setAction(RestoreAction.RESTORE_ACTION_LOAD_ROW).setRow(row));
+    }
+    applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_FINISH).clearRow());
+  }
+
+  private void applyRestoreStep(String runId, RestoreStep.Builder step) {
+    assertThat(getRun(runId).apply(Command.newBuilder().setRestore(step)).getCode())
+        .isEqualTo(RESULT_CODE_OK);
+  }
+
   /**
    * Does all due deliveries and purges, found through the stored indexes as a leader finds them.
    */
@@ -210,7 +230,12 @@ final class TestPartition {
       int firstSlot = page.getNextCursor().getSlot() / halfCount * halfCount;
       Query query = createQuery.apply(page.getNextCursor()).build();
       assertThat(CommandValidator.validate(query)).isNull();
-      page = Listings.list(store, new SlotRange(firstSlot, firstSlot + halfCount), query);
+      page =
+          Listings.list(
+              store,
+              new SlotRange(firstSlot, firstSlot + halfCount),
+              query,
+              engine.getTimeAdjustment());
       assertThat(page.getCode()).isEqualTo(RESULT_CODE_OK);
       pages.add(page);
     } while (page.hasNextCursor());

@@ -102,7 +102,7 @@ final class LocalPartition {
     engine.drainWrites(batch);
     store.write(batch);
     engine.onWritesStored();
-    return Listings.list(store, SlotRange.ALL, query);
+    return Listings.list(store, SlotRange.ALL, query, engine.getTimeAdjustment());
   }
 
   String getWorkflow(String runId) {

@@ -1,12 +1,14 @@
 package dev.mailrun.server.partition;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.RunRowReader;
+import dev.mailrun.engine.TimeAdjustment;
+import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.EventLoop;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ public final class BackupSession {
     CLOSED
   }
 
+  /** The unread rows of one partition. */
+  private record Export(RunRowReader rows, TimeAdjustment times) {}
+
   private final String backupId;
   private final PartitionContext context;
   private final DeliveryGate gate;
@@ -45,7 +50,7 @@ public final class BackupSession {
   private State state = State.BLOCKING;
   private EventLoop.ScheduledTask timeout;
   private StateStore.@Nullable Snapshot snapshot;
-  private @Nullable RunRowReader reader;
+  private final ArrayDeque<Export> exports = new ArrayDeque<>();
   private long nextChunkIndex;
 
   /** Opens a session. The node's previous one must be closed. */
@@ -71,9 +76,12 @@ public final class BackupSession {
     return state == State.CLOSED;
   }
 
-  /** Returns a cluster time that no stamp in the logs of the session's partitions exceeds. */
+  /**
+   * Returns a lower bound of true time that the log times of the session's partitions do not
+   * exceed.
+   */
   public long getTime() {
-    return leaderships.stream().mapToLong(Leadership::getTime).max().orElse(0);
+    return leaderships.stream().mapToLong(Leadership::getClusterTime).max().orElse(0);
   }
 
   /** Opens a view of the store that holds everything acknowledged before this call. */
@@ -110,7 +118,12 @@ public final class BackupSession {
   private boolean adoptSnapshot(StateStore.Snapshot opened) {
     snapshot = opened;
     opened.restrictTo(slotRanges);
-    reader = new RunRowReader(opened, slotRanges);
+    for (int index = 0; index < leaderships.size(); index++) {
+      exports.add(
+          new Export(
+              new RunRowReader(opened, List.of(slotRanges.get(index))),
+              leaderships.get(index).getEngine().getTimeAdjustment()));
+    }
     return endStep(State.SNAPSHOT_TAKEN);
   }
 
@@ -142,16 +155,25 @@ public final class BackupSession {
     }
     nextChunkIndex++;
     restartIdleTimeout();
-    RunRowReader rows = requireNonNull(reader);
     context
         .scanExecutor()
         .execute(
             () -> {
-              byte[] chunk = rows.readChunk().toByteArray();
+              byte[] chunk = exportChunk().toByteArray();
               context
                   .loop()
                   .execute(() -> callback.accept(endStep(State.CONFIRMED) ? chunk : null));
             });
+  }
+
+  private BackupChunk exportChunk() {
+    for (; !exports.isEmpty(); exports.removeFirst()) {
+      BackupChunk chunk = exports.getFirst().rows().readChunk();
+      if (chunk.getRowsCount() > 0) {
+        return exports.getFirst().times().exportChunk(chunk);
+      }
+    }
+    return BackupChunk.getDefaultInstance();
   }
 
   public void close() {

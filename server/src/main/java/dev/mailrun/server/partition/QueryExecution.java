@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.RunHandle;
+import dev.mailrun.engine.TimeAdjustment;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -95,6 +96,7 @@ public final class QueryExecution {
 
   private void readListing() {
     SlotRange slots = leadership.getReplica().getSlots();
+    TimeAdjustment times = leadership.getEngine().getTimeAdjustment();
     Query listing =
         query.hasListRuns()
             ? query.toBuilder()
@@ -106,7 +108,7 @@ public final class QueryExecution {
         .scanStore(
             ReadBudget.Purpose.QUERY,
             MAX_LISTING_BYTES,
-            store -> Listings.list(store, slots, listing),
+            store -> Listings.list(store, slots, listing, times),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));
   }

@@ -1,0 +1,70 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.RunRow;
+
+/**
+ * Applies the rewinds and catch-ups of a partition's log time to a run record. A stored record
+ * lacks those since its last command, so whatever reads its times must adjust it first. An instance
+ * is immutable, and any thread may use it.
+ */
+public final class TimeAdjustment {
+  private final LogContext context;
+
+  /** How far log time may still catch up. */
+  private final long remainingLagMillis;
+
+  TimeAdjustment(LogContext context, long remainingLagMillis) {
+    this.context = context;
+    this.remainingLagMillis = remainingLagMillis;
+  }
+
+  /** Returns whether {@code record} changed. */
+  static boolean adjustRecord(RunRecord.Builder record, LogContext context) {
+    boolean rewound = Rewinds.adjustRecord(record, context);
+    return Deadlines.applyCatchUp(record, context.totalCatchUpMillis()) || rewound;
+  }
+
+  /** Adjusts a copy of a stored record, unless it has changed since this object was created. */
+  void adjustCopy(RunRecord.Builder record) {
+    if (record.getTotalRewindMs() <= context.rewinds().getTotalMs()) {
+      adjustRecord(record, context);
+    }
+  }
+
+  /**
+   * Makes the records of {@code chunk} independent of the partition's counters, which a backup
+   * lacks. The rows must have been stored before this object was created.
+   */
+  public BackupChunk exportChunk(BackupChunk chunk) {
+    BackupChunk.Builder exported = chunk.toBuilder();
+    for (RunRow.Builder row : exported.getRowsBuilderList()) {
+      if (row.getItemKind() == 0) {
+        RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
+        exportRecord(record);
+        row.setValue(UnsafeByteOperations.unsafeWrap(RecordCodec.encodeRecord(record)));
+      }
+    }
+    return exported.build();
+  }
+
+  private void exportRecord(RunRecord.Builder record) {
+    long totalRewindMillis = context.rewinds().getTotalMs();
+    if (record.hasPurgeAt()) {
+      // A purge that is early only computes its time again.
+      record.setPurgeAt(
+          Rewinds.subtractIfSet(
+              record.getPurgeAt(), totalRewindMillis - record.getTotalRewindMs()));
+    }
+    adjustRecord(record, context);
+    record
+        .setRunnableSince(Rewinds.subtractIfSet(record.getRunnableSince(), totalRewindMillis))
+        .clearTotalRewindMs();
+    // A restore adds the possible lag to the deadline.
+    if (record.getOpenWait().getPossibleLagMs() > remainingLagMillis) {
+      record.getOpenWaitBuilder().setPossibleLagMs(remainingLagMillis);
+    }
+  }
+}
