@@ -47,7 +47,13 @@ final class CommandItems {
     return switch (command.getKindCase()) {
       case SEND -> createSendPrefetch(handle, command.getSend());
       case COMMIT -> createCommitPrefetch(handle, command.getCommit());
-      case TERMINATE -> createLongRunPrefetch(handle, UnreadEvents::reclaimUncommittedEvents);
+      case TERMINATE ->
+          createLongRunPrefetch(
+              handle,
+              copy -> {
+                Version1Reads.recoverLastRead(copy, context);
+                UnreadEvents.reclaimUncommittedEvents(copy);
+              });
       case PURGE ->
           createLongRunPrefetch(
               handle,

@@ -81,6 +81,7 @@ public final class CommandValidator {
         || send.getRemainingForwardCount() != 0
         || send.getDeliveryStamp() != 0
         || send.hasTargetGeneration()
+        || !send.getEarlierReferenceId().isEmpty()
         || isOutboxStart(send.getStart())
         || isOutboxStart(command.getStart());
   }
@@ -157,6 +158,7 @@ public final class CommandValidator {
 
   private static void checkSend(SendEvent send) {
     checkName("referenceId", send.getReferenceId());
+    checkText("earlierReferenceId", send.getEarlierReferenceId(), Limits.MAX_NAME_BYTES);
     if (send.hasStart()) {
       check(
           send.getTargetInstanceId() == 0

@@ -127,7 +127,7 @@ final class DeadLetters {
     return detail.build();
   }
 
-  static CommandResult acknowledgeDeadLetter(Run run, long sequence) {
+  static CommandResult acknowledgeDeadLetter(Run run, long sequence, LogContext context) {
     StoredEvent letter = findDeadLetter(run, sequence);
     if (letter == null) {
       return createNotFound(run, sequence);
@@ -136,12 +136,13 @@ final class DeadLetters {
       return Resends.createAlreadyResent(run, letter);
     }
     if (!letter.getAcknowledged()) {
-      markAcknowledged(run, sequence, letter.toBuilder());
+      markAcknowledged(run, sequence, letter.toBuilder(), context);
     }
     return RunResults.createSuccess(run);
   }
 
-  static void markAcknowledged(Run run, long sequence, StoredEvent.Builder letter) {
+  static void markAcknowledged(
+      Run run, long sequence, StoredEvent.Builder letter, LogContext context) {
     RunRecord.Builder record = run.record;
     if (letter.hasDecodeFailure()) {
       long quotaBytes = Mailbox.computeQuotaBytes(letter);
@@ -151,6 +152,10 @@ final class DeadLetters {
       } else {
         letter.setPayload(run.payloads.purge(letter.getPayload()));
       }
+    }
+    // The purge of the history has skipped this payload, and does not return to it.
+    if (record.getHistoryPurged() && context.isVersionAtLeast(3)) {
+      letter.setPayload(run.payloads.purge(letter.getPayload()));
     }
     run.mailbox.setEvent(sequence, letter.setAcknowledged(true));
     record.setDeadLetterCount(record.getDeadLetterCount() - 1);

@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
 import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.LastReadOrBuilder;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.Limits;
@@ -29,7 +30,7 @@ final class LastReads {
 
   /** Ends the last read if {@code wait}, which the handler opens, is an event wait. */
   static void beginWait(Run run, WaitEntry wait) {
-    if (run.record.hasLastRead() && countChildNames(wait) < wait.getNamesCount()) {
+    if (run.record.hasLastRead() && isEventWait(wait)) {
       endRead(run);
     }
   }
@@ -137,10 +138,47 @@ final class LastReads {
     return read.getHistoryDiscarded() || read.getUndecodableSequencesCount() > 0;
   }
 
-  static void recordContinueAsNew(Run run) {
-    if (run.record.hasLastRead()) {
-      run.record.getLastReadBuilder().setHistoryDiscarded(true);
+  static void recordContinueAsNew(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    if (record.hasLastRead()) {
+      record.getLastReadBuilder().setHistoryDiscarded(true);
     }
+    long firstSequence = getRead(run).getFirstDrainedSequence();
+    if (firstSequence != 0 && context.isVersionAtLeast(3)) {
+      if (record.getFirstObsoleteDrainedSequence() == 0) {
+        record.setFirstObsoleteDrainedSequence(firstSequence);
+      }
+      record.setLastObsoleteDrainedSequence(record.getDrainedSequence());
+    }
+  }
+
+  /** Returns whether a closeMailbox of an earlier generation has ended, and has left payloads. */
+  static boolean hasObsoleteDrainedEvents(Run run) {
+    long lastSequence = run.record.getLastObsoleteDrainedSequence();
+    long heldSequence = getRead(run).getFirstDrainedSequence();
+    return lastSequence != 0
+        && !run.isClosed()
+        && (heldSequence == 0 || heldSequence > lastSequence);
+  }
+
+  /** Deletes those payloads among {@code maxEventCount} events. */
+  static void purgeObsoleteDrainedEvents(Run run, int maxEventCount) {
+    RunRecord.Builder record = run.record;
+    for (int count = 0; count < maxEventCount && hasObsoleteDrainedEvents(run); count++) {
+      long sequence = record.getFirstObsoleteDrainedSequence();
+      if (run.mailbox.getEvent(sequence).getDrained()) {
+        run.mailbox.releaseReadPayload(sequence);
+      }
+      if (sequence < record.getLastObsoleteDrainedSequence()) {
+        record.setFirstObsoleteDrainedSequence(sequence + 1);
+      } else {
+        record.clearFirstObsoleteDrainedSequence().clearLastObsoleteDrainedSequence();
+      }
+    }
+  }
+
+  static boolean isEventWait(WaitEntry wait) {
+    return countChildNames(wait) < wait.getNamesCount();
   }
 
   private static int countChildNames(WaitEntry wait) {

@@ -11,6 +11,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 
+import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
@@ -98,13 +99,20 @@ final class Lifecycle {
     return RunResults.createSuccess(run);
   }
 
-  static CommandResult terminateRun(Run run, TerminateRun terminate, long now) {
+  static CommandResult terminateRun(Run run, TerminateRun terminate, LogContext context) {
+    long now = context.now();
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }
+    Version1Reads.recoverLastRead(run, context);
     UnreadEvents.reclaimUncommittedEvents(run);
     LastReads.abandonRead(run);
+    Cancellation cancellation = run.record.getCancellation();
     cancelOpenWait(run, now);
+    if (context.isVersionAtLeast(3)) {
+      // The wait ends as cancelled, but no handler receives that, and nobody may have requested it.
+      run.record.setCancellation(cancellation);
+    }
     run.record.setTerminated(true);
     setFailure(
         run, Failure.newBuilder().setType("Terminated").setMessage(terminate.getReason()).build());
@@ -123,10 +131,14 @@ final class Lifecycle {
     }
   }
 
-  static void failRun(Run run, Failure failure, long now) {
+  static void failRun(Run run, Failure failure, LogContext context) {
+    Version1Reads.recoverLastRead(run, context);
     LastReads.abandonRead(run);
     setFailure(run, failure);
-    recordClose(run, isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED, now);
+    recordClose(
+        run,
+        isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED,
+        context.now());
   }
 
   /** Starts the next generation with an empty history and the same mailbox. */
@@ -135,9 +147,10 @@ final class Lifecycle {
       return;
     }
     long now = context.now();
+    Version1Reads.recoverLastRead(run, context);
     KeySchemes.recordContinueAsNew(run, context);
     if (context.isVersionAtLeast(2)) {
-      LastReads.recordContinueAsNew(run);
+      LastReads.recordContinueAsNew(run, context);
       Children.recordContinueAsNew(run);
     }
     StartConflicts.retainInputDigest(run, context);

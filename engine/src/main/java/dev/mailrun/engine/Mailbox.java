@@ -79,7 +79,7 @@ final class Mailbox {
     StoredEvent event = events.get(sequence);
     StoredPayload payload = event.getPayload();
     return payload.hasGroupNumber() && groups.isDiscarded(payload.getGroupNumber())
-        ? event.toBuilder().setPayload(PayloadStore.toDigest(payload)).build()
+        ? event.toBuilder().setPayload(payloads.toDigest(payload)).build()
         : event;
   }
 

@@ -83,7 +83,7 @@ final class Outbox {
     }
     CommandResult answer = completion.getResult();
     if (isResend) {
-      Resends.completeResend(run, answer, context.now());
+      Resends.completeResend(run, answer, context);
       return RunResults.OK;
     }
     HistoryEntry entry =

@@ -215,6 +215,9 @@ public final class PartitionEngine {
     }
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
+    if (run != null) {
+      run.payloads.selectDigest(context);
+    }
     CommandResult result;
     if (command.hasRestore()) {
       result = applyRestoreStep(handle, command.getRestore());
@@ -395,6 +398,7 @@ public final class PartitionEngine {
     }
     Run run = cache.createRun(handle);
     run.record.setTotalRewindMs(getTotalRewindMillis());
+    run.payloads.selectDigest(context);
     long instanceId =
         Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
     StartRun start = command.hasStart() ? command.getStart() : send.getStart();
@@ -448,10 +452,11 @@ public final class PartitionEngine {
       case START -> Lifecycle.repeatStart(run, command.getStart(), context);
       case SEND -> Sends.applySend(run, command, DeliveryFence.getFence(run), context);
       case CANCEL -> Lifecycle.cancelRun(run, command.getCancel(), now);
-      case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), now);
+      case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), context);
       case RESUME -> Parking.resumeRun(run, context);
       case ACKNOWLEDGE_DEAD_LETTER ->
-          DeadLetters.acknowledgeDeadLetter(run, command.getAcknowledgeDeadLetter().getSequence());
+          DeadLetters.acknowledgeDeadLetter(
+              run, command.getAcknowledgeDeadLetter().getSequence(), context);
       case RESEND_DEAD_LETTER -> Resends.applyResend(run, command.getResendDeadLetter(), context);
       case COMMIT -> Tasks.commitTask(run, command.getCommit(), context);
       case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), context);
@@ -475,6 +480,7 @@ public final class PartitionEngine {
   private void commitChange(RunHandle handle, @Nullable Run run) {
     if (run != null) {
       Rewinds.adjustRecord(run.record, context);
+      Resends.markLettersOfVersion1(run, handle.getIndexEntries(), context);
       TimerEntry.updateSchedule(run, context);
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);

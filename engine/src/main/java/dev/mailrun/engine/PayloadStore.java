@@ -6,6 +6,8 @@ import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.Payload;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -14,16 +16,23 @@ import java.util.zip.CRC32C;
  * kilobytes, and otherwise in PAYLOADS.
  */
 final class PayloadStore {
+  private static final int DIGEST_BYTES = 16;
   private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
 
   private final RunRecord.Builder record;
   private final RunItems items;
   private final InlineLimits limits;
+  private boolean usesSha256;
 
   PayloadStore(RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.record = record;
     this.items = items;
     this.limits = limits;
+  }
+
+  /** Selects the digest of the state machine version. It precedes each command. */
+  void selectDigest(LogContext context) {
+    usesSha256 = context.isVersionAtLeast(3);
   }
 
   StoredPayload store(Payload payload) {
@@ -43,11 +52,7 @@ final class PayloadStore {
       return stored.setData(data).build();
     }
     byte[] bytes = data.toByteArray();
-    return stored
-        .setExternalId(storeExternal(bytes))
-        .setSize(bytes.length)
-        .setDigest(computeDigest(bytes))
-        .build();
+    return setDigest(stored, bytes).setExternalId(storeExternal(bytes)).build();
   }
 
   Payload load(StoredPayload stored) {
@@ -95,14 +100,22 @@ final class PayloadStore {
   }
 
   /** Returns what {@link #matchesData} needs of {@code stored}. */
-  static StoredPayload toDigest(StoredPayload stored) {
-    long digest =
-        isInline(stored) ? computeDigest(stored.getData().toByteArray()) : stored.getDigest();
-    return StoredPayload.newBuilder()
-        .setSize(getSize(stored))
-        .setDigest(digest)
-        .setPurged(true)
-        .build();
+  StoredPayload toDigest(StoredPayload stored) {
+    StoredPayload.Builder digest = StoredPayload.newBuilder().setPurged(true);
+    return isInline(stored)
+        ? setDigest(digest, stored.getData().toByteArray()).build()
+        : digest
+            .setSize(stored.getSize())
+            .setDigest(stored.getDigest())
+            .setSha256Prefix(stored.getSha256Prefix())
+            .build();
+  }
+
+  private StoredPayload.Builder setDigest(StoredPayload.Builder stored, byte[] data) {
+    stored.setSize(data.length);
+    return usesSha256
+        ? stored.setSha256Prefix(computeSha256Prefix(data))
+        : stored.setDigest(computeCrcs(data));
   }
 
   /** Returns whether an item of a list may contain a value of {@code sizeBytes}. */
@@ -151,12 +164,23 @@ final class PayloadStore {
     }
   }
 
-  /** Compares without a store read, by size and 64-bit digest if the data is not inline. */
-  static boolean matchesData(StoredPayload stored, ByteString data) {
-    return isInline(stored)
-        ? stored.getData().equals(data)
-        : stored.getSize() == data.size()
-            && stored.getDigest() == computeDigest(data.toByteArray());
+  /** Compares without a store read, by size and digest if the data is not inline. */
+  static boolean matchesDigest(StoredPayload stored, ByteString data) {
+    if (isInline(stored)) {
+      return stored.getData().equals(data);
+    }
+    return stored.getSize() == data.size()
+        && (stored.getSha256Prefix().isEmpty()
+            ? stored.getDigest() == computeCrcs(data.toByteArray())
+            : stored.getSha256Prefix().equals(computeSha256Prefix(data.toByteArray())));
+  }
+
+  /** Like {@link #matchesDigest}, but confirms CRCs, which anyone can forge, by external data. */
+  boolean matchesData(StoredPayload stored, ByteString data) {
+    boolean needsRead =
+        usesSha256 && stored.getExternalId() != 0 && stored.getSha256Prefix().isEmpty();
+    return matchesDigest(stored, data)
+        && (!needsRead || loadExternal(stored.getExternalId()).equals(data));
   }
 
   static int getSize(StoredPayload stored) {
@@ -167,8 +191,17 @@ final class PayloadStore {
     return stored.getExternalId() == 0 && ownsData(stored);
   }
 
+  private static ByteString computeSha256Prefix(byte[] data) {
+    try {
+      return ByteString.copyFrom(
+          MessageDigest.getInstance("SHA-256").digest(data), 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks SHA-256", e);
+    }
+  }
+
   /** Joins two CRCs with different polynomials, both of which the JVM computes in hardware. */
-  private static long computeDigest(byte[] data) {
+  private static long computeCrcs(byte[] data) {
     var high = new CRC32C();
     high.update(data, 0, data.length);
     var low = new CRC32();

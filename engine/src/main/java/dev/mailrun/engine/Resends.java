@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.Resend;
 import dev.mailrun.engine.format.RunRecord;
@@ -73,6 +74,15 @@ final class Resends {
         run);
   }
 
+  /**
+   * Notes at the first change after version 1, which left {@code previous}, that it had letters.
+   */
+  static void markLettersOfVersion1(Run run, IndexEntries previous, LogContext context) {
+    if (context.isVersionAtLeast(3) && ByteString.EMPTY.equals(previous.deadLetterValue())) {
+      run.record.setHasVersion1DeadLetters(true);
+    }
+  }
+
   /** Returns the delivery ID of the first pending re-send. */
   static long getDeliveryId(Run run) {
     return -run.record.getCompletedResendCount() - 1;
@@ -93,6 +103,9 @@ final class Resends {
                 Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
             .setPayload(run.payloads.load(letter.getPayload()))
             .setDeliveryStamp(pending.getDeliveryStamp());
+    if (run.record.getHasVersion1DeadLetters()) {
+      send.setEarlierReferenceId(suffix);
+    }
     if (!request.getStartWorkflow().isEmpty()) {
       send.getStartBuilder()
           .setWorkflow(request.getStartWorkflow())
@@ -105,7 +118,7 @@ final class Resends {
   }
 
   /** Records the target's {@code answer} to the first pending re-send. */
-  static void completeResend(Run run, CommandResult answer, long now) {
+  static void completeResend(Run run, CommandResult answer, LogContext context) {
     RunRecord.Builder record = run.record;
     PendingResend pending = record.getPendingResends(0);
     if (DeliveryFence.isFenced(answer)) {
@@ -120,8 +133,8 @@ final class Resends {
     // Only this dead letter has the reference ID, so a duplicate is an earlier attempt.
     if (answer.getCode() == RESULT_CODE_ACCEPTED || answer.getCode() == RESULT_CODE_DUPLICATE) {
       recorded.setCode(RESULT_CODE_ACCEPTED);
-      record.setResentAt(now);
-      DeadLetters.markAcknowledged(run, sequence, letter);
+      record.setResentAt(context.now());
+      DeadLetters.markAcknowledged(run, sequence, letter, context);
     } else {
       recorded.setMessage("The target refused the event. " + answer.getMessage());
       run.mailbox.setEvent(sequence, letter);

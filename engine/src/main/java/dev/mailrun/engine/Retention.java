@@ -43,6 +43,7 @@ final class Retention {
     }
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
+    LastReads.purgeObsoleteDrainedEvents(run, MAX_ITEMS_PER_STAGE);
     if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context)) {
       run.history.discardAll();
       StartConflicts.retainInputDigest(run, context);
@@ -69,6 +70,7 @@ final class Retention {
         || Sealer.hasDueItems(run)
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
+        || LastReads.hasObsoleteDrainedEvents(run)
         || Children.hasObsoleteOutcomes(run)
         || UnreadEvents.isSearchingForForward(run);
   }

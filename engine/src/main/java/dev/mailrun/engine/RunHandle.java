@@ -176,7 +176,7 @@ public final class RunHandle {
   /** Returns whether the last task of the run failed with {@code cause}. It reads nothing. */
   public boolean hasTaskFailure(Failure cause) {
     return hasTaskFailure()
-        && PayloadStore.matchesData(
+        && PayloadStore.matchesDigest(
             requireNonNull(getRun()).record.getTaskFailure(), cause.toByteString());
   }
 

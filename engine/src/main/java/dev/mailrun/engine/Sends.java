@@ -63,6 +63,11 @@ final class Sends {
     if (originalSequence != 0) {
       return describeDuplicate(run, send, originalSequence);
     }
+    String earlierId = send.getEarlierReferenceId();
+    long earlierSequence = earlierId.isEmpty() ? 0 : run.mailbox.findSequence(earlierId);
+    if (earlierSequence != 0 && isIdentical(run, send, earlierSequence)) {
+      return describeDuplicate(run, send, earlierSequence);
+    }
     CommandResult refusal = checkAdmission(run, send, context);
     if (refusal == null) {
       refusal = DeliveryFence.checkStamp(command, fence, context);
@@ -95,14 +100,16 @@ final class Sends {
   }
 
   private static CommandResult describeDuplicate(Run run, SendEvent send, long sequence) {
-    StoredEvent original = run.mailbox.getEvent(sequence);
-    boolean identical =
-        original.getName().equals(send.getName())
-            && PayloadStore.matchesData(original.getPayload(), send.getPayload().getData());
     return RunResults.createBuilder(RESULT_CODE_DUPLICATE, run)
         .setSequence(sequence)
-        .setConflict(!identical)
+        .setConflict(!isIdentical(run, send, sequence))
         .build();
+  }
+
+  private static boolean isIdentical(Run run, SendEvent send, long sequence) {
+    StoredEvent original = run.mailbox.getEvent(sequence);
+    return original.getName().equals(send.getName())
+        && run.payloads.matchesData(original.getPayload(), send.getPayload().getData());
   }
 
   private static @Nullable CommandResult checkAdmission(

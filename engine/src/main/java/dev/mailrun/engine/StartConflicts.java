@@ -14,16 +14,17 @@ final class StartConflicts {
   /** Keeps a digest of the first input. The caller then replaces or deletes the input. */
   static void retainInputDigest(Run run, LogContext context) {
     if (context.isVersionAtLeast(2) && run.record.getGeneration() == 0) {
-      run.record.setStartInput(PayloadStore.toDigest(run.record.getInput()));
+      run.record.setStartInput(run.payloads.toDigest(run.record.getInput()));
     }
   }
 
   static boolean isConflicting(Run run, StartRun start) {
     return !start.getWorkflow().equals(run.record.getWorkflow())
-        || !matchesFirstInput(run.record, start.getInput().getData());
+        || !matchesFirstInput(run, start.getInput().getData());
   }
 
-  private static boolean matchesFirstInput(RunRecord.Builder record, ByteString input) {
+  private static boolean matchesFirstInput(Run run, ByteString input) {
+    RunRecord.Builder record = run.record;
     if (!record.hasStartInput() && (record.getGeneration() > 0 || record.getHistoryPurged())) {
       // State machine version 1 kept no digest.
       return true;
@@ -31,7 +32,7 @@ final class StartConflicts {
     StoredPayload first = record.hasStartInput() ? record.getStartInput() : record.getInput();
     boolean isAbsent = input.isEmpty() || input.equals(JSON_NULL);
     return isAbsent
-        ? PayloadStore.getSize(first) == 0 || PayloadStore.matchesData(first, JSON_NULL)
-        : PayloadStore.matchesData(first, input);
+        ? PayloadStore.getSize(first) == 0 || run.payloads.matchesData(first, JSON_NULL)
+        : run.payloads.matchesData(first, input);
   }
 }

@@ -208,7 +208,7 @@ final class Tasks {
     long now = context.now();
     switch (commit.getEndCase()) {
       case COMPLETE -> Lifecycle.completeRun(run, commit.getComplete(), now);
-      case FAIL -> Lifecycle.failRun(run, commit.getFail(), now);
+      case FAIL -> Lifecycle.failRun(run, commit.getFail(), context);
       case CANCELLED -> Lifecycle.closeRun(run, RUN_STATUS_CANCELLED, now);
       case CONTINUE_AS_NEW -> Lifecycle.continueAsNew(run, commit.getContinueAsNew(), context);
       case END_NOT_SET -> {}

@@ -31,8 +31,22 @@ import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CloseTest extends EngineTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationInAWaitIsNoRequestToCancel(boolean isCancelled) {
+    run.openWait(createWait("a").setShielded(true));
+    if (isCancelled) {
+      run.cancel();
+    }
+    run.terminate();
+
+    assertThat(run.describe().getCancelRequested()).isEqualTo(isCancelled);
+  }
+
   @Test
   void eventThatRacesTheCompletionBecomesADeadLetter() {
     CommitTask.Builder completion = run.addFence(createCommit().setComplete(createPayload("done")));

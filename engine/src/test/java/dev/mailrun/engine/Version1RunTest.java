@@ -1,0 +1,130 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.Commands.createCommit;
+import static dev.mailrun.engine.Commands.createPayload;
+import static dev.mailrun.engine.Commands.createSend;
+import static dev.mailrun.engine.Commands.createStep;
+import static dev.mailrun.engine.Commands.createWait;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DeadLetterCause;
+import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.ResendDeadLetter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs that state machine version 1 left behind continue at the current version. */
+class Version1RunTest extends EngineTestBase {
+  @Override
+  @BeforeEach
+  void startRun() {
+    partition = mode.createPartition(1);
+    run = partition.startRun("order-17");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void readEventIsADeadLetterOfARunThatFailsLater(int stepCount) {
+    readEvent("r1");
+    readEvent("r2");
+    for (int index = 0; index < stepCount; index++) {
+      run.commit(createCommit(createStep("charge", "done")));
+    }
+    run.openWait(createWait().setTimeoutMs(0));
+    upgradePartition();
+    run.fail();
+
+    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_READ, EVENT_STATE_DEAD_LETTER);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(1);
+    DeadLetterDetail detail = partition.listDeadLetters(10).getFirst().getEvent().getDeadLetter();
+    assertThat(detail.getCause()).isEqualTo(DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED);
+    assertThat(detail.getCompletedSteps().getCount()).isEqualTo(stepCount);
+  }
+
+  @Test
+  void readEventIsADeadLetterOfALaterGenerationThatIsTerminated() {
+    readEvent("r1");
+    upgradePartition();
+    run.continueAsNew();
+    partition.runBackgroundWork();
+    run.terminate();
+
+    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
+    assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+  }
+
+  @Test
+  void drainedEventsAreDeadLettersOfARunThatIsTerminatedLater() {
+    run.send("payment", "r1");
+    run.send("payment", "r2");
+    run.closeMailbox();
+    run.openWait(createWait().setTimeoutMs(60_000));
+    upgradePartition();
+    run.terminate();
+
+    assertThat(partition.listDeadLetters(10)).hasSize(2);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(2);
+  }
+
+  @Test
+  void eventBeforeTheLastEventWaitIsNoDeadLetter() {
+    readEvent("r1");
+    run.openWait(createWait("payment"));
+    upgradePartition();
+    run.terminate();
+
+    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_READ);
+  }
+
+  @Test
+  void resendThatVersion1DeliveredWithoutAcknowledgementIsStoredOnce() {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "delivered");
+    run.send("payment", "different");
+    run.complete();
+    target.send("payment", "delivered");
+    target.send(createSend("payment", "different").setPayload(createPayload("another payment")));
+    upgradePartition();
+
+    assertThat(resend(run, 2).getSequence()).isEqualTo(3);
+    assertThat(resend(run, 1).getSequence()).isEqualTo(1);
+    assertThat(target.listEvents()).hasSize(3);
+    assertThat(partition.listDeadLetters(10)).isEmpty();
+  }
+
+  @Test
+  void laterDeadLetterIsResentAlthoughTheTargetHasAnEqualEvent() {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "r1");
+    target.send("payment", "r1");
+    upgradePartition();
+    run.complete();
+
+    assertThat(resend(run, 1).getSequence()).isEqualTo(2);
+  }
+
+  private CommandResult resend(TestRun source, long sequence) {
+    var request =
+        ResendDeadLetter.newBuilder()
+            .setSequence(sequence)
+            .setTargetRunId("target")
+            .setRequestToken(1);
+    source.resend(request);
+    partition.runBackgroundWork();
+    return source.resend(request);
+  }
+
+  private void readEvent(String referenceId) {
+    run.send("payment", referenceId);
+    run.openWait(createWait("payment"));
+  }
+
+  private void upgradePartition() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+  }
+}

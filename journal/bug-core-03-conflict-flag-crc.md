@@ -1,0 +1,28 @@
+# A different payload with equal CRCs was no conflict
+
+Found by an independent tester, a model, at ea95f00. Promise: SEND-4, SEND-9.
+
+Status: fixed
+
+## How it showed
+
+Two payloads of 5 KB with a constructed collision were sent under one reference ID. The second was answered
+`conflict: false`. So was a second start.
+
+## Cause
+
+A payload outside the record was compared by its size and two CRCs.
+
+## Fix
+
+From version 3, the digest is 128 bits of SHA-256. A payload that an earlier version stored under a key of its
+own is compared in full when its CRCs match.
+
+## Test
+
+Two cases of `PayloadLifetimeTest` failed without the fix. The tester's script exits with 0.
+
+## Cost
+
+Each payload that leaves the record is hashed once, and its digest is 9 bytes longer. A payload that an
+earlier version sealed or purged keeps its CRCs.
