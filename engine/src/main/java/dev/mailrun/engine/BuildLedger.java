@@ -99,10 +99,6 @@ public final class BuildLedger {
         .orElse(build);
   }
 
-  public long getUnknownUntil() {
-    return unknownUntil;
-  }
-
   public void markUnknownUntil(long indexTime) {
     unknownUntil = Math.max(unknownUntil, indexTime);
   }

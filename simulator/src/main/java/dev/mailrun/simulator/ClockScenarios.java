@@ -73,13 +73,13 @@ final class ClockScenarios {
     runWorkload(simulation);
   }
 
-  private static void restartWithWallError(Simulation simulation, Duration error) {
+  static void restartWithWallError(Simulation simulation, Duration error) {
     simulation.cluster.getNodes().forEach(SimulatedNode::kill);
     setWallError(simulation.cluster.getNodes(), error);
     simulation.faults.restartNodes();
   }
 
-  private static void setWallError(List<SimulatedNode> nodes, Duration error) {
+  static void setWallError(List<SimulatedNode> nodes, Duration error) {
     nodes.forEach(node -> node.getMachine().getClock().setWallError(error, 0));
   }
 

@@ -37,8 +37,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Restores long runs that state machine version 1 wrote, and leaves them idle while faults strike.
- * The sweep converts all of them, and their histories and reference IDs stay the same.
+ * Restores long runs that an earlier state machine version wrote, and leaves them idle while faults
+ * strike. The sweep converts those of version 1, and all histories and reference IDs stay the same.
  */
 final class FormatSweepScenario {
   private static final int RUN_COUNT = 6;
@@ -54,23 +54,27 @@ final class FormatSweepScenario {
   private final List<Command> sends = new ArrayList<>();
   private final Map<String, List<HistoryEntry>> historiesByRunId = new LinkedHashMap<>();
 
-  private FormatSweepScenario(Simulation simulation) {
+  private FormatSweepScenario(Simulation simulation, int sourceVersion) {
     this.simulation = simulation;
     limits = simulation.cluster.getShape().limits().node().inline();
     sourceEngine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, sourceStore, 0, limits);
     sourceEngine.beginBatch(
-        CommandBatch.newBuilder().setEarliest(simulation.scheduler.getNowMillis()).build());
+        CommandBatch.newBuilder()
+            .setEarliest(simulation.scheduler.getNowMillis())
+            .setPolicy(
+                PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(sourceVersion))
+            .build());
   }
 
-  static void run(Simulation simulation) {
-    var scenario = new FormatSweepScenario(simulation);
+  static void run(Simulation simulation, int sourceVersion) {
+    var scenario = new FormatSweepScenario(simulation, sourceVersion);
     for (int index = 0; index < RUN_COUNT; index++) {
       scenario.createSourceRun("long-" + index);
     }
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
     simulation.faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
-    operator.restoreRows(scenario.readSourceRows(), 1);
+    operator.restoreRows(scenario.readSourceRows(), sourceVersion);
     simulation.scheduler.runFor(FAULT_PERIOD);
     simulation.heal();
     simulation.cluster.waitUntil(

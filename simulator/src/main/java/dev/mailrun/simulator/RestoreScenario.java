@@ -182,7 +182,7 @@ final class RestoreScenario {
     return followUp.getClosedAt() != 0 && followUp.getEventCount() == 1;
   }
 
-  private static List<String> createRunIds(String prefix) {
+  static List<String> createRunIds(String prefix) {
     return IntStream.range(0, 10).mapToObj(index -> prefix + index).toList();
   }
 }

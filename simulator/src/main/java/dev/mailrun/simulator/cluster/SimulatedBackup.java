@@ -46,7 +46,7 @@ public final class SimulatedBackup {
     scheduler.runFor(Duration.ofMillis(5));
     boolean complete =
         coversEachSlotOnce()
-            && executeStep(BackupSession::takeSnapshot)
+            && executeStep(this::checkTimeAndTakeSnapshot)
             && executeStep(BackupSession::confirmSnapshot)
             && executeStep((session, onDone) -> readChunks(session, 0, onDone));
     ended = true;
@@ -66,6 +66,15 @@ public final class SimulatedBackup {
             }
           });
     }
+  }
+
+  /** Senders repeat only what they sent from the start of the window on. */
+  private void checkTimeAndTakeSnapshot(BackupSession session, Consumer<Boolean> onDone) {
+    long aheadMillis = session.getTime() - scheduler.getNowMillis();
+    if (aheadMillis > 0) {
+      throw new Violation("BACKUP-1", "the window starts " + aheadMillis + " ms in the future");
+    }
+    session.takeSnapshot(onDone);
   }
 
   private boolean coversEachSlotOnce() {
