@@ -187,6 +187,7 @@ class OperatorInterfaceTest {
       contract.check(http.post(path, ""), 200);
     }
     contract.check(http.post("/v1/cluster/settings", "{\"runQuotaBytes\": 2000000000}"), 200);
+    contract.check(http.post("/v1/cluster/settings", "{\"historyRetentionMs\": 9000000000}"), 400);
     contract.check(http.post("/v1/runs/api/resume", ""), 202);
     contract.check(http.post("/v1/runs/api/terminate", "{\"reason\": \"test\"}"), 202);
     contract.check(http.post("/v1/runs/api/cancel", ""), 409);

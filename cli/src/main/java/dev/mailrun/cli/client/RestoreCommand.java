@@ -93,6 +93,11 @@ public final class RestoreCommand extends ClientCommand {
         changes.set(setting.getKey(), setting.getValue());
       }
     }
+    long runRetentionMillis =
+        Math.max(current.path("runRetentionMs").asLong(), changes.path("runRetentionMs").asLong());
+    if (changes.path("historyRetentionMs").asLong() > runRetentionMillis) {
+      changes.put("historyRetentionMs", runRetentionMillis);
+    }
     if (!changes.isEmpty()) {
       callWithRetry(client, ClusterSettingsCommand.CHANGE.withJson(changes));
     }

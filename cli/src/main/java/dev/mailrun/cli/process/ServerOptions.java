@@ -120,6 +120,10 @@ final class ServerOptions {
       throw new IllegalArgumentException(
           "--run-retention, --history-retention and --run-quota must be positive");
     }
+    if (historyRetention.compareTo(runRetention) > 0
+        && historyRetention.toMillis() != POLICY.getHistoryRetentionMs()) {
+      throw new IllegalArgumentException("--history-retention must not exceed --run-retention");
+    }
     var timeouts =
         new ClusterTimeouts(ClusterTimeouts.DEFAULT.reportInterval(), nodeTimeout, repairDelay);
     return new NodeConfig(

@@ -54,6 +54,14 @@ final class SettingsChange {
           "Cluster settings need state machine version 2; upgrade every node first");
       return;
     }
+    ClusterSettings merged = status.getSettings().toBuilder().mergeFrom(changes).build();
+    if (changes.getHistoryRetentionMs() > merged.getRunRetentionMs()) {
+      reportError(
+          AdminError.Code.INVALID_ARGUMENT,
+          "The history retention of %d ms exceeds the run retention of %d ms; raise both"
+              .formatted(changes.getHistoryRetentionMs(), merged.getRunRetentionMs()));
+      return;
+    }
     long baseRevision = status.getSettings().getRevision();
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getChangeSettingsBuilder().setChanges(changes.toBuilder().setRevision(baseRevision));
