@@ -76,6 +76,10 @@ final class DeadLetterRoutes {
             .setStartWorkflow(readOptionalName(body, "startWorkflow"))
             .setForce(body.getBoolean("force"))
             .setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
+    if (runs.isAtVersion1()) {
+      new Version1Resend(runs, exchange, request.build()).start();
+      return;
+    }
     runs.submit(
         RunCommandRoutes.createCommand(exchange).setResendDeadLetter(request).build(),
         exchange.guard(result -> exchange.respond(describeResend(result))));

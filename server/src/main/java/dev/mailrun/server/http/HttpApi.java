@@ -8,6 +8,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.client.ClusterClient;
+import dev.mailrun.transport.client.RoutingTable;
 import dev.mailrun.transport.netty.Addresses;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -40,6 +41,12 @@ public final class HttpApi {
     @Override
     public boolean isOverloaded(String runId) {
       return client.isOverloaded(runId);
+    }
+
+    @Override
+    public boolean isAtVersion1() {
+      RoutingTable table = client.getRoutingTable();
+      return table != null && table.getMap().getStateMachineVersion() == 1;
     }
 
     @Override

@@ -107,12 +107,12 @@ final class RunQueryRoutes {
   }
 
   /** Returns the query for the event that the path names with {runId} and {sequence}. */
-  private static Query createEventQuery(Exchange exchange) {
+  static Query createEventQuery(Exchange exchange) {
     var getEvent = GetEvent.newBuilder().setSequence(exchange.getPathNumber("{sequence}"));
     return createQuery(exchange).setGetEvent(getEvent).build();
   }
 
-  private static Payload requirePayload(MailboxEvent event) {
+  static Payload requirePayload(MailboxEvent event) {
     if (!event.hasPayload()) {
       throw new Problem(
           HttpResponseStatus.GONE,

@@ -16,6 +16,9 @@ public interface RunService {
   /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
   boolean isOverloaded(String runId);
 
+  /** Returns whether the cluster is still at state machine version 1. */
+  boolean isAtVersion1();
+
   /** Returns an action that ends the query early, with a retryable result. */
   Runnable query(Query query, Consumer<QueryResult> callback);
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.server.http;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,8 +34,10 @@ final class HttpHarness implements RunService, AutoCloseable {
 
   final List<Command> commands = new CopyOnWriteArrayList<>();
   final List<Route> routes;
+  final BlockingQueue<CommandResult> nextResults = new LinkedBlockingQueue<>();
   volatile CommandResult commandResult = ACCEPTED;
   volatile boolean holdCommands;
+  volatile boolean isAtVersion1;
   volatile Function<Query, QueryResult> queryResults =
       _ -> QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK).build();
 
@@ -102,8 +105,13 @@ final class HttpHarness implements RunService, AutoCloseable {
     if (holdCommands) {
       heldCallbacks.add(callback);
     } else {
-      loop.execute(() -> callback.accept(commandResult));
+      loop.execute(() -> callback.accept(requireNonNullElse(nextResults.poll(), commandResult)));
     }
+  }
+
+  @Override
+  public boolean isAtVersion1() {
+    return isAtVersion1;
   }
 
   @Override
