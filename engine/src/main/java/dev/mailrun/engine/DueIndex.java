@@ -29,7 +29,18 @@ public final class DueIndex {
 
   /** Returns the group in the {@code value} of a TIMERS entry, or 0 if it has none. */
   public static int decodeTimerGroup(byte[] value) {
-    return value.length == 0 ? 0 : Byte.toUnsignedInt(value[0]);
+    return switch (value.length) {
+      case 0 -> 0;
+      case 1 -> Byte.toUnsignedInt(value[0]);
+      default -> ByteBuffer.wrap(value).getInt();
+    };
+  }
+
+  /** State machine version 2 has only groups of one byte. */
+  static byte[] encodeTimerGroup(int group) {
+    return group <= 0xFF
+        ? new byte[] {(byte) group}
+        : ByteBuffer.allocate(Integer.BYTES).putInt(group).array();
   }
 
   public static Entry decodeKey(byte[] key) {

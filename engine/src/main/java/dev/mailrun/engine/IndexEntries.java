@@ -93,7 +93,7 @@ record IndexEntries(
           || (isTimer && stored.timerGroup != timerGroup)) {
         byte[] value =
             isTimer && timerGroup != TimerEntry.NO_GROUP
-                ? new byte[] {(byte) timerGroup}
+                ? DueIndex.encodeTimerGroup(timerGroup)
                 : EMPTY_VALUE;
         replaceKey(
             index, stored.encodeDueKey(index, runKey), encodeDueKey(index, runKey), value, batch);

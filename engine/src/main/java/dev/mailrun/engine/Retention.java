@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PurgeRun;
 
@@ -31,6 +32,17 @@ final class Retention {
 
   static long getPurgeTime(Run run) {
     return run.record.hasPurgeAt() ? run.record.getPurgeAt() : Long.MAX_VALUE;
+  }
+
+  static int estimateItemCount(Run run) {
+    boolean touchesItems =
+        run.isClosed()
+            || run.history.hasDiscarded()
+            || LastReads.hasObsoleteDrainedEvents(run)
+            || Children.hasObsoleteOutcomes(run);
+    long itemCount = run.mailbox.getEventCount() + run.history.getSpilledCount();
+    // One history entry, and one scan of the mailbox, can have that many events.
+    return touchesItems ? (int) Math.min(itemCount, Limits.MAX_OUTCOME_EVENTS) : 0;
   }
 
   /** Does the work that is due, and returns whether only the record remains to be deleted. */

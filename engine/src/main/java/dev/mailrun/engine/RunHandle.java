@@ -167,6 +167,11 @@ public final class RunHandle {
     return cache.getInlineLimits();
   }
 
+  /** Returns about how many items the next purge of the run scans or deletes, without sealing. */
+  public int estimatePurgedItemCount() {
+    return Retention.estimateItemCount(requireNonNull(getRun()));
+  }
+
   /** Returns whether the last task of the run failed. */
   public boolean hasTaskFailure() {
     Run decoded = getRun();

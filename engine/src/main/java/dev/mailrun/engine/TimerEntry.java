@@ -51,7 +51,7 @@ final class TimerEntry {
     }
   }
 
-  /** Returns the byte that the entry has as its value, or {@link #NO_GROUP}. */
+  /** Returns the group that the entry has as its value, or {@link #NO_GROUP}. */
   static int getGroup(Run run) {
     if (run.record.getTimerHasWorkflowHash()) {
       return run.record.getWorkflow().hashCode() & 0xFF;
@@ -66,7 +66,9 @@ final class TimerEntry {
   private static int computeGroup(Run run) {
     long durationMillis = Waits.getDeadline(run) - run.record.getOpenWait().getOpenedAt();
     int magnitude = Long.numberOfLeadingZeros(Math.max(durationMillis, 0));
-    return 1 + Math.floorMod(run.record.getWorkflow().hashCode() + 37 * magnitude, 255);
+    // The multiplier separates names that differ in their last character from other magnitudes.
+    int hash = run.record.getWorkflow().hashCode() + 0x9E3779B9 * magnitude;
+    return 1 + Math.floorMod(hash, Integer.MAX_VALUE);
   }
 
   private static boolean isWorthKeeping(Run run, long remainingMillis, long now) {

@@ -67,8 +67,15 @@ abstract class DueIndexService implements Leadership.Service {
     queue.refill(leadership.getTime());
   }
 
-  private boolean hasRoom(int group) {
+  final boolean hasRoom(int group) {
     return tokenCountsByGroup.getOrDefault(group, 0) < Math.max(1, unusedTokenCount);
+  }
+
+  final void addTokensInFlight(int group, int tokenDelta) {
+    if (tokenCountsByGroup.merge(group, tokenDelta, Integer::sum) == 0) {
+      tokenCountsByGroup.remove(group);
+    }
+    unusedTokenCount -= tokenDelta;
   }
 
   private boolean startJob() {
@@ -94,22 +101,9 @@ abstract class DueIndexService implements Leadership.Service {
       }
     }
 
-    /** Continues in {@code newGroup}, or ends the job and queues the run there if it is full. */
-    boolean moveToGroup(RunHandle run, int newGroup, int commandCount, int sizeBytes) {
-      holdTokens(newGroup, 0);
-      int extraTokenCount = leadership.getScheduler().chargeBytes(sizeBytes);
-      if (!hasRoom(newGroup)) {
-        finish(run, newGroup, 0);
-        return false;
-      }
-      holdTokens(newGroup, commandCount + extraTokenCount);
-      return true;
-    }
-
-    /** Counts the job like {@code itemCount} further ones, in the budget and while in flight. */
-    void chargeItems(int itemCount) {
-      queue.chargeItems(itemCount);
-      holdTokens(group, tokenCount + itemCount);
+    /** Ends the job, and queues the run in {@code fullGroup} until that has room. */
+    void deferToGroup(RunHandle run, int fullGroup) {
+      finish(run, fullGroup, 0);
     }
 
     void complete(RunHandle run, boolean succeeded) {
@@ -130,10 +124,10 @@ abstract class DueIndexService implements Leadership.Service {
       run.unpin();
     }
 
-    private void holdTokens(int newGroup, int newTokenCount) {
-      tokenCountsByGroup.merge(group, -tokenCount, Integer::sum);
-      tokenCountsByGroup.merge(newGroup, newTokenCount, Integer::sum);
-      unusedTokenCount += tokenCount - newTokenCount;
+    /** Replaces the tokens that the job holds until it ends. */
+    void holdTokens(int newGroup, int newTokenCount) {
+      addTokensInFlight(group, -tokenCount);
+      addTokensInFlight(newGroup, newTokenCount);
       group = newGroup;
       tokenCount = newTokenCount;
     }

@@ -8,7 +8,9 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,11 +18,17 @@ import java.util.Map;
  * recorded; the receiver deduplicates it.
  *
  * <p>Each destination partition is a group of the queue, so an unavailable one delays no other. A
- * run is in group 0 until it is loaded, which reveals its destination. A batch of child starts
- * counts toward that of its first unanswered start.
+ * run is in group 0 until it is loaded, which reveals its destination. Each start of a batch of
+ * children counts toward its own destination until it is answered.
  */
 final class OutboxService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
+
+  private record Attempt(Command command, int group, int tokenCount) {
+    int getSizeBytes() {
+      return command.getSerializedSize();
+    }
+  }
 
   private final CommandRouter router;
 
@@ -44,25 +52,49 @@ final class OutboxService extends DueIndexService {
       job.complete(run, true);
       return;
     }
-    int sizeBytes = delivery.commands().stream().mapToInt(Command::getSerializedSize).sum();
-    int group = 1 + router.getPartitionIndex(delivery.command().getRunId());
-    if (!job.moveToGroup(run, group, delivery.commands().size(), sizeBytes)) {
-      reservation.releaseBytes();
+    job.holdTokens(0, 0);
+    List<Attempt> attempts = admitCommands(delivery);
+    reservation.shrinkTo(attempts.stream().mapToInt(Attempt::getSizeBytes).sum());
+    if (attempts.isEmpty()) {
+      job.deferToGroup(run, getDestinationGroup(delivery.command()));
       return;
     }
-    reservation.shrinkTo(sizeBytes);
     Map<String, CommandResult> answersByRunId = new LinkedHashMap<>();
-    for (Command command : delivery.commands()) {
+    for (Attempt attempt : attempts) {
       router.submit(
-          command,
+          attempt.command(),
           answer -> {
-            answersByRunId.put(command.getRunId(), answer);
-            if (answersByRunId.size() == delivery.commands().size()) {
+            answersByRunId.put(attempt.command().getRunId(), answer);
+            addTokensInFlight(attempt.group(), -attempt.tokenCount());
+            reservation.shrinkBy(attempt.getSizeBytes());
+            leadership.getContext().turns().requestTurn();
+            if (answersByRunId.size() == attempts.size()) {
               reservation.releaseBytes();
+              // Unsent commands must not wait in the group of another destination.
+              boolean isPartial = attempts.size() < delivery.commands().size();
+              job.holdTokens(isPartial ? 0 : attempt.group(), attempt.tokenCount());
               recordAnswers(run, delivery, answersByRunId, job);
             }
           });
     }
+  }
+
+  /** Takes tokens for the commands whose destinations have room. A later job sends the others. */
+  private List<Attempt> admitCommands(Delivery delivery) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (Command command : delivery.commands()) {
+      int group = getDestinationGroup(command);
+      int tokenCount = 1 + leadership.getScheduler().chargeBytes(command.getSerializedSize());
+      if (hasRoom(group)) {
+        addTokensInFlight(group, tokenCount);
+        attempts.add(new Attempt(command, group, tokenCount));
+      }
+    }
+    return attempts;
+  }
+
+  private int getDestinationGroup(Command command) {
+    return 1 + router.getPartitionIndex(command.getRunId());
   }
 
   private void recordAnswers(

@@ -139,6 +139,10 @@ public final class ReadBudget {
       shrinkTo(0);
     }
 
+    void shrinkBy(long releasedBytes) {
+      shrinkTo(Math.max(sizeBytes - releasedBytes, 0));
+    }
+
     /** Returns the bytes beyond {@code keptBytes} to the share, on the loop. */
     void shrinkTo(long keptBytes) {
       long releasedBytes = Math.max(0, sizeBytes - keptBytes);

@@ -9,6 +9,10 @@ import dev.mailrun.protocol.Results;
 /** Deletes the data of closed runs after their retention, and seals what open runs have spilled. */
 final class RetentionService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
+  private static final int LONG_RUN_GROUP = 1;
+
+  /** A purge deletes about this many events or entries in the time of a short command. */
+  private static final int ITEMS_PER_TOKEN = 16;
 
   RetentionService(Leadership leadership) {
     super(leadership, Table.RETENTION, Scheduler.WorkClass.MAINTENANCE, MAX_TOKENS_IN_FLIGHT);
@@ -16,7 +20,19 @@ final class RetentionService extends DueIndexService {
 
   @Override
   void handle(RunHandle run, Job job) {
-    job.chargeItems(leadership.getEngine().estimateSealingReadCount(run));
+    int extraTokenCount =
+        leadership.getEngine().estimateSealingReadCount(run)
+            + run.estimatePurgedItemCount() / ITEMS_PER_TOKEN;
+    if (extraTokenCount > 0) {
+      // Many jobs start before their runs are loaded, which reveals their cost.
+      job.holdTokens(LONG_RUN_GROUP, 0);
+      if (!hasRoom(LONG_RUN_GROUP)) {
+        job.deferToGroup(run, LONG_RUN_GROUP);
+        return;
+      }
+      job.holdTokens(LONG_RUN_GROUP, 1 + extraTokenCount);
+      queue.chargeItems(extraTokenCount);
+    }
     leadership.submit(
         Command.newBuilder()
             .setRunId(run.getRunId())

@@ -8,6 +8,8 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.Task;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +53,30 @@ class OutboxServiceTest {
     harness.advanceMillis(10_000);
 
     assertThat(harness.router.deliveredRunIds).containsExactly("1/0");
+  }
+
+  @Test
+  void batchWithAnUnavailableDestinationDoesNotDelayDeliveriesToItsOtherDestinations() {
+    harness.router.unavailablePartitions.add(1);
+    IntStream.range(0, 12).forEach(index -> harness.submit(TestCommands.createStart("p" + index)));
+    for (Task task : worker.takeTasksAfter(100)) {
+      CommitTask.Builder commit = CommitTask.newBuilder();
+      StartChildEntry.Builder first = commit.addEntriesBuilder().getStartChildBuilder();
+      first.setRunId("0/" + task.getRunId()).setWorkflow("child");
+      for (int index = 1; index < 256; index++) {
+        String runId = index % 2 + "/" + task.getRunId() + "-" + index;
+        first.addFollowingBuilder().setRunId(runId).setWorkflow("child");
+      }
+      worker.commit(TestCommands.createCommit(task, commit));
+    }
+
+    startChildren(0, 1, 0);
+    harness.advanceMillis(50);
+    assertThat(harness.router.deliveredRunIds).contains("0/0");
+
+    harness.router.unavailablePartitions.clear();
+    harness.advanceMillis(10_000);
+    assertThat(harness.router.deliveredRunIds).hasSize(1 + 12 * 256).doesNotHaveDuplicates();
   }
 
   /** Starts {@code childCount} runs, and commits the start of one child in each. */

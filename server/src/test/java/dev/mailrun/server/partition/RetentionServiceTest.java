@@ -63,6 +63,38 @@ class RetentionServiceTest {
     assertThat(countPurgesOfRuns()).isEqualTo(5L * runCount);
   }
 
+  /** A timeout waits for the purges that precede it in the log. */
+  @Test
+  void fewPurgesOfLongRunsAreInFlight() {
+    harness.policy = harness.policy.toBuilder().setHistoryRetentionMs(10_000).build();
+    int runCount = 50;
+    for (int index = 0; index < runCount; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+      for (int sequence = 1; sequence <= 1_000; sequence++) {
+        Command.Builder send = TestCommands.createSend("run-" + index).toBuilder();
+        send.getSendBuilder().setReferenceId("r" + sequence);
+        harness.submit(send.build());
+      }
+    }
+    worker
+        .takeTasksAfter(1_000)
+        .forEach(task -> worker.commit(TestCommands.createCompletion(task)));
+    harness.advanceMillis(9_000);
+    long previousCount = countPurgesOfRuns();
+    harness.setCommitDelayMillis(2_000);
+
+    harness.advanceMillis(4_500);
+    assertThat(countPurgesOfRuns() - previousCount).isBetween(1L, 5L);
+
+    harness.setCommitDelayMillis(1);
+    harness.advanceMillis(10_000);
+    for (int index = 0; index < runCount; index++) {
+      var description = harness.describe("run-" + index, 0);
+      harness.advanceMillis(10);
+      assertThat(description.get().getRun().getHistoryPurged()).isTrue();
+    }
+  }
+
   private static Request createSteps(Task task, int stepCount) {
     var commit = CommitTask.newBuilder();
     for (int index = 0; index < stepCount; index++) {

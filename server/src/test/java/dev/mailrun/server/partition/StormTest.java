@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the order and the rate of timeouts when more are due than a queue keeps in memory. */
 class StormTest {
@@ -46,23 +48,42 @@ class StormTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 40, 1_000})
   void stormDoesNotDelayTimeoutsOfAnotherWorkflow(long spreadMillis) {
-    var otherWorker =
-        new TestWorker(harness, TestWorker.createHello("other").setWorkflows(0, "other"), 1_000);
+    assertWorkflowOvertakesStorm(TestWorker.createHello("other"), "other", worker, spreadMillis);
+  }
+
+  /** With only 255 groups, the waits of this workflow share the group of the storm. */
+  @Test
+  void stormDoesNotDelayAWorkflowWithASimilarHash() {
+    assertWorkflowOvertakesStorm(TestWorker.createHello("other"), "w228", worker, 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("A wait that opened under state machine version 1 has no timer group")
+  void stormOfVersion1DoesNotDelayTimeoutsOfAnotherWorkflow() {
+    harness.policy = harness.policy.toBuilder().setStateMachineVersion(1).build();
+    WorkerHello.Builder hello = TestWorker.createHello("old").clearProtocolVersion();
+    var oldWorker = new TestWorker(harness, hello.clone(), CREDIT_COUNT);
+    assertWorkflowOvertakesStorm(hello.setWorkerId("other"), "other", oldWorker, 1_000);
+  }
+
+  private void assertWorkflowOvertakesStorm(
+      WorkerHello.Builder hello, String workflow, TestWorker stormWorker, long spreadMillis) {
+    var otherWorker = new TestWorker(harness, hello.setWorkflows(0, workflow), 1_000);
     otherWorker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
     int otherCount = 50;
     long intervalMillis = 20;
     for (int index = 0; index < otherCount; index++) {
       Command.Builder start = TestCommands.createStart("other-" + index).toBuilder();
-      start.getStartBuilder().setWorkflow("other");
+      start.getStartBuilder().setWorkflow(workflow);
       harness.submit(start.build());
       Task task = otherWorker.takeTasksAfter(10).getFirst();
       otherWorker.commit(TestCommands.createWait(task, deadline + index * intervalMillis));
     }
     IntStream.range(0, STORM_SIZE)
         .forEach(index -> harness.submit(TestCommands.createStart("run-" + index)));
-    List<Task> tasks = worker.takeTasksAfter(5_000);
+    List<Task> tasks = stormWorker.takeTasksAfter(5_000);
     for (int index = 0; index < STORM_SIZE; index++) {
-      worker.commit(
+      stormWorker.commit(
           TestCommands.createWait(tasks.get(index), deadline + index * spreadMillis / STORM_SIZE));
     }
     harness.advanceMillis(deadline - harness.getTime() - 700);
