@@ -58,6 +58,7 @@ final class BackupRestoreTest {
   private static int acknowledgedBeforeBackup;
   private static JsonNode waitBeforeBackup;
   private static TestHttp.Reply replyDuringRestore;
+  private static List<TestHttp.Reply> repliesBeforeRestore;
 
   @BeforeAll
   static void backUpAndRestore(@TempDir Path directory) throws Exception {
@@ -65,11 +66,16 @@ final class BackupRestoreTest {
     source = register(TestCluster.start(directory.resolve("source"), 3, 1));
     target = register(TestCluster.start(directory.resolve("target"), 1, 0));
     sourceClient = register(connect(source));
+    formClusterForRestore();
     targetClient = register(connect(target));
     assertThat(source.runCommand("cluster", "settings", "--run-retention=90d").exitCode()).isZero();
     createIdleRuns(source.getHttp(0));
     JsonNode manifest = backUpUnderLoad();
 
+    repliesBeforeRestore =
+        List.of(
+            target.getHttp(0).request("POST", "/v1/runs/inbox/events/number", "1".getBytes(UTF_8)),
+            target.getHttp(0).request("GET", "/v1/runs/inbox", new byte[0]));
     String step = "/v1/restores/" + manifest.path("backupId").asText() + "/slots/";
     for (int slot = 0; slot < Slots.COUNT; ) {
       slot = target.getHttp(0).post(step + slot + "/begin", "").json().required("endSlot").asInt();
@@ -88,6 +94,16 @@ final class BackupRestoreTest {
     for (AutoCloseable resource : resources.reversed()) {
       resource.close();
     }
+  }
+
+  private static void formClusterForRestore() throws Exception {
+    target.getNode(0).kill();
+    target.emptyDataDirectory(0);
+    target.getNode(0).restart();
+    TestCluster.waitUntil(
+        "the target is initialized",
+        () -> target.runCommand("cluster", "init", "--nodes=1", "--for-restore").exitCode() == 0);
+    target.waitUntilReady(0);
   }
 
   private static void createIdleRuns(TestHttp http) throws Exception {
@@ -248,6 +264,11 @@ final class BackupRestoreTest {
   @Test
   void clusterIsUnavailableUntilTheRestoreFinishes() {
     assertThat(replyDuringRestore.status()).as(replyDuringRestore.text()).isEqualTo(503);
+  }
+
+  @Test
+  void clusterIsUnavailableBeforeTheRestoreBegins() {
+    assertThat(repliesBeforeRestore).extracting(TestHttp.Reply::status).containsOnly(503);
   }
 
   @Test

@@ -28,6 +28,7 @@ public final class Policies {
         .setRunQuotaBytes(settings.getRunQuotaBytes())
         .setSettingsRevision(settings.getRevision())
         .setTimeoutsHeld(settings.getTimeoutsHeld())
+        .setAwaitingRestore(settings.getAwaitingRestore())
         .build();
   }
 

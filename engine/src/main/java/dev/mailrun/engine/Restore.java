@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Events that were accepted after the backup are missing, so no timeout may fire before their
  * senders have repeated them. The controller holds the cluster's timeouts when a leader reports
- * that it is loading, and FINISH is refused until that hold is in the partition's log.
+ * that it is loading, and FINISH is refused until that hold is in the partition's log. The same
+ * change of the settings ends {@code awaiting_restore}.
  */
 final class Restore {
   static final CommandResult IN_PROGRESS =
@@ -81,11 +82,15 @@ final class Restore {
     if (!step.getBackupId().equals(backupId)) {
       return applyStepOfNewBackup(step, hadRuns, context);
     }
+    if (phase == RESTORE_PHASE_FINISHED && context.isVersionAtLeast(3)) {
+      return success.toBuilder().setRestoreFinished(true).build();
+    }
     if (step.getAction() == RestoreAction.RESTORE_ACTION_LOAD_ROW && isInProgress()) {
       phase = RESTORE_PHASE_LOADING;
       loadRow(handle, step.getRow(), context);
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
-      if (isInProgress() && context.isVersionAtLeast(2) && !context.policy().getTimeoutsHeld()) {
+      boolean isHeld = context.policy().getTimeoutsHeld() && !context.policy().getAwaitingRestore();
+      if (isInProgress() && context.isVersionAtLeast(2) && !isHeld) {
         phase = RESTORE_PHASE_LOADING;
         return HOLD_PENDING;
       }

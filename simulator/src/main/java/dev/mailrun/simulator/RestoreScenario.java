@@ -3,6 +3,7 @@ package dev.mailrun.simulator;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.StartRun;
@@ -102,18 +103,20 @@ final class RestoreScenario {
   private static void createRuns(Operator operator) {
     operator.executeCommands(
         Stream.concat(DEAD_LETTER_RUN_IDS.stream(), Stream.of(LEDGER_ID))
-            .map(
-                runId ->
-                    Command.newBuilder()
-                        .setRunId(runId)
-                        .setStart(StartRun.newBuilder().setWorkflow("without-worker"))
-                        .build()));
+            .map(RestoreScenario::createStartWithoutWorker));
     operator.executeCommands(
         ORDER_IDS.stream().map(runId -> OrderWorkflows.createStart(runId, TIMEOUT_MILLIS)));
     operator.executeCommands(
         Stream.concat(DEAD_LETTER_RUN_IDS.stream(), ORDER_IDS.stream())
             .map(runId -> OrderWorkflows.createSend(runId, UNREAD_EVENT)));
     operator.executeCommands(DEAD_LETTER_RUN_IDS.stream().map(RestoreScenario::createTermination));
+  }
+
+  private static Command createStartWithoutWorker(String runId) {
+    return Command.newBuilder()
+        .setRunId(runId)
+        .setStart(StartRun.newBuilder().setWorkflow("without-worker"))
+        .build();
   }
 
   static Command createTermination(String runId) {
@@ -142,8 +145,12 @@ final class RestoreScenario {
         new FaultSchedule(
             scheduler, target, new Clients(scheduler, target, random.split()), random.split());
     var operator = new Operator(scheduler, target, random);
-    target.initialize();
+    target.initializeForRestore();
     target.startWorkers();
+    // A sender that nobody stopped must find the restored run, and not start another.
+    List<ResultCode> earlyStartCodes = new ArrayList<>();
+    operator.submitCommand(
+        createStartWithoutWorker(LEDGER_ID), result -> earlyStartCodes.add(result.getCode()));
 
     faults.planFaults(RESTORE_PERIOD, FAULT_KINDS, RESTORE_PERIOD);
     operator.restoreRows(rows, PartitionEngine.STATE_MACHINE_VERSION);
@@ -151,6 +158,10 @@ final class RestoreScenario {
     faults.heal(false);
 
     operator.executeCommands(createLoad(paidIds));
+    target.waitUntil(
+        "the start from before the restore finds its run",
+        () -> earlyStartCodes.contains(ResultCode.RESULT_CODE_ALREADY_EXISTS),
+        Operator.TIMEOUT);
     operator.setClusterHold(false);
     for (String runId : paidIds) {
       target.waitUntil(runId + " is refunded", () -> isRefunded(operator, runId), Operator.TIMEOUT);

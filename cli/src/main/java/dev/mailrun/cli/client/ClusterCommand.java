@@ -84,15 +84,23 @@ public final class ClusterCommand {
     @Option(names = "--partition-count", paramLabel = "N", description = "Default: 4 per node.")
     private int partitionCount;
 
+    @Option(
+        names = "--for-restore",
+        description = "Answer sends and reads with 'unavailable' until a backup is restored.")
+    private boolean forRestore;
+
     @Override
     JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
-      ApiRequest request =
-          ApiRequest.of("POST", "v1", "cluster", "init")
-              .withJson(
-                  ApiClient.createObject()
-                      .put("nodeCount", nodeCount)
-                      .put("replicationFactor", replicationFactor)
-                      .put("partitionCount", partitionCount));
+      var body =
+          ApiClient.createObject()
+              .put("nodeCount", nodeCount)
+              .put("replicationFactor", replicationFactor)
+              .put("partitionCount", partitionCount);
+      if (forRestore) {
+        // Earlier releases refuse the field.
+        body.put("forRestore", true);
+      }
+      ApiRequest request = ApiRequest.of("POST", "v1", "cluster", "init").withJson(body);
       return Polling.retryCall(
           wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(request));
     }

@@ -37,6 +37,9 @@ final class ClusterText {
     if (!status.path("controllerAvailable").asBoolean()) {
       return "no controller answered; this is the view of one node";
     }
+    if (status.path("awaitingRestore").asBoolean()) {
+      return "waiting for 'mailrun restore'";
+    }
     return status.path("settled").asBoolean() ? "settled" : "changing or degraded";
   }
 

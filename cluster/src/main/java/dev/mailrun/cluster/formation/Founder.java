@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * requests. All other nodes learn the record when they next poll that seed.
  */
 public final class Founder {
+  private static final int AWAITING_RESTORE_VERSION = 3;
+
   private final SeedClient seedClient;
   private final RandomGenerator random;
   private final InitRequest request;
@@ -123,6 +125,12 @@ public final class Founder {
     }
     Map<String, NodeInfo> nodesByName = new HashMap<>();
     for (NodeInfo node : listNodes()) {
+      if (request.getForRestore()
+          && node.getSupportedStateMachineVersion() < AWAITING_RESTORE_VERSION) {
+        return createError(
+            FAILED_PRECONDITION,
+            "The release of node %s cannot await a restore; upgrade it".formatted(node.getName()));
+      }
       NodeInfo namesake = nodesByName.put(node.getName(), node);
       if (namesake != null) {
         return createError(
@@ -140,6 +148,9 @@ public final class Founder {
         InitialPlacement.createMap(
             clusterId, listNodes(), getReplicationFactor(), getPartitionCount());
     Founding.Builder founding = Founding.newBuilder().setMap(map);
+    if (request.getForRestore()) {
+      founding.getMapBuilder().getSettingsBuilder().setAwaitingRestore(true);
+    }
     map.getNodesList().stream()
         .map(node -> applicantsByPeerAddress.get(node.getPeerAddress()))
         .forEach(applicant -> founding.addDiskTokens(applicant.getDiskToken()));

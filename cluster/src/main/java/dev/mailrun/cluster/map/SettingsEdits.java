@@ -71,21 +71,31 @@ public final class SettingsEdits {
    *
    * <p>A partition is ahead of the map only if a recovery of the controller group has lost changes.
    * The map then takes a higher revision, and keeps the partition's hold.
+   *
+   * <p>A restore begins on all partitions before any loads, so the cluster then stops awaiting it.
    */
   public static ClusterMap applyReports(ClusterMap map, Collection<GroupReport> groups) {
     ClusterSettings settings = map.getSettings();
     long revision = settings.getRevision();
     boolean held = settings.getTimeoutsHeld();
+    boolean awaitingRestore = settings.getAwaitingRestore();
     for (GroupReport group : groups) {
       SettingsReport report = group.getSettings();
+      boolean isAhead = report.getRevision() > settings.getRevision();
+      awaitingRestore &= !report.getLoadingBackup() && (!isAhead || report.getAwaitingRestore());
       if (report.getRevision() >= settings.getRevision()) {
         revision = Math.max(revision, report.getRevision());
         held |= report.getLoadingBackup() || report.getTimeoutsHeld();
       }
     }
-    return revision == settings.getRevision() && held == settings.getTimeoutsHeld()
+    return revision == settings.getRevision()
+            && held == settings.getTimeoutsHeld()
+            && awaitingRestore == settings.getAwaitingRestore()
         ? map
-        : replaceSettings(map, settings.toBuilder().setTimeoutsHeld(held), revision + 1);
+        : replaceSettings(
+            map,
+            settings.toBuilder().setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore),
+            revision + 1);
   }
 
   private static long findMaximum(ClusterMap map, ToLongFunction<ClusterSettings> getValue) {

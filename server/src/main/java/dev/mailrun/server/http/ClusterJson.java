@@ -23,6 +23,7 @@ final class ClusterJson {
     json.writeBooleanField("settled", status.getSettled());
     json.writeNumberField("reportAgeMs", status.getReportAgeMs());
     json.writeBooleanField("timeoutsHeld", status.getSettings().getTimeoutsHeld());
+    json.writeBooleanField("awaitingRestore", status.getSettings().getAwaitingRestore());
     if (SettingsEdits.isInitialized(status.getSettings())) {
       json.writeObjectFieldStart("settings");
       json.writeNumberField("runRetentionMs", status.getSettings().getRunRetentionMs());

@@ -49,12 +49,14 @@ final class ClusterRoutes {
   }
 
   private void initializeCluster(Exchange exchange) {
-    JsonBody body = exchange.parseJsonBody("nodeCount", "replicationFactor", "partitionCount");
+    JsonBody body =
+        exchange.parseJsonBody("nodeCount", "replicationFactor", "partitionCount", "forRestore");
     var init =
         InitRequest.newBuilder()
             .setExpectedNodeCount(body.getInt("nodeCount", 0))
             .setReplicationFactor(body.getInt("replicationFactor", 0))
-            .setPartitionCount(body.getInt("partitionCount", 0));
+            .setPartitionCount(body.getInt("partitionCount", 0))
+            .setForRestore(body.getBoolean("forRestore"));
     execute(exchange, AdminRequest.newBuilder().setInit(init));
   }
 

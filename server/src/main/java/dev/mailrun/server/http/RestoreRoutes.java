@@ -51,7 +51,11 @@ final class RestoreRoutes {
             result ->
                 exchange.respond(
                     Response.json(
-                        OK, json -> json.writeNumberField("endSlot", result.getEndSlot())))));
+                        OK,
+                        json -> {
+                          json.writeNumberField("endSlot", result.getEndSlot());
+                          json.writeBooleanField("finished", result.getRestoreFinished());
+                        }))));
   }
 
   private void loadChunk(Exchange exchange) {

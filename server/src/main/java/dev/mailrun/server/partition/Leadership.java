@@ -3,6 +3,7 @@ package dev.mailrun.server.partition;
 import dev.mailrun.engine.CommandEffects;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.Policies;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.BuildRecord;
@@ -69,7 +70,7 @@ public final class Leadership {
     this.engine = engine;
     this.term = term;
     this.proposer = new Proposer(context, loader, replica, engine, batchTimer);
-    this.reader = new PartitionReader(replica, engine, this::isActive);
+    this.reader = new PartitionReader(replica, this::isActive, this::isRestorePending);
   }
 
   public PartitionContext getContext() {
@@ -135,11 +136,24 @@ public final class Leadership {
 
   /** Proposes a valid command. The callback runs exactly once. */
   public void submit(Command command, Consumer<CommandResult> callback) {
-    if (active) {
-      proposer.enqueue(command, callback);
-    } else {
+    if (!active) {
       callback.accept(NodeResults.NOT_LEADER);
+    } else if (isAwaitingRestore() && !command.hasRestore()) {
+      callback.accept(NodeResults.RESTORING);
+    } else {
+      proposer.enqueue(command, callback);
     }
+  }
+
+  /** Returns whether runs may be missing, because a restore has yet to begin or to finish. */
+  boolean isRestorePending() {
+    return engine.isRestoring() || isAwaitingRestore();
+  }
+
+  /** The map has the setting before the partition has any log entry. */
+  private boolean isAwaitingRestore() {
+    return context.policy().get().getAwaitingRestore()
+        && !Policies.isOlder(context.policy().get(), engine.getPolicy());
   }
 
   /** Proposes this partition's commands without a linger. */

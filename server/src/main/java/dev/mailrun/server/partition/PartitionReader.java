@@ -1,6 +1,5 @@
 package dev.mailrun.server.partition;
 
-import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,16 +13,16 @@ import java.util.function.Consumer;
 /** Notifies the reads on a leader of what they wait for. Every callback runs exactly once. */
 final class PartitionReader {
   private final Replica replica;
-  private final PartitionEngine engine;
   private final BooleanSupplier isLeader;
+  private final BooleanSupplier isRestorePending;
   private final Map<String, Set<Runnable>> closeListenersByRunId = new LinkedHashMap<>();
   private List<Runnable> awaitingCheckpointStart = new ArrayList<>();
   private List<Runnable> awaitingCheckpointStored = new ArrayList<>();
 
-  PartitionReader(Replica replica, PartitionEngine engine, BooleanSupplier isLeader) {
+  PartitionReader(Replica replica, BooleanSupplier isLeader, BooleanSupplier isRestorePending) {
     this.replica = replica;
-    this.engine = engine;
     this.isLeader = isLeader;
+    this.isRestorePending = isRestorePending;
   }
 
   /** Reports true once every entry that was committed before this call has been applied. */
@@ -39,7 +38,7 @@ final class PartitionReader {
   void awaitCheckpoint(Consumer<Boolean> callback) {
     confirmLeadership(
         confirmed -> {
-          if (confirmed && !engine.isRestoring()) {
+          if (confirmed && !isRestorePending.getAsBoolean()) {
             afterCheckpoint(() -> callback.accept(isLeader.getAsBoolean()));
           } else {
             callback.accept(false);

@@ -119,7 +119,8 @@ public final class Partitions implements StateMachine.Factory {
         report
             .setRevision(engine.getPolicy().getSettingsRevision())
             .setTimeoutsHeld(engine.getPolicy().getTimeoutsHeld())
-            .setLoadingBackup(engine.isLoadingBackup());
+            .setLoadingBackup(engine.isLoadingBackup())
+            .setAwaitingRestore(engine.getPolicy().getAwaitingRestore());
       }
     }
     return report.build();

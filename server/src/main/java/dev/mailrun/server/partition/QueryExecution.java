@@ -67,7 +67,7 @@ public final class QueryExecution {
   private void onConfirmation(boolean confirmed) {
     if (!confirmed) {
       callback.accept(NOT_LEADER);
-    } else if (leadership.getEngine().isRestoring()) {
+    } else if (leadership.isRestorePending()) {
       callback.accept(Results.toQueryResult(NodeResults.RESTORING));
     } else if (query.hasListRuns() || query.hasListDeadLetters()) {
       leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));

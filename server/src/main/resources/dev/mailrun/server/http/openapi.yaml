@@ -835,6 +835,7 @@ components:
         nodeCount: {type: integer, minimum: 0}
         replicationFactor: {type: integer, enum: [3, 5]}
         partitionCount: {type: integer, minimum: 0}
+        forRestore: {type: boolean, description: Serve no run until a backup is restored.}
     Outcome:
       type: object
       required: [outcome]
@@ -863,6 +864,7 @@ components:
       required: [endSlot]
       properties:
         endSlot: {type: integer}
+        finished: {type: boolean, description: The partition had already finished this restore.}
     Accepted:
       type: object
       required: [outcome, sequence]
@@ -1125,6 +1127,7 @@ components:
           type: integer
           description: The age of the oldest report of a node that is not dead.
         timeoutsHeld: {type: boolean}
+        awaitingRestore: {type: boolean}
         settings: {$ref: "#/components/schemas/ClusterSettings"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}

@@ -89,13 +89,19 @@ public final class SimulatedCluster {
 
   /** Starts the nodes, and asks them to form a cluster as an operator does. */
   public void initialize() {
+    initialize(InitRequest.newBuilder());
+  }
+
+  public void initializeForRestore() {
+    initialize(InitRequest.newBuilder().setForRestore(true));
+  }
+
+  private void initialize(InitRequest.Builder init) {
     nodes.forEach(SimulatedNode::start);
     scheduler.runFor(POLL_INTERVAL);
-    var init =
-        InitRequest.newBuilder()
-            .setReplicationFactor(shape.replicationFactor())
-            .setPartitionCount(shape.partitionCount())
-            .setExpectedNodeCount(shape.nodeCount());
+    init.setReplicationFactor(shape.replicationFactor())
+        .setPartitionCount(shape.partitionCount())
+        .setExpectedNodeCount(shape.nodeCount());
     executeAdminRequest(nodes.getFirst(), AdminRequest.newBuilder().setInit(init).build(), _ -> {});
   }
 
