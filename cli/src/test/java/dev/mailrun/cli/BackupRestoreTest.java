@@ -272,6 +272,16 @@ final class BackupRestoreTest {
   }
 
   @Test
+  void repeatedRestoreKeepsSettingsThatWereLoweredSince() {
+    assertThat(target.runCommand("cluster", "settings", "--run-quota=100MiB").exitCode()).isZero();
+    String expected = target.runCommand("cluster", "settings").output();
+
+    assertThat(target.runCommand("restore", file.toString()).exitCode()).isZero();
+
+    assertThat(target.runCommand("cluster", "settings").output()).isEqualTo(expected);
+  }
+
+  @Test
   void repeatedRestoreChangesNothing() throws Exception {
     int sequence =
         target.getHttp(0).send(UNUSUAL_RUN_ID, "b", "new", "1").json().required("sequence").asInt();

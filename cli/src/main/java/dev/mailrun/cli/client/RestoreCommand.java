@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mailrun restore}. Every request is idempotent, so the command can be run again. */
-@Command(description = "Load a backup into a newly formed cluster.")
+@Command(description = "Load a backup into a cluster formed by 'cluster init --for-restore'.")
 public final class RestoreCommand extends ClientCommand {
   /** The rows of this many chunks are fewer than the commands that one node admits. */
   private static final int CONCURRENT_UPLOADS = 3;
@@ -47,8 +47,10 @@ public final class RestoreCommand extends ClientCommand {
           "failed_precondition",
           "The cluster cannot hold the timeouts of restored runs until every node is upgraded");
     }
-    beginRestore(client, manifest);
-    raiseSettings(client, cluster.path("settings"), manifest.path("settings"));
+    // The settings are raised before any partition finishes, and are the operator's afterwards.
+    if (!beginRestore(client, manifest)) {
+      raiseSettings(client, cluster.path("settings"), manifest.path("settings"));
+    }
     printNotice(
         "Loading "
             + manifest.path("runCount")
@@ -69,12 +71,15 @@ public final class RestoreCommand extends ClientCommand {
     output.println(verifyOnly ? "The backup is complete." : NEXT_STEPS);
   }
 
-  /** The check keeps a restore into the wrong cluster from closing its empty partitions. */
-  private static void beginRestore(ApiClient client, JsonNode manifest)
+  /**
+   * Returns whether a partition has already finished this restore. The check keeps a restore into
+   * the wrong cluster from closing its empty partitions.
+   */
+  private static boolean beginRestore(ApiClient client, JsonNode manifest)
       throws IOException, InterruptedException {
     try {
       changePartitions(client, manifest, "check");
-      changePartitions(client, manifest, "begin");
+      return changePartitions(client, manifest, "begin");
     } catch (ApiException e) {
       if (e.getCode().equals("invalid_argument")) {
         changePartitions(client, manifest, "abort");
@@ -103,18 +108,25 @@ public final class RestoreCommand extends ClientCommand {
     }
   }
 
-  /** Visits the partitions in slot order. Both halves of a later split inherit the change. */
-  private static void changePartitions(ApiClient client, JsonNode manifest, String action)
+  /**
+   * Visits the partitions in slot order, and returns whether any had finished before. Both halves
+   * of a later split inherit the change.
+   */
+  private static boolean changePartitions(ApiClient client, JsonNode manifest, String action)
       throws IOException, InterruptedException {
     String backupId = manifest.path("backupId").asText();
     int slot = 0;
+    boolean finished = false;
     while (slot < Slots.COUNT) {
       ApiRequest request =
           ApiRequest.of("POST", "v1", "restores", backupId, "slots", slot, action)
               .withParameter("backupTime", manifest.path("windowEnd"))
               .withParameter("stateMachineVersion", manifest.path("stateMachineVersion"));
-      slot = callWithRetry(client, request).required("endSlot").asInt();
+      JsonNode step = callWithRetry(client, request);
+      slot = step.required("endSlot").asInt();
+      finished |= step.path("finished").asBoolean();
     }
+    return finished;
   }
 
   /** Returns the number of chunks that this caller has uploaded. */
