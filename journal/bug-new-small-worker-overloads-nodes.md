@@ -1,0 +1,41 @@
+# The backlog of a worker with few task slots gets other workflows' sends refused
+
+Found by an independent tester, a model, at 7b9fdc6, and repeated at 67377057.
+
+Status: open
+
+## Promise
+
+HANDLER-8: one workflow's slowness does not hold up others. LIMIT-5: runs that "wait for slow or absent
+workers" do not count toward admission (docs/architecture.md, Pacing and admission).
+
+## How it showed
+
+No fault is needed. The only worker of one workflow has `maxConcurrentTasks(4)`, and a client starts
+1,000 runs a second, each with five steps of 1 ms. A second client sends one event at a time over HTTP
+to runs of another workflow, for 40 s. The three nodes and all clients share five cores.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/small-worker-overloads-nodes.py
+```
+
+| Worker | Runs | Sends of the other workflow that got 429 |
+|---|---|---|
+| `maxConcurrentTasks(4)` | 3 of 3 | 65 to 86% in the second period of 5 s, and 6 to 27% in each later one |
+| None (`CONTROL=1`) | 1 of 1 | None |
+| `maxConcurrentTasks(2048)` (`TASKS=2048`) | 1 of 1 | None |
+
+So the nodes can carry the whole load, and stopping the small worker ends the overload.
+
+## Cause
+
+`WorkflowQueue.countDelayedRuns` adds the live queue to the node's admission count whenever
+`WorkerPool.isLimitedByCommits` holds, which is when over 20% of the assigned tasks wait for a commit. A
+handler with short steps spends most of its time there even on an idle node, whatever limits its
+throughput. The queue grows to 4,096 runs a partition, and `AdmissionControl` has one limit for all
+workflows. It falls to about 1,024 once the queue has stood for a second.
+
+## Proposed fix
+
+Count the queue only while commits take longer than they do without a backlog, as `WorkBudget`
+measures. Or count a workflow's delayed runs only against that workflow's commands.
