@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -41,9 +41,13 @@ Versions 2 and 3 choose different key schemes for the descendants of a run with 
 `BuildLedger.setBackupVersion` makes up for this only for restored runs without a history in their first
 generation. Follow-up runs and re-sends are from reading, and were not run.
 
-## Proposed fix
+## Fix
 
-When `Restore.loadRow` loads a record from a backup of version 2, mark it so that its children and later
-generations choose as version 2 did. That is right for what ran at version 2 after the backup, and wrong
-for what ran after the source switched to version 3. To cover both, let version 3 keep the choice of
-version 2 for runs that existed at the switch.
+A run from before version 3 goes on as its last version did. After version 2, by an upgrade or a restore, its
+descendants select occurrence keys. After version 1, they inherit position keys. `PartitionMetadata.skipped_version_2`
+tells the two apart, and a backup of version 3 writes that decision into the records.
+
+A backup of version 1 cannot know that its source went on to version 2. Restoring it with this release gives
+position keys to the descendants that the source executed with occurrence keys.
+
+`KeySchemeRestoreTest.descendantsOfARunOfTheFirstReleaseKeepTheSchemeOfItsLastVersion` failed without the fix. The script exits with 0.

@@ -7,6 +7,7 @@ import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_UNSPECIFIED;
 
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.StartRun;
 import java.time.Duration;
 
@@ -18,7 +19,10 @@ import java.time.Duration;
  * every worker. Its later generations and the runs that it starts inherit the decision. Any other
  * run goes to such a worker only while its workflow has no newer one.
  *
- * <p>State machine versions 1 and 2 record no such decision, and leave it to the first worker.
+ * <p>State machine versions 1 and 2 record no such decision, and leave it to the first worker. A
+ * run from before version 3 goes on as its version did, because a backup of that version may be
+ * restored: its descendants have position keys after version 1, and occurrence keys after version
+ * 2.
  */
 final class KeySchemes {
   /** Covers workers that are down for a while, or rarely get a task of this partition. */
@@ -39,7 +43,7 @@ final class KeySchemes {
 
   static void setInheritedScheme(StartRun.Builder start, Run sender, LogContext context) {
     if (context.isVersionAtLeast(3)) {
-      start.setOccurrenceKeysAllowed(allowsOccurrence(sender));
+      start.setOccurrenceKeysAllowed(allowsOccurrence(sender) || followsVersion2(sender, context));
     }
   }
 
@@ -48,15 +52,32 @@ final class KeySchemes {
         || run.record.getKeyScheme() == KEY_SCHEME_OCCURRENCE;
   }
 
+  private static boolean followsVersion2(Run run, LogContext context) {
+    return isUndecided(run.record) && !context.skippedVersion2();
+  }
+
+  private static boolean isUndecided(RunRecord.Builder record) {
+    return !record.hasOccurrenceKeysAllowed() && !isInherited(record.getKeyScheme());
+  }
+
+  /** Returns whether {@code scheme} also determines the scheme of the run's descendants. */
+  private static boolean isInherited(KeyScheme scheme) {
+    return scheme == KEY_SCHEME_OCCURRENCE || scheme == KEY_SCHEME_INHERITED_POSITION;
+  }
+
   /** Returns the value of {@code Task.inherits_position_keys}. */
-  static boolean inheritsPositionKeys(Run run, BuildLedger builds, LogContext context) {
-    if (!context.isVersionAtLeast(3) || run.history.getLength() > 0 || allowsOccurrence(run)) {
-      return false;
+  static boolean inheritsPositionKeys(Run run, LogContext context) {
+    return context.isVersionAtLeast(3)
+        && run.history.getLength() == 0
+        && !allowsOccurrence(run)
+        && !followsVersion2(run, context);
+  }
+
+  /** Stores a decision that depends on the partition's metadata, which a backup lacks. */
+  static void exportRecord(RunRecord.Builder record, LogContext context) {
+    if (context.skippedVersion2() && isUndecided(record)) {
+      record.setOccurrenceKeysAllowed(false);
     }
-    // Otherwise version 2 started the run, and its first worker would have selected OCCURRENCE.
-    return run.record.hasOccurrenceKeysAllowed()
-        || run.record.getGeneration() > 0
-        || Rewinds.toIndexTime(run, run.record.getStartedAt()) <= builds.getProtocol1ActiveAt();
   }
 
   static void recordCommit(Run run, CommitTask commit) {
@@ -65,7 +86,7 @@ final class KeySchemes {
       return;
     }
     record.setKeySchemeValue(commit.getKeySchemeValue());
-    if (record.getKeyScheme() != KEY_SCHEME_UNSPECIFIED) {
+    if (isInherited(record.getKeyScheme())) {
       record.clearOccurrenceKeysAllowed();
     } else if (record.hasOccurrenceKeysAllowed()) {
       record.setOccurrenceKeysAllowed(false);
@@ -73,9 +94,12 @@ final class KeySchemes {
   }
 
   static void recordContinueAsNew(Run run, LogContext context) {
+    boolean usesOccurrence = !context.isVersionAtLeast(3) || followsVersion2(run, context);
     if (run.record.getKeyScheme() == KEY_SCHEME_POSITION) {
       run.record.setKeyScheme(
-          context.isVersionAtLeast(3) ? KEY_SCHEME_INHERITED_POSITION : KEY_SCHEME_OCCURRENCE);
+          usesOccurrence ? KEY_SCHEME_OCCURRENCE : KEY_SCHEME_INHERITED_POSITION);
+    } else if (usesOccurrence && context.isVersionAtLeast(3)) {
+      run.record.setOccurrenceKeysAllowed(true);
     }
   }
 }

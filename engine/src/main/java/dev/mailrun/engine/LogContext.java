@@ -10,6 +10,7 @@ import dev.mailrun.protocol.PartitionPolicy;
  * @param latest an upper bound on true time at the proposal, from which timeouts start
  * @param possibleLagMillis how far true time is beyond {@code latest} if cluster time lags
  * @param totalCatchUpMillis the value of the partition's {@link CatchUpCounter}
+ * @param skippedVersion2 whether the runs from before version 3 come directly from version 1
  */
 record LogContext(
     long now,
@@ -17,7 +18,8 @@ record LogContext(
     long possibleLagMillis,
     long totalCatchUpMillis,
     RewindState rewinds,
-    PartitionPolicy policy) {
+    PartitionPolicy policy,
+    boolean skippedVersion2) {
   /** Returns how far true time may be beyond {@code latest} if a rewind followed slow clocks. */
   long getRewoundMillis() {
     return Math.max(rewinds.getHighestLogTime() - latest, 0);
@@ -36,7 +38,13 @@ record LogContext(
         possibleLagMillis,
         totalCatchUpMillis,
         rewinds,
-        policy);
+        policy,
+        skippedVersion2);
+  }
+
+  LogContext withSkippedVersion2(boolean skipped) {
+    return new LogContext(
+        now, latest, possibleLagMillis, totalCatchUpMillis, rewinds, policy, skipped);
   }
 
   /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */

@@ -98,7 +98,14 @@ public final class PartitionEngine {
     this.catchUp = new CatchUpCounter(stored.getCatchUp());
     long logTime = stored.getLogTime();
     this.context =
-        new LogContext(logTime, logTime, 0, catchUp.getTotalMillis(), stored.getRewinds(), policy);
+        new LogContext(
+            logTime,
+            logTime,
+            0,
+            catchUp.getTotalMillis(),
+            stored.getRewinds(),
+            policy,
+            stored.getSkippedVersion2());
     this.builds = new BuildLedger(stored);
     this.deliveryFence = new DeliveryFence(stored.getDeliveryFence());
     this.startedRunCount = stored.getStartedRunCount();
@@ -135,10 +142,14 @@ public final class PartitionEngine {
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(batch, now - context.now(), latest + lagMillis - now, lagMillis);
     boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
+    boolean skippedVersion2 = context.skippedVersion2();
     if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
+      skippedVersion2 = followsVersion1;
       builds.switchToVersion3();
     }
-    context = new LogContext(now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy);
+    context =
+        new LogContext(
+            now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy, skippedVersion2);
     if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
       builds.markUnknownUntil(now + getTotalRewindMillis());
     }
@@ -243,6 +254,9 @@ public final class PartitionEngine {
     if (!wasInProgress && restore.isInProgress()) {
       builds.setBackupVersion(
           step.getStateMachineVersion(), context.now() + getTotalRewindMillis());
+      context =
+          context.withSkippedVersion2(
+              context.isVersionAtLeast(3) && step.getStateMachineVersion() < 2);
     }
     return result;
   }
@@ -280,7 +294,7 @@ public final class PartitionEngine {
     Task.Builder task =
         Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
     CodecRecords.addCodec(task, run, builds);
-    return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, builds, context))
+    return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, context))
         .setStateMachineVersion(context.policy().getStateMachineVersion());
   }
 
@@ -349,6 +363,7 @@ public final class PartitionEngine {
             .setPolicy(context.policy())
             .setStartedRunCount(startedRunCount)
             .setSweptEndSlot(sweptEndSlot)
+            .setSkippedVersion2(context.skippedVersion2())
             .setRestore(restore.getProgress())
             .setCatchUp(catchUp.getState())
             .setDeliveryFence(deliveryFence.getAbsentRunFence());

@@ -14,21 +14,27 @@ import org.jspecify.annotations.Nullable;
  * One page of runs, ordered by slot, workflow, start time and run ID. LISTING groups a slot's keys
  * by status, which changes between pages, so the groups are merged: a run keeps its position, and
  * is neither repeated nor omitted. Each key range that the filter excludes is skipped with a seek.
+ *
+ * <p>Release 0.1.0 lists a slot in key order, and any of its nodes may get or return a cursor at
+ * state machine version 1. So that order applies at version 1, and after it until the end of the
+ * slot of such a cursor. A partition that has skipped version 2 marks its own cursors by their
+ * status.
  */
 final class RunListing {
+  private static final int MERGED_CURSOR_STATUS = 0;
+
   private final KeyValueReader store;
   private final ListRuns filter;
+  private final LogContext context;
   private final QueryResult.Builder page;
-
-  /** The next key of each status in the current slot. */
-  private final PriorityQueue<byte[]> heads = new PriorityQueue<>(ListingIndex::compareAfterStatus);
 
   private long pageBytes;
   private int seekCount;
 
-  RunListing(KeyValueReader store, ListRuns filter, QueryResult.Builder page) {
+  RunListing(KeyValueReader store, ListRuns filter, LogContext context, QueryResult.Builder page) {
     this.store = store;
     this.filter = filter;
+    this.context = context;
     this.page = page;
   }
 
@@ -37,11 +43,18 @@ final class RunListing {
     byte[] position = startKey;
     while (!isPageFull()) {
       int slot = RunKeys.decodeSlot(position);
-      findHeads(keys, ListingIndex.removeStatus(position));
+      boolean isMerged = !usesKeyOrder(position);
+      // Holds the next key of each status in the slot.
+      var heads =
+          new PriorityQueue<byte[]>(
+              isMerged ? ListingIndex::compareAfterStatus : Arrays::compareUnsigned);
+      findHeads(keys, position, isMerged, heads);
       while (!heads.isEmpty()) {
         byte[] key = heads.remove();
         if (isPageFull()) {
-          return key;
+          return isMerged && context.skippedVersion2()
+              ? ListingIndex.insertStatus(ListingIndex.removeStatus(key), MERGED_CURSOR_STATUS)
+              : key;
         }
         if (seekInSlot(keys, visitKey(key))
             && ListingIndex.decodeStatus(keys.getKey()) == ListingIndex.decodeStatus(key)) {
@@ -56,17 +69,36 @@ final class RunListing {
     return position;
   }
 
+  private boolean usesKeyOrder(byte[] position) {
+    return !context.isVersionAtLeast(2)
+        || (context.skippedVersion2() && getCursorStatus(position) != MERGED_CURSOR_STATUS);
+  }
+
+  private static int getCursorStatus(byte[] position) {
+    return position.length == RunKeys.SLOT_BYTES
+        ? MERGED_CURSOR_STATUS
+        : ListingIndex.decodeStatus(position);
+  }
+
   private boolean isPageFull() {
     return page.getRunsCount() == RunQueries.getPageSize(filter.getLimit())
         || pageBytes >= Limits.PAGE_BYTES
         || seekCount >= Listings.MAX_STORE_OPERATIONS;
   }
 
-  /** Adds the first key at or after {@code dueKey} in its slot, for each status of the filter. */
-  private void findHeads(KeyValueReader.Cursor keys, byte[] dueKey) {
-    int status = Math.max(filter.getStatusValue(), 1);
+  /** Adds the first key at or after {@code position} in its slot, for each status of the filter. */
+  private void findHeads(
+      KeyValueReader.Cursor keys, byte[] position, boolean isMerged, PriorityQueue<byte[]> heads) {
+    byte[] dueKey = ListingIndex.removeStatus(position);
+    byte[] slotKey = Arrays.copyOf(position, RunKeys.SLOT_BYTES);
+    int firstStatus = isMerged ? 0 : getCursorStatus(position);
+    int status = Math.max(Math.max(filter.getStatusValue(), 1), firstStatus);
     int lastStatus = filter.getStatusValue() == 0 ? Byte.MAX_VALUE : filter.getStatusValue();
-    while (status <= lastStatus && seekInSlot(keys, ListingIndex.insertStatus(dueKey, status))) {
+    while (status <= lastStatus
+        && seekInSlot(
+            keys,
+            ListingIndex.insertStatus(
+                isMerged || status == firstStatus ? dueKey : slotKey, status))) {
       byte[] key = keys.getKey();
       if (ListingIndex.decodeStatus(key) == status) {
         heads.add(key);

@@ -21,6 +21,10 @@ public final class TimeAdjustment {
     this.remainingLagMillis = remainingLagMillis;
   }
 
+  LogContext getContext() {
+    return context;
+  }
+
   /** Returns whether {@code record} changed. */
   static boolean adjustRecord(RunRecord.Builder record, LogContext context) {
     boolean rewound = Rewinds.adjustRecord(record, context);
@@ -44,6 +48,7 @@ public final class TimeAdjustment {
       if (row.getItemKind() == 0) {
         RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
         exportRecord(record);
+        KeySchemes.exportRecord(record, context);
         row.setValue(UnsafeByteOperations.unsafeWrap(RecordCodec.encodeRecord(record)));
       }
     }

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A run is backed up before its first task, and executes in both the original and the restore. */
 class KeySchemeRestoreTest {
@@ -73,6 +75,35 @@ class KeySchemeRestoreTest {
     assertSchemes(restored, KEY_SCHEME_OCCURRENCE);
   }
 
+  /** The run has position keys, and its partition passes {@code versions} with a backup at each. */
+  @ParameterizedTest
+  @CsvSource({"1 3, KEY_SCHEME_INHERITED_POSITION", "2 3, KEY_SCHEME_OCCURRENCE"})
+  void descendantsOfARunOfTheFirstReleaseKeepTheSchemeOfItsLastVersion(
+      String versions, KeyScheme expected) {
+    source = new TestPartition(InlineLimits.DEFAULT, 1);
+    source.restart(SlotRange.ALL);
+    source.startRun("order").commit(createCommit().addEntries(Commands.createStep("quote", "1")));
+    List<TestPartition> partitions = new ArrayList<>();
+    for (String version : versions.split(" ", -1)) {
+      source.setPolicy(
+          PartitionEngine.DEFAULT_POLICY.toBuilder()
+              .setStateMachineVersion(Integer.parseInt(version)));
+      partitions.add(restoreBackup());
+    }
+    partitions.add(source);
+
+    for (TestPartition partition : partitions) {
+      partition.restart(SlotRange.ALL);
+      TestRun run = partition.getRun("order");
+      run.startChild("child");
+      run.deliverNext();
+      assertThat(commitScheme(partition.getRun("child"))).isEqualTo(expected);
+      run.commit(createCommit().setKeyScheme(KeyScheme.KEY_SCHEME_POSITION));
+      run.continueAsNew();
+      assertThat(commitScheme(run)).isEqualTo(expected);
+    }
+  }
+
   private void setReleasedBuildActive(boolean active) {
     var build = BuildRecord.newBuilder().setWorkflow("leg").setActive(active);
     source.engine.beginBatch(
@@ -82,8 +113,13 @@ class KeySchemeRestoreTest {
   private TestPartition startRunAndRestore() {
     source.restart(SlotRange.ALL);
     source.startRun("order");
+    return restoreBackup();
+  }
+
+  private TestPartition restoreBackup() {
     source.writeCheckpoint();
-    RunRow row = new RunRowReader(source.store, List.of(SlotRange.ALL)).readChunk().getRows(0);
+    var chunk = new RunRowReader(source.store, List.of(SlotRange.ALL)).readChunk();
+    RunRow row = source.engine.getTimeAdjustment().exportChunk(chunk).getRows(0);
     var target = new TestPartition(InlineLimits.DEFAULT);
     target.now = source.now;
     target.restoreRows(List.of(row), source.engine.getPolicy().getStateMachineVersion());

@@ -7,6 +7,9 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -62,10 +65,13 @@ class ListingsTest {
         .isEqualTo(expectedIds);
   }
 
-  @Test
-  void pagesHaveNoGapsOrRepeatsWhileStatusesChange() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void pagesHaveNoGapsOrRepeatsWhileStatusesChange(int initialVersion) {
+    var partition = new TestPartition(InlineLimits.DEFAULT, initialVersion);
     List<String> runIds = findRunIdsOfSlot(30);
     runIds.forEach(partition::startRun);
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
     var random = new Random(1);
     List<String> listedIds = new ArrayList<>();
     QueryResult page = QueryResult.getDefaultInstance();
@@ -74,17 +80,48 @@ class ListingsTest {
       partition.getRun(runIds.get(random.nextInt(runIds.size()))).failTask(true);
       partition.getRun(runIds.get(random.nextInt(runIds.size()))).resume();
       partition.writeCheckpoint();
-      var request = ListRuns.newBuilder().setLimit(2).setCursor(page.getNextCursor());
-      page =
-          Listings.list(
-              partition.store,
-              SlotRange.ALL,
-              Query.newBuilder().setListRuns(request).build(),
-              partition.engine.getTimeAdjustment());
+      page = listPage(partition, page.getNextCursor());
       page.getRunsList().forEach(run -> listedIds.add(run.getRunId()));
     } while (page.hasNextCursor());
 
     assertThat(listedIds).containsExactlyInAnyOrderElementsOf(runIds);
+  }
+
+  /** A page of 0.1.0 has the first keys of the index, and its cursor is the next one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void listingContinuesFromEachCursorOfTheFirstRelease(int version) {
+    var upgraded = new TestPartition(InlineLimits.DEFAULT, 1);
+    List<String> runIds = findRunIdsOfSlot(12);
+    runIds.forEach(upgraded::startRun);
+    IntStream.range(0, 6).forEach(index -> upgraded.getRun(runIds.get(2 * index)).complete());
+    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(version));
+    upgraded.writeCheckpoint();
+    List<String> earlierIds = new ArrayList<>();
+
+    try (var keys = upgraded.store.openCursor(Table.LISTING, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean valid = keys.seek(Slots.encodeKeyPrefix(0)); valid; valid = keys.next()) {
+        List<String> listedIds = new ArrayList<>(earlierIds);
+        QueryResult.Builder first = QueryResult.newBuilder();
+        first
+            .getNextCursorBuilder()
+            .setSlot(RunKeys.decodeSlot(keys.getKey()))
+            .setAfterKey(ByteString.copyFrom(keys.getKey()));
+        for (QueryResult page = first.build(); page.hasNextCursor(); ) {
+          page = listPage(upgraded, page.getNextCursor());
+          page.getRunsList().forEach(run -> listedIds.add(run.getRunId()));
+        }
+        assertThat(listedIds).containsExactlyInAnyOrderElementsOf(runIds);
+        earlierIds.add(DueIndex.decodeKey(ListingIndex.removeStatus(keys.getKey())).runId());
+      }
+    }
+    assertThat(earlierIds).hasSameSizeAs(runIds);
+  }
+
+  private static QueryResult listPage(TestPartition partition, ListCursor cursor) {
+    var query = Query.newBuilder().setListRuns(ListRuns.newBuilder().setLimit(2).setCursor(cursor));
+    return Listings.list(
+        partition.store, SlotRange.ALL, query.build(), partition.engine.getTimeAdjustment());
   }
 
   @Test
