@@ -1,0 +1,40 @@
+# A restored backup of 0.1.0 silently gets the new cluster's shorter retention
+
+Found by an independent tester, a model, at d0a03e6.
+
+Status: open
+
+## Promise
+
+BACKUP-6: retention counts "with the longer of the backup's and the new cluster's periods"
+(docs/backup.md, Consistency). P2 holds only within that period. No document excepts a backup of 0.1.0,
+although that release's own page said that the new cluster's settings apply.
+
+## How it showed
+
+A 0.1.0 cluster with `--run-retention 1h` has 20 closed runs. Its backup is restored into a cluster with
+5 s. A minute after the runs closed, the senders repeat their sends with start.
+
+```sh
+MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT BASE_PORT=21000 \
+  journal/reproductions/restore-drops-first-release-retention.py
+```
+
+| Backup taken | Runs | Run retention afterwards | Repeated sends |
+|---|---|---|---|
+| Under 0.1.0 | 2 of 2 | 5 s | 20 of 20 accepted, and their runs started again |
+| After the upgrade (`CONTROL=1`) | 1 of 1 | 1 h | 20 duplicates |
+
+`restore` succeeds and prints no warning. With real values, a source with 90 days gave a target with the
+default of 30.
+
+## Cause
+
+Settings enter the cluster map at state machine version 2. The manifest of a version 1 backup has none,
+so `RestoreCommand.raiseSettings` finds nothing to raise. From reading, the same holds for the quota, and
+for a backup that a later release takes while a 0.1.0 node remains.
+
+## Proposed fix
+
+The file does not hold the values. Let `restore` refuse a manifest without settings until the operator
+confirms the target's, and state the exception in docs/backup.md.
