@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,7 +34,8 @@ c642c94 set `ALLOW_HALF_CLOSURE` for every accepted channel, but only `HttpConne
 closed connection counts in `AcceptLimiter`, which then closes all new ones. From reading, `HandshakeLimiter`
 also no longer discards the input of a client that has left, so a surge pays for abandoned handshakes.
 
-## Proposed fix
+## Fix
 
-Enable half closure in `HttpServer.addConnection` instead of the bootstrap, or close the channel at the end of
-input if its queued input does not complete the handshake. See also bug-new-https-long-poll-outlives-caller.md.
+`HandshakeLimiter` closes a connection at the end of its input, unless input that is still queued completes
+the handshake. `HandshakeLimiterTest.closesAConnectionWhoseInputEndsBeforeTheHandshake` failed without the
+fix, and the script exits with 0.

@@ -30,6 +30,8 @@ of bug-clients-11-half-close.md does not cover a node with credentials.
 Not traced. The likely cause is Netty's OpenSSL engine, which closes both directions when it reads
 `close_notify`, so that the later response cannot be written. The test of the fix uses plain text.
 
-## Proposed fix
+## Why it is open
 
-Use an engine that keeps its output open, or state that half-closing works only without TLS.
+No fix was tried. The JDK's engine can keep its output open, but the HTTP port uses OpenSSL so that a surge of
+handshakes does not delay sends. The sender sees an unknown outcome, and its retry is a duplicate.
+`SecuredClusterTest.senderThatHalfClosesWithCloseNotifyGetsItsAnswer` is expected to fail.

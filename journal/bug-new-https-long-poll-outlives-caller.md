@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,6 +32,7 @@ Since c642c94 a FIN only raises `ChannelInputShutdownEvent`. If it arrives befor
 from the handshake thread, `ConnectionHandover.userEventTriggered` drops the event, and `HttpConnection` never
 learns that the input has ended.
 
-## Proposed fix
+## Fix
 
-Let `ConnectionHandover` keep the event and fire it after the early input.
+`ConnectionHandover` passes the end of the input on after the early input. `ConnectionHandoverTest` failed
+without the fix, and the script exits with 0.

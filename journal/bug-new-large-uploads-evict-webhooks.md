@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -31,7 +31,8 @@ Since c642c94, `BufferBudget.tryReserve` evicts connections without a token whil
 caller's limit. For a large body that limit is three quarters. So each large reservation that fails first
 evicts every webhook whose body is incomplete, however small and recent, although that cannot free enough.
 
-## Proposed fix
+## Fix
 
-For a large reservation, evict only connections that hold more than 16 KiB, and only if that frees enough.
-Evict small bodies only for a small reservation that exceeds the whole budget.
+`BufferBudget` knows how much each connection without a token holds. It evicts holders of over 16 KiB first,
+and for a large body leaves smaller ones alone while they fit the reserved quarter.
+`HttpConnectionTest.refusedLargeBodyEvictsNoSmallWebhook` failed without the fix, and the script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,7 +32,9 @@ cannot give their space back until something else has.
 `RequestHandler.submitCommand` applies the disk check to every command with `hasSend()` or `hasStart()`.
 That includes the commands of outboxes, which `OutboxService` then repeats indefinitely.
 
-## Proposed fix
+## Fix
 
-Exempt child outcomes and forwarded events from the disk check, as `Sends.checkQuota` does from the quota.
-Exempt a handler's sends and child starts too, or document that they wait.
+Events from outboxes pass the disk check: they are stored already, and their delivery lets the sender be
+purged. The start of a child still waits, like any start, because a new run adds data without bound.
+`ClientSessionTest.nearlyFullDiskRefusesNewEventsButNotThoseOfOutboxes` failed without the fix, and the script
+exits with 0.

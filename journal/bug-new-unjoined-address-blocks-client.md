@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,8 @@ way, and so is a client whose first address belongs to another cluster or has to
 `NettyNetwork.selectAddress` moves to the next address only if the connection fails before the preamble. This
 node sends the preamble and then rejects the hello, so every attempt goes to the same address.
 
-## Proposed fix
+## Fix
 
-Also move to the next address when a node rejects the hello, or closes the connection without answering it.
+A `NodeConnection` that closes before a node has accepted its hello calls `Connection.avoidAddress`.
+`NettyNetworkTest.leavesTheAddressOfANodeThatRejectsTheHello` failed without the fix, and the script exits
+with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -29,6 +29,7 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/unwritten-send-hides-ref
 e8cb6ff added this status in `ClientCommand.call`, after `SendCommand.execute` has returned. Only the `catch` of
 that method prints the ID.
 
-## Proposed fix
+## Fix
 
-Print the notice with the reference ID on every path that exits with 4.
+Both paths that exit with 4 print the notice. A case of `ApiClientTest.failsIfItsOutputCannotBeWritten` failed
+without the fix, and the script exits with 0.

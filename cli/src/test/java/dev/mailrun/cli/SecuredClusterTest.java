@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three node processes and a worker with TLS and tokens. */
 class SecuredClusterTest {
@@ -132,6 +133,27 @@ class SecuredClusterTest {
       return new String(socket.getInputStream().readAllBytes(), US_ASCII);
     } catch (ConnectException notListening) {
       return "";
+    }
+  }
+
+  /** An answer can overtake one close_notify, but not twenty. */
+  @Test
+  @ExpectedToFail("journal/bug-new-https-half-close-gets-no-answer.md")
+  void senderThatHalfClosesWithCloseNotifyGetsItsAnswer() throws Exception {
+    SSLContext tls = ApiClient.createTlsContext(credentials.getCaFile());
+    String request =
+        "POST /v1/runs/half-close/events/a?startWorkflow=idle&token=%s HTTP/1.1\r\n\r\n"
+            .formatted(readToken("send"));
+    for (int count = 0; count < 20; count++) {
+      try (Socket socket =
+          tls.getSocketFactory()
+              .createSocket(InetAddress.getLoopbackAddress(), cluster.getLayout().basePort())) {
+        socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
+        socket.shutdownOutput();
+
+        assertThat(socket.getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 ");
+      }
     }
   }
 

@@ -15,6 +15,9 @@ public interface Connection {
     return 0;
   }
 
+  /** Makes later connections to the same host name prefer another of its addresses. */
+  default void avoidAddress() {}
+
   /** Stops or resumes reading, to push back on the sender. */
   void setReading(boolean enabled);
 

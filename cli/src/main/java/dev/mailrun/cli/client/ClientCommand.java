@@ -51,6 +51,7 @@ abstract class ClientCommand implements Callable<Integer> {
       // Both layers suppress their exceptions.
       if (output.checkError() || System.out.checkError()) {
         printNotice("mailrun: The request succeeded, but its output could not be written");
+        printRetryNotice();
         return client.hasSentChange() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.FAILED;
       }
       return ExitCode.OK;
@@ -63,6 +64,9 @@ abstract class ClientCommand implements Callable<Integer> {
       output.flush();
     }
   }
+
+  /** Says how to repeat the command without repeating its effect, if that needs an option. */
+  void printRetryNotice() {}
 
   /** Prints a line on the standard error stream, which is not part of the answer. */
   final void printNotice(String message) {

@@ -62,10 +62,15 @@ public final class SendCommand extends ClientCommand {
       return ((ObjectNode) client.call(request)).put("referenceId", referenceId);
     } catch (ApiException e) {
       if (e.getExitCode() == ExitCode.OUTCOME_UNKNOWN) {
-        printNotice("To retry safely, pass --reference-id " + referenceId);
+        printRetryNotice();
       }
       throw e;
     }
+  }
+
+  @Override
+  void printRetryNotice() {
+    printNotice("To retry safely, pass --reference-id " + referenceId);
   }
 
   @Override

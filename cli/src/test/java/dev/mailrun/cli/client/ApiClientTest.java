@@ -125,9 +125,14 @@ class ApiClientTest extends ScriptedServerTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"history run --export, 1", "cancel run, 4"})
+  @CsvSource({
+    "history run --export, 1, ''",
+    "cancel run, 4, ''",
+    "send run name {}, 4, --reference-id"
+  })
   void failsIfItsOutputCannotBeWritten(
-      String arguments, int expectedStatus, @TempDir Path directory) throws Exception {
+      String arguments, int expectedStatus, String expectedAdvice, @TempDir Path directory)
+      throws Exception {
     server.createContext("/", exchange -> sendJson(exchange, 200, "{}"));
     Process process =
         new TestInstallation(directory)
@@ -135,7 +140,9 @@ class ApiClientTest extends ScriptedServerTestBase {
             .redirectOutput(new File("/dev/full"))
             .start();
 
-    assertThat(process.getErrorStream()).asString(UTF_8).contains("could not be written");
+    assertThat(process.getErrorStream())
+        .asString(UTF_8)
+        .contains("could not be written", expectedAdvice);
     assertThat(process.waitFor()).isEqualTo(expectedStatus);
   }
 

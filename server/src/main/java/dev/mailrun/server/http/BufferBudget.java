@@ -1,12 +1,15 @@
 package dev.mailrun.server.http;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Counts the bytes that all connections hold. Large bodies may use three quarters of the budget, so
  * that stalled uploads and downloads cannot shut out ordinary requests. What connections without a
- * token hold is evicted when anyone else needs the space.
+ * token hold is evicted when anyone else needs the space, but small amounts within the last quarter
+ * not for a large body.
  */
 final class BufferBudget {
   private static final int SMALL_BODY_BYTES = 16 << 10;
@@ -14,8 +17,30 @@ final class BufferBudget {
   private final long maxBytes;
   private long usedBytes;
 
-  /** From the connection that has made no progress for the longest time. */
-  private final SequencedSet<HttpConnection> evictableConnections = new LinkedHashSet<>();
+  private final EvictableConnections smallHolders = new EvictableConnections();
+  private final EvictableConnections largeHolders = new EvictableConnections();
+
+  private static final class EvictableConnections {
+    /** From the connection that has made no progress for the longest time. */
+    final SequencedMap<HttpConnection, Long> bytesByConnection = new LinkedHashMap<>();
+
+    long totalBytes;
+
+    void add(HttpConnection connection, long byteCount) {
+      bytesByConnection.put(connection, byteCount);
+      totalBytes += byteCount;
+    }
+
+    void remove(HttpConnection connection) {
+      totalBytes -= requireNonNullElse(bytesByConnection.remove(connection), 0L);
+    }
+
+    void evictFirst() {
+      HttpConnection first = bytesByConnection.firstEntry().getKey();
+      remove(first);
+      first.evict();
+    }
+  }
 
   BufferBudget(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -23,23 +48,27 @@ final class BufferBudget {
 
   /** Reserves {@code byteCount} more bytes for a body that will then have {@code bodyBytes}. */
   boolean tryReserve(int byteCount, int bodyBytes) {
-    long limit = bodyBytes <= SMALL_BODY_BYTES ? maxBytes : maxBytes - maxBytes / 4;
-    while (usedBytes + byteCount > limit && !evictableConnections.isEmpty()) {
-      evictableConnections.removeFirst().evict();
-    }
-    if (usedBytes + byteCount > limit) {
-      return false;
+    long protectedBytes = bodyBytes <= SMALL_BODY_BYTES ? 0 : maxBytes / 4;
+    long limit = maxBytes - protectedBytes;
+    while (usedBytes + byteCount > limit) {
+      if (largeHolders.totalBytes > 0) {
+        largeHolders.evictFirst();
+      } else if (smallHolders.totalBytes > protectedBytes) {
+        smallHolders.evictFirst();
+      } else {
+        return false;
+      }
     }
     usedBytes += byteCount;
     return true;
   }
 
   /** A connection must not be evictable while it reserves bytes itself. */
-  void setEvictable(HttpConnection connection, boolean evictable) {
-    if (evictable) {
-      evictableConnections.add(connection);
-    } else {
-      evictableConnections.remove(connection);
+  void setEvictableBytes(HttpConnection connection, long byteCount) {
+    smallHolders.remove(connection);
+    largeHolders.remove(connection);
+    if (byteCount > 0) {
+      (byteCount <= SMALL_BODY_BYTES ? smallHolders : largeHolders).add(connection, byteCount);
     }
   }
 

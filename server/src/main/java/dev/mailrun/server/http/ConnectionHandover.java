@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
   private final EventLoopGroup servingLoop;
   private final Consumer<Channel> onMoved;
   private final Queue<Object> earlyInput = new ArrayDeque<>(1);
+  private boolean inputEnded;
 
   ConnectionHandover(EventLoopGroup servingLoop, Consumer<Channel> onMoved) {
     this.servingLoop = servingLoop;
@@ -36,6 +38,7 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
     if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
       var _ = context.deregister();
     }
+    inputEnded |= event instanceof ChannelInputShutdownEvent;
   }
 
   @Override
@@ -60,6 +63,9 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(earlyInput.remove());
       }
       context.fireChannelReadComplete();
+      if (inputEnded) {
+        context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+      }
       context.pipeline().remove(this);
     }
   }

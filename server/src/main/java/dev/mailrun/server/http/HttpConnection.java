@@ -81,7 +81,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       handleMessage((HttpObject) message);
       return;
     }
-    server.getBudget().setEvictable(this, false);
+    server.getBudget().setEvictableBytes(this, 0);
     pipelinedMessages.add((HttpObject) message);
     // Dropped requests have no effect; closing after the current answer makes the client repeat
     // them.
@@ -92,12 +92,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** An executing request of a public route has passed that route's own check of its sender. */
   private void updateEvictable() {
-    boolean holdsMemory =
-        responseBytes > 0 || !pipelinedMessages.isEmpty() || (body != null && body.holdsMemory());
-    server
-        .getBudget()
-        .setEvictable(
-            this, holdsMemory && !hasToken && state != State.EXECUTING && state != State.CLOSED);
+    long heldBytes =
+        responseBytes + pipelinedMessages.getSizeBytes() + (body == null ? 0 : body.getSizeBytes());
+    boolean evictable = !hasToken && state != State.EXECUTING && state != State.CLOSED;
+    server.getBudget().setEvictableBytes(this, evictable ? heldBytes : 0);
   }
 
   @Override
@@ -187,7 +185,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleMessage(HttpObject message) {
-    server.getBudget().setEvictable(this, false);
+    server.getBudget().setEvictableBytes(this, 0);
     try {
       if (message.decoderResult().isFailure()) {
         abortRequest(describeDecoderFailure(message.decoderResult().cause()));
@@ -287,7 +285,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.markWaiting(this);
     keepAlive &= !server.hasExcessConnections();
     setTimeout(server.getSettings().transferTimeout());
-    server.getBudget().setEvictable(this, false);
+    server.getBudget().setEvictableBytes(this, 0);
     Response reserved = reserveResponse(response);
     responseBytes = reserved.getBodyBytes();
     server.countResponse(reserved.getStatus());

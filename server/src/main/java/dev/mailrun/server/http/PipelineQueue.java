@@ -17,6 +17,7 @@ final class PipelineQueue {
 
   private final BufferBudget budget;
   private final Queue<HttpObject> messages = new ArrayDeque<>(1);
+  private long sizeBytes;
   private boolean closed;
 
   PipelineQueue(BufferBudget budget) {
@@ -27,6 +28,7 @@ final class PipelineQueue {
   void add(HttpObject message) {
     if (!closed && budget.tryReserve(estimateSize(message), Integer.MAX_VALUE)) {
       messages.add(message);
+      sizeBytes += estimateSize(message);
     } else {
       ReferenceCountUtil.release(message);
       close();
@@ -36,7 +38,12 @@ final class PipelineQueue {
   HttpObject remove() {
     HttpObject message = messages.remove();
     budget.release(estimateSize(message));
+    sizeBytes -= estimateSize(message);
     return message;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   boolean isEmpty() {

@@ -55,8 +55,8 @@ final class RequestBody {
     return reserved;
   }
 
-  boolean holdsMemory() {
-    return bytes.length > 0;
+  int getSizeBytes() {
+    return bytes.length;
   }
 
   void release() {

@@ -166,7 +166,10 @@ public final class RequestHandler {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
     long arrivalNanos = session.getLastFrameNanos();
-    boolean addsData = command.hasSend() || command.hasStart() || command.hasRestore();
+    boolean isDelivery = CommandValidator.isOutboxCommand(command);
+    // A delivered event only leaves an outbox, whose run cannot be purged until then.
+    boolean addsData =
+        (command.hasSend() && !isDelivery) || command.hasStart() || command.hasRestore();
     refusal =
         addsData && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
@@ -175,7 +178,6 @@ public final class RequestHandler {
       recordSend(kind, refusal, 0);
       return refusal;
     }
-    boolean isDelivery = CommandValidator.isOutboxCommand(command);
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
       admission.releaseCommand(sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;

@@ -275,6 +275,19 @@ class HttpConnectionTest {
   }
 
   @Test
+  void theBodyOfAHalfClosedRequestStaysReservedUntilTheClusterAnswers() throws Exception {
+    try (var harness = new HttpHarness()) {
+      harness.holdCommands = true;
+      harness.connect().writeRequest(SEND, "12345").closeOutput();
+      Runnable answer = harness.takeHeldCommand();
+      // The loop has then also seen the earlier end of input.
+      assertThat(harness.connect().closeOutput().readToEnd()).isEmpty();
+      harness.waitForGauge("mailrun.http.buffered.bytes", byteCount -> byteCount == 5);
+      answer.run();
+    }
+  }
+
+  @Test
   void stalledBodiesWithoutATokenAreEvictedForOtherRequests() throws Exception {
     var settings = new HttpSettings(1_000, 16 << 20, LONG, LONG, LONG, Set.of());
     try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
@@ -282,6 +295,29 @@ class HttpConnectionTest {
 
       assertThat(harness.request(SEND, "x".repeat(1_000)).status()).isEqualTo(202);
       assertThat(harness.request(SEND, LARGEST_PAYLOAD).status()).isEqualTo(202);
+    }
+  }
+
+  @Test
+  void refusedLargeBodyEvictsNoSmallWebhook() throws Exception {
+    var settings = new HttpSettings(1_000, 16 << 20, LONG, LONG, LONG, Set.of());
+    try (var harness = new HttpHarness(settings, NodeSecurity.NONE)) {
+      String webhook = RawClient.formatRequest("POST /v1/webhooks/any", "xx");
+      RawClient sender = harness.connect().write(webhook.substring(0, webhook.length() - 1));
+      harness.waitForGauge("mailrun.http.buffered.bytes", bytes -> bytes > 0);
+      harness.holdCommands = true;
+      var answers = new ArrayList<Runnable>();
+      while (answers.size() < 11) {
+        harness.connect().writeRequest(SEND, LARGEST_PAYLOAD);
+        answers.add(harness.takeHeldCommand());
+      }
+      harness.holdCommands = false;
+
+      int largeStatus = harness.request(SEND, LARGEST_PAYLOAD).status();
+      answers.forEach(Runnable::run);
+
+      assertThat(largeStatus).isEqualTo(429);
+      assertThat(sender.write("x").readReply().status()).isEqualTo(404);
     }
   }
 

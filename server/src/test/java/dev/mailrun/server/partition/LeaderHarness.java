@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** The leader of one partition on virtual time, over a log whose commits the test can delay. */
 public final class LeaderHarness implements Replica {
   public boolean isolated;
+  public boolean diskFull;
   public static final int READ_BUDGET_BYTES = 64 << 20;
 
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
@@ -216,7 +217,7 @@ public final class LeaderHarness implements Replica {
 
   @Override
   public boolean hasDiskSpace() {
-    return true;
+    return !diskFull;
   }
 
   @Override

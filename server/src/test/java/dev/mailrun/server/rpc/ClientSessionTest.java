@@ -262,6 +262,24 @@ class ClientSessionTest {
     assertThat(connection.isReading()).isTrue();
   }
 
+  @Test
+  void nearlyFullDiskRefusesNewEventsButNotThoseOfOutboxes() throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    harness.advanceMillis(50);
+    harness.diskFull = true;
+    Command send = TestCommands.createSend("run");
+    Command.Builder delivery = send.toBuilder();
+    delivery.getSendBuilder().setReferenceId("forwarded").setRemainingForwardCount(1);
+
+    sendFrame(
+        ClientFrame.newBuilder()
+            .addRequests(Request.newBuilder().setId(1).setCommand(send))
+            .addRequests(Request.newBuilder().setId(2).setCommand(delivery)));
+
+    assertThat(listResultCodes())
+        .containsExactly(ResultCode.RESULT_CODE_DISK_FULL, RESULT_CODE_ACCEPTED);
+  }
+
   private static Request.Builder createLongPoll() {
     var describe = DescribeRun.newBuilder().setWaitMs(60_000);
     return Request.newBuilder()

@@ -311,6 +311,9 @@ public final class NodeConnection {
       return;
     }
     closeReason = reason;
+    if (!ready) {
+      connection.avoidAddress();
+    }
     connection.close();
     listener.onClose(this, reason);
     failExchanges(unanswered, true, reason);

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -106,9 +107,10 @@ public final class HandshakeLimiter {
     private final Channel channel;
     private final Future<?> handshake;
     private final Queue<ByteBuf> buffers = new ArrayDeque<>();
-    private SequencedSet<InputQueue> waitingQueues = newQueues;
     private final long openedNanos = loop.getNanoTime();
     private int byteCount;
+    private boolean begun;
+    private boolean inputEnded;
 
     InputQueue(Channel channel, Future<?> handshake) {
       this.channel = channel;
@@ -122,11 +124,23 @@ public final class HandshakeLimiter {
       byteCount += buffer.readableBytes();
       // Below the limit, reading continues in order to detect a close by the client.
       channel.config().setAutoRead(byteCount < MAX_QUEUED_BYTES);
-      waitingQueues.addLast(this);
+      getWaitingQueues().addLast(this);
       if (countWaitingQueues() > maxWaitingCount) {
         var unused = (newQueues.isEmpty() ? begunQueues : newQueues).removeFirst().channel.close();
       }
       scheduleSlice();
+    }
+
+    /** On a port that allows half-closure, the end of the input follows the queued input. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (!(event instanceof ChannelInputShutdownEvent)) {
+        context.fireUserEventTriggered(event);
+      } else if (begun && !buffers.isEmpty()) {
+        inputEnded = true;
+      } else {
+        var unused = channel.close();
+      }
     }
 
     /** The TLS handler would request more input, although reading is paused. */
@@ -135,13 +149,17 @@ public final class HandshakeLimiter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      waitingQueues.remove(this);
+      getWaitingQueues().remove(this);
       buffers.forEach(ByteBuf::release);
       buffers.clear();
     }
 
+    private SequencedSet<InputQueue> getWaitingQueues() {
+      return begun ? begunQueues : newQueues;
+    }
+
     void beginHandshake() {
-      waitingQueues = begunQueues;
+      begun = true;
       if (loop.getNanoTime() - openedNanos > MAX_WAIT_NANOS) {
         var unused = channel.close();
       } else {
@@ -157,6 +175,11 @@ public final class HandshakeLimiter {
         context.fireChannelRead(buffers.remove());
       }
       context.fireChannelReadComplete();
+      if (inputEnded && handshake.isSuccess()) {
+        context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+      } else if (inputEnded) {
+        var unused = channel.close();
+      }
       if (handshake.isSuccess() && !context.isRemoved()) {
         channel.pipeline().remove(this);
       }

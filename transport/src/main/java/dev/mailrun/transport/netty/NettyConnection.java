@@ -41,7 +41,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final @Nullable FrameMemory outputMemory;
   private final ScheduledTask openTimeout;
   private final List<ByteBuf> earlyFrames = new ArrayList<>();
-  private Runnable openFailureListener = () -> {};
+  private Runnable addressFailureListener = () -> {};
   private long earlyByteCount;
   private @Nullable Channel channel;
   private boolean open;
@@ -126,9 +126,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** Sets the action for a close before the connection has opened. */
-  void setOpenFailureListener(Runnable listener) {
-    openFailureListener = listener;
+  /** Sets the action of {@link #avoidAddress}, which a close before the opening also takes. */
+  void setAddressFailureListener(Runnable listener) {
+    addressFailureListener = listener;
+  }
+
+  @Override
+  public void avoidAddress() {
+    addressFailureListener.run();
   }
 
   boolean isClosed() {
@@ -141,7 +146,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
     closed = true;
     if (!open) {
-      openFailureListener.run();
+      avoidAddress();
     }
     openTimeout.cancel();
     decoder.releaseFrame();

@@ -144,7 +144,7 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  /** Keeps to one address until a connection to it fails to open, by refusal or by silence. */
+  /** Keeps to one address until a connection to it fails to open, or its user avoids it. */
   private InetAddress selectAddress(
       NettyConnection connection, InetSocketAddress target, List<InetAddress> addresses) {
     if (addresses.size() == 1) {
@@ -158,7 +158,7 @@ public final class NettyNetwork implements Network {
     int index =
         addressIndexes.computeIfAbsent(target, key -> sorted.indexOf(addresses.getFirst()))
             % sorted.size();
-    connection.setOpenFailureListener(() -> addressIndexes.put(target, index + 1));
+    connection.setAddressFailureListener(() -> addressIndexes.put(target, index + 1));
     return sorted.get(index);
   }
 

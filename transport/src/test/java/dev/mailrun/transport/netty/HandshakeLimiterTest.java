@@ -12,10 +12,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeLimiterTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -145,5 +148,32 @@ class HandshakeLimiterTest {
             .limit(HandshakeLimiter.MAX_WAITING_CONNECTIONS + 1)
             .toList();
     assertThat(channels).filteredOn(channel -> !channel.isOpen()).containsExactly(channels.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesAConnectionWhoseInputEndsBeforeTheHandshake(boolean hasInput) {
+    EmbeddedChannel channel = hasInput ? beginHandshake() : openChannel();
+
+    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    loop.advance(0);
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(processedChannels).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endOfInputKeepsOnlyAConnectionWhoseLastInputCompletesTheHandshake(boolean completes) {
+    completesHandshakes = false;
+    EmbeddedChannel channel = beginHandshake();
+    loop.advance(0);
+    completesHandshakes = completes;
+
+    channel.writeInbound(Unpooled.buffer().writeByte(2));
+    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    loop.advance(0);
+
+    assertThat(channel.isOpen()).isEqualTo(completes);
   }
 }

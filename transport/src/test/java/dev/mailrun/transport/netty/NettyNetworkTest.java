@@ -7,9 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.protocol.ClientHello;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.client.FrameBatcher;
+import dev.mailrun.transport.client.NodeConnection;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -28,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,17 +290,7 @@ class NettyNetworkTest {
 
   @Test
   void movesToTheNextAddressOfANameAndStaysThere(@TempDir Path directory) throws Exception {
-    Path hosts =
-        Files.writeString(directory.resolve("hosts"), "127.0.0.2 nodes.test\n127.0.0.1 nodes.test");
-    var resolver =
-        new HostResolver(
-            loop,
-            hosts.toFile(),
-            null,
-            host -> {
-              throw new UnknownHostException(host);
-            });
-    var named = new NettyNetwork(loop, null, null, 1 << 20, resolver);
+    NettyNetwork named = createNetworkWithTwoAddresses(directory);
     var server = new Recorder();
     listen(server);
     Runnable connect = () -> named.connect("nodes.test:" + port, client).send(createFrame(1));
@@ -323,7 +319,60 @@ class NettyNetworkTest {
           ByteBuffer.allocate(20).putInt(FrameDecoder.MAGIC).putInt(FrameDecoder.WIRE_VERSION);
       socket.getOutputStream().write(bytes.putInt(1_000).array());
 
-      assertThat(server.events.poll(10, TimeUnit.SECONDS)).isEqualTo("partial");
+      assertThat(server.events.poll(10, SECONDS)).isEqualTo("partial");
     }
+  }
+
+  @Test
+  void leavesTheAddressOfANodeThatRejectsTheHello(@TempDir Path directory) throws Exception {
+    var context =
+        new NodeConnection.Context(
+            loop, createNetworkWithTwoAddresses(directory), FrameBatcher.createAdaptive(loop));
+    var rejection = Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "not joined");
+    var unjoined = createNode(NodeFrame.newBuilder().setRejection(rejection).build());
+    network.listen("127.0.0.2:" + port, () -> unjoined);
+    listen(createNode(NodeFrame.getDefaultInstance()));
+    var listener =
+        new NodeConnection.Listener() {
+          @Override
+          public void onFrame(NodeConnection connection, NodeFrame frame) {
+            client.events.add(frame.hasRejection());
+          }
+
+          @Override
+          public void onClose(NodeConnection connection, CommandResult reason) {}
+        };
+
+    for (boolean expectsRejection : List.of(true, false)) {
+      loop.execute(
+          () ->
+              new NodeConnection(
+                      "nodes.test:" + port, context, ClientHello.getDefaultInstance(), listener)
+                  .setSilenceTimeoutNanos(SECONDS.toNanos(20)));
+      assertThat(client.events.poll(20, SECONDS)).isEqualTo(expectsRejection);
+    }
+  }
+
+  private static ConnectionHandler createNode(NodeFrame answer) {
+    return new Recorder() {
+      @Override
+      public void onFrame(Connection connection, byte[] frame) {
+        connection.send(answer);
+      }
+    };
+  }
+
+  private NettyNetwork createNetworkWithTwoAddresses(Path directory) throws IOException {
+    Path hosts =
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 nodes.test\n127.0.0.1 nodes.test");
+    var resolver =
+        new HostResolver(
+            loop,
+            hosts.toFile(),
+            null,
+            host -> {
+              throw new UnknownHostException(host);
+            });
+    return new NettyNetwork(loop, null, null, 1 << 20, resolver);
   }
 }
