@@ -29,7 +29,13 @@ public final class Policies {
         .setSettingsRevision(settings.getRevision())
         .setTimeoutsHeld(settings.getTimeoutsHeld())
         .setAwaitingRestore(settings.getAwaitingRestore())
+        .setForkAcceptsDataLoss(settings.getForkAcceptsDataLoss())
         .build();
+  }
+
+  /** Returns how often the cluster has been forked. */
+  public static long getForkCount(PartitionPolicy policy) {
+    return policy.getSettingsRevision() >>> 32;
   }
 
   /** Returns whether {@code policy} is from an earlier cluster map than {@code other}. */

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.transport.client.ClusterClient;
@@ -17,6 +19,11 @@ record DeliveryRouter(ClusterClient client) implements CommandRouter {
   @Override
   public void submit(Command command, Consumer<CommandResult> callback) {
     client.submit(command, DELIVERY_TIMEOUT_NANOS, callback);
+  }
+
+  @Override
+  public void query(Query query, Consumer<QueryResult> callback) {
+    client.query(query, DELIVERY_TIMEOUT_NANOS, callback);
   }
 
   @Override

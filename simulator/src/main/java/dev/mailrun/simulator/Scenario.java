@@ -23,6 +23,7 @@ enum Scenario {
   COPIED_NODES(CopyScenarios::startUnforkedCopies),
   FORK(CopyScenarios::startFork),
   FORK_ACROSS_MOVES(CopyScenarios::startForkAcrossMoves, CopyScenarios::drawForkShape),
+  FORK_ACROSS_DELIVERIES(ForkDeliveryScenario::run, ClusterShape::drawMedium),
   RESTORED_FILES(StaleDiskScenarios::restoreFilesWithoutWitness),
   RESTORED_VOLUME(StaleDiskScenarios::restoreVolumeWithoutWitness),
   FAILED_SYNCS(StaleDiskScenarios::losePowerAfterFailedSyncs),

@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 /** {@code mailrun fork}. */
 @Command(
     description = "Make a stopped data directory part of a new cluster, for a drill or a move.",
-    footer = "%nRun it on the directory of every node, with the same NAME and --nodes.")
+    footer = "%nRun it on the directory of every node, with the same NAME and options.")
 public final class ForkCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -41,12 +41,17 @@ public final class ForkCommand implements Callable<Integer> {
       description = "For every node, by name or ID: its new --advertise and --port.")
   private Map<String, String> httpAddressesByNode = new LinkedHashMap<>();
 
+  @Option(
+      names = "--accept-data-loss",
+      description = "Serve even if copies of different ages have lost deliveries between runs.")
+  private boolean acceptsDataLoss;
+
   @Override
   public Integer call() {
     Map<String, NodeAddresses> addressesByNode = new LinkedHashMap<>();
     httpAddressesByNode.forEach(
         (node, address) -> addressesByNode.put(node, NetworkOptions.deriveAddresses(address)));
-    var fork = new Fork(name, addressesByNode);
+    var fork = new Fork(name, addressesByNode, acceptsDataLoss);
     StoppedDirectory.editDirectory(
         dataDirectory,
         directory -> {

@@ -31,8 +31,10 @@ import java.util.stream.Collectors;
  *
  * @param name determines the new cluster ID
  * @param addressesByNode the new addresses of every node, by its name or ID
+ * @param acceptsDataLoss whether partitions serve although the copies have lost deliveries
  */
-public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
+public record Fork(
+    String name, Map<String, NodeAddresses> addressesByNode, boolean acceptsDataLoss) {
   /** No cluster that init has formed has such an ID. */
   private static final String CLUSTER_ID_PREFIX = "fork-";
 
@@ -90,11 +92,15 @@ public record Fork(String name, Map<String, NodeAddresses> addressesByNode) {
       writeMap(
           directory,
           membership.toBuilder().clearForkedNodeIds().addAllForkedNodeIds(liveNodeIds).build(),
-          SettingsEdits.holdTimeoutsOfCopy(map),
+          SettingsEdits.holdTimeoutsOfCopy(map, acceptsDataLoss),
           random.nextLong(1, Long.MAX_VALUE));
     } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {
       throw new IllegalArgumentException(
           "%s already belongs to a fork named %s, with other addresses; choose another name"
+              .formatted(directory.getDisk(), name));
+    } else if (map.getSettings().getForkAcceptsDataLoss() != acceptsDataLoss) {
+      throw new IllegalArgumentException(
+          "%s already belongs to a fork named %s; choose another name to change --accept-data-loss"
               .formatted(directory.getDisk(), name));
     }
     return Objects.requireNonNull(new Topology(map).findNode(membership.getNodeId()));

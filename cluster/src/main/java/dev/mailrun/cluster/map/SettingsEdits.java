@@ -30,11 +30,11 @@ public final class SettingsEdits {
   }
 
   /** Holds the timeouts of a forked cluster, all of whose nodes run this release. */
-  public static ClusterMap holdTimeoutsOfCopy(ClusterMap map) {
+  public static ClusterMap holdTimeoutsOfCopy(ClusterMap map, boolean acceptsDataLoss) {
     int version = Math.max(map.getStateMachineVersion(), MIN_STATE_MACHINE_VERSION);
     return replaceSettings(
         map.toBuilder().setStateMachineVersion(version).build(),
-        map.getSettings().toBuilder().setTimeoutsHeld(true),
+        map.getSettings().toBuilder().setTimeoutsHeld(true).setForkAcceptsDataLoss(acceptsDataLoss),
         map.getSettings().getRevision() + COPY_REVISION_INCREMENT);
   }
 

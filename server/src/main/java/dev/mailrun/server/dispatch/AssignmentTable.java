@@ -158,7 +158,7 @@ final class AssignmentTable {
         reclaimWindow.isInherited(run) || hints.getWorkerLosses(run.getRunId()).count() > 0;
     boolean canReclaim =
         (previous == null ? wasAssignedEarlier : hasReconnected)
-            && !leadership.getEngine().isRestoring()
+            && leadership.findRefusal() == null
             && run.matchesTask(request)
             && worker.canReclaimTask(run.getWorkflow());
     return canReclaim ? null : NodeResults.TASK_LOST;

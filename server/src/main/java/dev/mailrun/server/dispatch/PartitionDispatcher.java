@@ -86,7 +86,7 @@ final class PartitionDispatcher implements Leadership.Service {
             ? !reclaimWindow.isInherited(run)
             : expiredDeadline == Long.MAX_VALUE;
     WorkflowQueue queue = enqueue(run, isLive, expiredDeadline);
-    if (queue != null && !leadership.getEngine().isRestoring() && checkLeadership()) {
+    if (queue != null && leadership.findRefusal() == null && checkLeadership()) {
       queue.startOnlyLiveRun();
     }
   }

@@ -27,6 +27,7 @@ public final class Leadership {
   private final Scheduler scheduler;
   private final Replica replica;
   private final PartitionEngine engine;
+  private final DeliveryDependencies dependencies;
   private final long term;
   private final Proposer proposer;
   private final PartitionReader reader;
@@ -60,6 +61,7 @@ public final class Leadership {
       Scheduler scheduler,
       Replica replica,
       PartitionEngine engine,
+      DeliveryDependencies dependencies,
       long term,
       BatchTimer batchTimer) {
     this.context = context;
@@ -68,9 +70,10 @@ public final class Leadership {
     this.scheduler = scheduler;
     this.replica = replica;
     this.engine = engine;
+    this.dependencies = dependencies;
     this.term = term;
     this.proposer = new Proposer(context, loader, replica, engine, batchTimer);
-    this.reader = new PartitionReader(replica, this::isActive, this::isRestorePending);
+    this.reader = new PartitionReader(replica, this::isActive, () -> findRefusal() != null);
   }
 
   public PartitionContext getContext() {
@@ -140,14 +143,27 @@ public final class Leadership {
       callback.accept(NodeResults.NOT_LEADER);
     } else if (isAwaitingRestore() && !command.hasRestore()) {
       callback.accept(NodeResults.RESTORING);
+    } else if (isForkUnverified()) {
+      callback.accept(NodeResults.FORK_UNVERIFIED);
     } else {
       proposer.enqueue(command, callback);
     }
   }
 
-  /** Returns whether runs may be missing, because a restore has yet to begin or to finish. */
-  boolean isRestorePending() {
-    return engine.isRestoring() || isAwaitingRestore();
+  /** Returns why no query, task or due work may touch the runs now, or null if they may. */
+  public @Nullable CommandResult findRefusal() {
+    if (engine.isRestoring() || isAwaitingRestore()) {
+      return NodeResults.RESTORING;
+    }
+    return isForkUnverified() ? NodeResults.FORK_UNVERIFIED : null;
+  }
+
+  boolean isForkUnverified() {
+    return dependencies.isUnverified(context.policy().get());
+  }
+
+  DeliveryDependencies getDependencies() {
+    return dependencies;
   }
 
   /** The map has the setting before the partition has any log entry. */
@@ -264,7 +280,7 @@ public final class Leadership {
       long elapsedNanos = context.loop().getNanoTime() - checkpointStartNanos;
       scheduler.getBudget().recordCheckpointInFlight(elapsedNanos);
     }
-    if (!engine.isRestoring()) {
+    if (findRefusal() == null) {
       services.forEach(Service::poll);
     }
   }

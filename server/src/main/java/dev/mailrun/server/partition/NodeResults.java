@@ -21,6 +21,10 @@ public final class NodeResults {
           ResultCode.RESULT_CODE_UNAVAILABLE, "The partition cannot append to its log now");
   public static final CommandResult DELIVERIES_BLOCKED =
       Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "A backup is taking its snapshots");
+  static final CommandResult FORK_UNVERIFIED =
+      Results.create(
+          ResultCode.RESULT_CODE_UNAVAILABLE,
+          "The forked copies may have lost deliveries between runs; see the log of the leader");
   static final CommandResult RESTORING =
       Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "A backup is being restored");
   public static final CommandResult UNKNOWN =

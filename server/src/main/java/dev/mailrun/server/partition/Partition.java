@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.CommandEffects;
+import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
@@ -40,6 +41,7 @@ public final class Partition implements StateMachine.Reloadable {
   private final BatchTimer batchTimer;
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
   private PartitionEngine engine;
+  private DeliveryDependencies dependencies;
   private long cacheBytes;
   private @Nullable Leadership leadership;
   private long commandCount;
@@ -69,6 +71,7 @@ public final class Partition implements StateMachine.Reloadable {
     engine =
         new PartitionEngine(
             replica.getSlots(), metadata, context.store(), cacheBytes, context.limits().inline());
+    dependencies = new DeliveryDependencies(metadata);
   }
 
   public Replica getReplica() {
@@ -152,6 +155,7 @@ public final class Partition implements StateMachine.Reloadable {
     commandCount += entrySize;
     listener.onCommandsApplied(entrySize);
     engine.beginBatch(entry.header);
+    dependencies.beginEntry(entry.header, engine.getPolicy(), engine.getLogTime());
     Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
     for (int position = 0; position < entrySize; position++) {
       entry.commands.prefetchMemory(position);
@@ -163,11 +167,20 @@ public final class Partition implements StateMachine.Reloadable {
           prefetch == null
               ? engine.apply(run, command)
               : prefetch.callWithItems(() -> engine.apply(run, command));
+      if (command.hasCompleteDelivery()) {
+        dependencies.recordCompletion(command.getCompleteDelivery());
+      }
       if (leadership != null) {
         leadership.handleEffects(run, effects, expiredDeadline);
       }
       if (proposal != null) {
-        proposal.callbacks.get(position).accept(effects.result());
+        proposal
+            .callbacks
+            .get(position)
+            .accept(
+                CommandValidator.isOutboxCommand(command)
+                    ? dependencies.addPosition(effects.result(), replica.getSlots().firstSlot())
+                    : effects.result());
       }
       run.unpin();
     }
@@ -190,7 +203,16 @@ public final class Partition implements StateMachine.Reloadable {
   @Override
   public void onLeadershipStart(long term) {
     leadership =
-        new Leadership(context, loader, itemLoader, scheduler, replica, engine, term, batchTimer);
+        new Leadership(
+            context,
+            loader,
+            itemLoader,
+            scheduler,
+            replica,
+            engine,
+            dependencies,
+            term,
+            batchTimer);
     listener.onLeadershipStart(leadership);
     leadership.announceUnstoredRuns();
   }
@@ -215,7 +237,7 @@ public final class Partition implements StateMachine.Reloadable {
     if (leadership != null) {
       leadership.onCheckpointStart();
     }
-    return engine.drainWrites(batch);
+    return engine.drainWrites(batch).concat(dependencies.encodeMetadata());
   }
 
   @Override

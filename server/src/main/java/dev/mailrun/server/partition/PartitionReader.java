@@ -14,15 +14,15 @@ import java.util.function.Consumer;
 final class PartitionReader {
   private final Replica replica;
   private final BooleanSupplier isLeader;
-  private final BooleanSupplier isRestorePending;
+  private final BooleanSupplier isRefusing;
   private final Map<String, Set<Runnable>> closeListenersByRunId = new LinkedHashMap<>();
   private List<Runnable> awaitingCheckpointStart = new ArrayList<>();
   private List<Runnable> awaitingCheckpointStored = new ArrayList<>();
 
-  PartitionReader(Replica replica, BooleanSupplier isLeader, BooleanSupplier isRestorePending) {
+  PartitionReader(Replica replica, BooleanSupplier isLeader, BooleanSupplier isRefusing) {
     this.replica = replica;
     this.isLeader = isLeader;
-    this.isRestorePending = isRestorePending;
+    this.isRefusing = isRefusing;
   }
 
   /** Reports true once every entry that was committed before this call has been applied. */
@@ -38,7 +38,7 @@ final class PartitionReader {
   void awaitCheckpoint(Consumer<Boolean> callback) {
     confirmLeadership(
         confirmed -> {
-          if (confirmed && !isRestorePending.getAsBoolean()) {
+          if (confirmed && !isRefusing.getAsBoolean()) {
             afterCheckpoint(() -> callback.accept(isLeader.getAsBoolean()));
           } else {
             callback.accept(false);

@@ -80,6 +80,7 @@ final class Proposer {
   private long queuedSinceNanos;
   private int lastBatchBytes;
   private boolean lastBatchMayLag;
+  private boolean forkVerificationQueued;
 
   Proposer(
       PartitionContext context,
@@ -117,6 +118,11 @@ final class Proposer {
     context.turns().requestTurn();
   }
 
+  void enqueueForkVerification() {
+    forkVerificationQueued = true;
+    context.turns().requestTurn();
+  }
+
   /** Proposes the queue. Commands that cannot be proposed for a second are refused. */
   void proposeQueued() {
     while (!queue.isEmpty() && context.time().isConfirmed() && proposeBatch()) {
@@ -124,7 +130,8 @@ final class Proposer {
     }
     if (queue.isEmpty()) {
       proposeNewerPolicy();
-      if (!queuedBuilds.isEmpty() && !(context.time().isConfirmed() && proposeBatch())) {
+      if ((forkVerificationQueued || !queuedBuilds.isEmpty())
+          && !(context.time().isConfirmed() && proposeBatch())) {
         context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
       }
       proposeTimeIfLagPossible();
@@ -187,7 +194,8 @@ final class Proposer {
     if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 3) {
       batchTimer.setElapsedTime(builder);
     }
-    CommandBatch batch = builder.addAllBuilds(queuedBuilds).build();
+    CommandBatch batch =
+        builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
     Proposal proposal = queue.isEmpty() ? new Proposal(0) : queue.getFirst();
     byte[] data = proposal.commands.encodeEntry(batch);
     long index =
@@ -200,6 +208,7 @@ final class Proposer {
     }
     lastBatchMayLag = batch.getPossibleLagMs() > 0;
     queuedBuilds.clear();
+    forkVerificationQueued = false;
     queue.pollFirst();
     lastBatchBytes = proposal.commands.getSizeBytes();
     proposal.header = batch;

@@ -6,9 +6,11 @@ import dev.mailrun.engine.ItemPrefetch;
 import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.TimeAdjustment;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.transport.EventLoop;
@@ -65,15 +67,28 @@ public final class QueryExecution {
   }
 
   private void onConfirmation(boolean confirmed) {
+    CommandResult refusal = leadership.findRefusal();
     if (!confirmed) {
       callback.accept(NOT_LEADER);
-    } else if (leadership.isRestorePending()) {
-      callback.accept(Results.toQueryResult(NodeResults.RESTORING));
+    } else if (query.getDescribe().getForkPositionOnly()) {
+      callback.accept(readForkPosition());
+    } else if (refusal != null) {
+      callback.accept(Results.toQueryResult(refusal));
     } else if (query.hasListRuns() || query.hasListDeadLetters()) {
       leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));
     } else {
       readRun();
     }
+  }
+
+  private QueryResult readForkPosition() {
+    DeliveryDependencies dependencies = leadership.getDependencies();
+    return dependencies.hasAppliedFork(leadership.getContext().policy().get())
+        ? QueryResult.newBuilder()
+            .setCode(ResultCode.RESULT_CODE_OK)
+            .setForkPosition(dependencies.getForkPosition())
+            .build()
+        : Results.toQueryResult(NodeResults.UNAVAILABLE);
   }
 
   private boolean canAnswer() {

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.EventLoop;
@@ -38,6 +40,11 @@ final class RecordingRouter implements CommandRouter {
           MILLISECONDS.toNanos(5),
           () -> callback.accept(Results.create(ResultCode.RESULT_CODE_OK, "")));
     }
+  }
+
+  @Override
+  public void query(Query query, Consumer<QueryResult> callback) {
+    throw new AssertionError("Only a fork queries other partitions");
   }
 
   @Override

@@ -16,6 +16,8 @@ public final class NodeCopies {
   /** Separates the names of the copies from those of the cluster's nodes. */
   private static final int INDEX_OFFSET = 100;
 
+  private static final String FORK_NAME = "drill";
+
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
@@ -36,7 +38,7 @@ public final class NodeCopies {
   /** Returns a stopped copy of the node at {@code index}, after {@code mailrun fork}. */
   public SimulatedNode forkNode(int index) {
     SimulatedNode copy = createCopy(index, createForkConfig(index));
-    applyFork(copy);
+    applyFork(copy, FORK_NAME, 0, false);
     return copy;
   }
 
@@ -45,20 +47,25 @@ public final class NodeCopies {
    */
   public void repeatFork(SimulatedNode copy, int index) {
     copy.replaceStorage(cluster.getNodes().get(index).getStorage().copyBlocks());
-    applyFork(copy);
+    applyFork(copy, FORK_NAME, 0, false);
   }
 
-  private void applyFork(SimulatedNode copy) {
+  /** Forks the stopped {@code copy} in place, after it has run in a fork under its own name. */
+  public void forkAgain(SimulatedNode copy, String name, boolean acceptsDataLoss) {
+    applyFork(copy, name, INDEX_OFFSET, acceptsDataLoss);
+  }
+
+  private void applyFork(SimulatedNode copy, String name, int nameOffset, boolean acceptsDataLoss) {
     Map<String, NodeAddresses> addressesByNode = new TreeMap<>();
     for (int i = 0; i < cluster.getNodes().size(); i++) {
       MemberSettings member = createForkConfig(i).member();
       addressesByNode.put(
-          NodeConfigs.getNodeName(i),
+          NodeConfigs.getNodeName(nameOffset + i),
           new NodeAddresses(member.peerAddress(), member.clientAddress(), member.httpAddress()));
     }
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       try (DataDirectory directory = DataDirectory.open(copy.getStorage().disk())) {
-        new Fork("drill", addressesByNode).applyTo(directory, random);
+        new Fork(name, addressesByNode, acceptsDataLoss).applyTo(directory, random);
       }
     }
   }

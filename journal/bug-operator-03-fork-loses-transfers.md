@@ -1,0 +1,21 @@
+# A fork of copies of different ages silently lost transfers between runs
+
+Found by an independent tester, a model, on ea95f00.
+
+**Symptom.** The last of four nodes was copied after 60 transfers. In the fork, 11 senders had completed and their receivers had no event.
+
+**Cause.** Each partition resumes from its newest copy, and those are no consistent cut.
+
+**No lossless resumption exists in general.** With four nodes and three replicas, no copy time is common to all partitions, and a
+replica cannot go back to before its checkpoint. Repeating the recorded deliveries fails if a client started the receiver after its last
+copy, or if the sender's history is gone. That partial repair was not built.
+
+**Fix.** The loss is detected exactly, and refused. The answer to a delivery has the receiver's log position, and the sender's partition keeps the highest
+one for each receiving partition. The first entry of a fork records where each log resumed. A partition serves only after it has logged that
+no receiver resumed too early. `mailrun fork --accept-data-loss` skips that, and works on the directories of a refused fork.
+
+**Cost.** Such a fork no longer resumes by itself, and a partition of any fork waits for its receivers. About 15 bytes in each completed delivery, and
+about 10 in a partition's metadata for each receiving partition. Deliveries from before state machine version 3 are not checked. Nor is a delivery that
+only the receiver has: its sender repeats it once the clients have repeated theirs.
+
+**Test.** The scenario `fork-across-deliveries`. The tester's script: exit status 2, which its description gives for a refusal.

@@ -1,0 +1,128 @@
+package dev.mailrun.server.partition;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.engine.Policies;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.server.partition.format.DependencyMetadata;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated record of how far the logs of other partitions had come when they answered the
+ * deliveries of this one.
+ *
+ * <p>A fork resumes each partition from its newest copy. A sender's copy may then have a completed
+ * delivery that the receiver's lacks, and nothing would repeat it. After a fork, a partition
+ * therefore serves only once {@link ForkVerifier} has found every receiver far enough.
+ */
+final class DeliveryDependencies {
+  private static final int MIN_STATE_MACHINE_VERSION = 3;
+
+  /** A position follows log time, so that a recovered partition passes its earlier positions. */
+  private static final long POSITIONS_PER_MILLI = 1_000;
+
+  private final NavigableMap<Integer, Long> positionsBySlot = new TreeMap<>();
+  private long position;
+  private long forkCount;
+  private long forkPosition;
+  private int unverifiedForkCount;
+
+  DeliveryDependencies(ByteString metadata) {
+    DependencyMetadata stored;
+    try {
+      stored = DependencyMetadata.parseFrom(metadata);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The metadata of a partition is malformed", e);
+    }
+    position = stored.getPosition();
+    forkCount = stored.getForkCount();
+    forkPosition = stored.getForkPosition();
+    unverifiedForkCount = stored.getUnverifiedForkCount();
+    for (int index = 0; index < stored.getReceiverSlotsCount(); index++) {
+      positionsBySlot.put(stored.getReceiverSlots(index), stored.getReceiverPositions(index));
+    }
+  }
+
+  /** Returns no bytes before state machine version 3. */
+  ByteString encodeMetadata() {
+    return DependencyMetadata.newBuilder()
+        .setPosition(position)
+        .addAllReceiverSlots(positionsBySlot.keySet())
+        .addAllReceiverPositions(positionsBySlot.values())
+        .setForkCount(forkCount)
+        .setForkPosition(forkPosition)
+        .setUnverifiedForkCount(unverifiedForkCount)
+        .build()
+        .toByteString();
+  }
+
+  /** Applies {@code header}, given the policy and log time that the engine has taken from it. */
+  void beginEntry(CommandBatch header, PartitionPolicy policy, long logTime) {
+    if (policy.getStateMachineVersion() < MIN_STATE_MACHINE_VERSION) {
+      return;
+    }
+    if (Policies.getForkCount(policy) != forkCount) {
+      forkCount = Policies.getForkCount(policy);
+      forkPosition = position;
+      unverifiedForkCount++;
+    }
+    if (unverifiedForkCount > 0
+        && (header.getForkVerified()
+            || policy.getForkAcceptsDataLoss()
+            || positionsBySlot.isEmpty())) {
+      unverifiedForkCount = 0;
+      positionsBySlot.clear();
+    }
+    position = Math.max(position + 1, logTime * POSITIONS_PER_MILLI);
+  }
+
+  /** Returns the answer to a delivery, with the position of the current entry if there is one. */
+  CommandResult addPosition(CommandResult answer, int firstSlot) {
+    return position == 0
+        ? answer
+        : answer.toBuilder().setFirstSlot(firstSlot).setLogPosition(position).build();
+  }
+
+  void recordCompletion(CompleteDelivery completion) {
+    recordAnswer(completion.getResult());
+    completion.getChildAnswersList().forEach(answer -> recordAnswer(answer.getResult()));
+  }
+
+  private void recordAnswer(CommandResult answer) {
+    if (answer.getLogPosition() != 0) {
+      positionsBySlot.merge(answer.getFirstSlot(), answer.getLogPosition(), Math::max);
+    }
+  }
+
+  /** Returns whether the log has the latest fork of a cluster with {@code mapPolicy}. */
+  boolean hasAppliedFork(PartitionPolicy mapPolicy) {
+    return forkCount >= Policies.getForkCount(mapPolicy);
+  }
+
+  /** Returns whether a receiver may lack a delivery that this partition has completed. */
+  boolean isUnverified(PartitionPolicy mapPolicy) {
+    return unverifiedForkCount > 0 || (!hasAppliedFork(mapPolicy) && !positionsBySlot.isEmpty());
+  }
+
+  /**
+   * A receiver keeps only the position of its latest fork, which hides what an earlier one lost.
+   */
+  boolean isVerifiable() {
+    return unverifiedForkCount == 1;
+  }
+
+  long getForkPosition() {
+    return forkPosition;
+  }
+
+  /** Returns the first slot and position of the first receiver from {@code slot} on, or null. */
+  Map.@Nullable Entry<Integer, Long> findReceiver(int slot) {
+    return positionsBySlot.ceilingEntry(slot);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.mailrun.simulator;
+
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.simulator.cluster.NodeCopies;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.workload.Operator;
+import dev.mailrun.simulator.workload.OrderWorkflows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Orders start children between the copies of a fork. The fork must not serve a parent whose child
+ * it has lost, unless the operator accepts that. Copies that agree must all be served.
+ */
+final class ForkDeliveryScenario {
+  private static final List<String> ORDER_IDS =
+      IntStream.range(0, 16).mapToObj(index -> "order-" + index).toList();
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Simulation simulation;
+  private final List<SimulatedNode> fork = new ArrayList<>();
+  private final NodeCopies copies;
+
+  private ForkDeliveryScenario(Simulation simulation) {
+    this.simulation = simulation;
+    this.copies =
+        new NodeCopies(simulation.scheduler, simulation.cluster, simulation.random.split());
+  }
+
+  static void run(Simulation simulation) {
+    var scenario = new ForkDeliveryScenario(simulation);
+    int earlyCopyCount =
+        simulation.random.nextInt(3) == 0
+            ? 0
+            : simulation.random.nextInt(3, simulation.cluster.getNodes().size());
+    scenario.copyAroundPayments(earlyCopyCount);
+    scenario.checkFork(earlyCopyCount == 0, false);
+    // A further fork must neither hide a loss nor report one.
+    scenario.forkAgain("second", false);
+    scenario.checkFork(earlyCopyCount == 0, false);
+    scenario.forkAgain("third", true);
+    scenario.checkFork(true, true);
+    simulation.heal();
+  }
+
+  private void copyAroundPayments(int earlyCopyCount) {
+    var orders = new OrderWorkflows();
+    var operator = new Operator(simulation.scheduler, simulation.cluster, simulation.random);
+    simulation.cluster.addWorker(orders.createDefinitions());
+    operator.executeCommands(
+        ORDER_IDS.stream().map(runId -> OrderWorkflows.createStart(runId, Integer.MAX_VALUE)));
+    copyNodes(earlyCopyCount);
+    operator.executeCommands(
+        ORDER_IDS.stream().map(runId -> OrderWorkflows.createSend(runId, OrderWorkflows.PAYMENT)));
+    simulation.cluster.waitUntil(
+        "every order is paid",
+        () -> orders.getPaidRunIds().size() == ORDER_IDS.size(),
+        Operator.TIMEOUT);
+    copyNodes(simulation.cluster.getNodes().size());
+  }
+
+  private void copyNodes(int totalCount) {
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+    while (fork.size() < totalCount) {
+      fork.add(copies.forkNode(fork.size()));
+    }
+  }
+
+  private void forkAgain(String name, boolean acceptsDataLoss) {
+    fork.forEach(node -> copies.forkAgain(node, name, acceptsDataLoss));
+  }
+
+  private void checkFork(boolean mustServeAllRuns, boolean acceptsDataLoss) {
+    fork.forEach(SimulatedNode::start);
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    Map<String, QueryResult> resultsByRunId = describeRuns();
+    for (String orderId : ORDER_IDS) {
+      QueryResult parent = Objects.requireNonNull(resultsByRunId.get(orderId));
+      QueryResult child = Objects.requireNonNull(resultsByRunId.get("payout-" + orderId));
+      if (mustServeAllRuns && !(isServed(parent) && isServed(child))) {
+        throw new Violation("fork", orderId + " or its child is not served: " + parent + child);
+      }
+      boolean isOnlyOneClosed =
+          (parent.getRun().getClosedAt() == 0) != (child.getRun().getClosedAt() == 0);
+      if (!acceptsDataLoss && isServed(parent) && isServed(child) && isOnlyOneClosed) {
+        throw new Violation("fork", orderId + " and its child disagree: " + parent + child);
+      }
+    }
+    fork.forEach(SimulatedNode::kill);
+  }
+
+  private static boolean isServed(QueryResult result) {
+    return !Results.isRetryable(Results.create(result.getCode(), ""));
+  }
+
+  private Map<String, QueryResult> describeRuns() {
+    Map<String, QueryResult> resultsByRunId = new TreeMap<>();
+    Query.Builder describe = Query.newBuilder().setDescribe(DescribeRun.getDefaultInstance());
+    List<Query> queries =
+        ORDER_IDS.stream()
+            .flatMap(orderId -> Stream.of(orderId, "payout-" + orderId))
+            .map(runId -> describe.setRunId(runId).build())
+            .toList();
+    for (Query query : queries) {
+      fork.getFirst()
+          .execute(
+              node ->
+                  node.getClient()
+                      .query(
+                          query,
+                          QUERY_TIMEOUT.toNanos(),
+                          result -> resultsByRunId.put(query.getRunId(), result)));
+    }
+    simulation.cluster.waitUntil(
+        "the fork answers", () -> resultsByRunId.size() == queries.size(), Operator.TIMEOUT);
+    return resultsByRunId;
+  }
+}
