@@ -15,14 +15,14 @@ A payload outside the record was compared by its size and two CRCs.
 
 ## Fix
 
-From version 3, the digest is 128 bits of SHA-256. A payload that an earlier version stored under a key of its
-own is compared in full when its CRCs match.
+From version 3, the digest is 128 bits of SHA-256. A payload that an earlier version stored is compared in
+full when its CRCs match.
 
 ## Test
 
-Two cases of `PayloadLifetimeTest` failed without the fix. The tester's script exits with 0.
+Two tests of `PayloadLifetimeTest` failed without the fix. The tester's script exits with 0.
 
 ## Cost
 
-Each payload that leaves the record is hashed once, and its digest is 9 bytes longer. A payload that an
-earlier version sealed or purged keeps its CRCs.
+Each payload that leaves the record is hashed once, and its digest is 9 bytes longer. A duplicate of an event
+that an earlier version stored reads its payload. If that is already deleted, only the CRCs remain to compare.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at e02860d.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,8 +34,14 @@ Two classes disagree on one state. `DeadLetters.getCause` treats the events of a
 `UnreadEvents.getState` and `applyPolicy` see them as read, because `Waits.closeMailbox` has removed them
 from their queues.
 
-## Proposed fix
+## Fix
 
-For an incomplete drain, let `getState` apply the policy to the drained events, and start the forwarding
-at `first_drained_sequence`. Keep a count of the drained events that the policy discards, so that the
-close stays O(1). This needs a new state machine version. Otherwise, document the exception.
+From version 3, an unfinished `closeMailbox` counts the drained events that the policy does not discard.
+If the run closes then, they are unread: the policy decides their state, and the forwarding starts at the
+first of them. The close still rewrites no event. A policy that a new build declares between two pages is
+ignored, because the count depends on it.
+
+## Test
+
+`DeadLetterTest.terminationBetweenPagesOfCloseMailboxAppliesTheUnreadEventPolicy` failed without the fix.
+The tester's script exits with 0.

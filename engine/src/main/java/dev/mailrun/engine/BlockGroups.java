@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.BlockGroupOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
@@ -10,6 +11,9 @@ import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * The compressed blocks that hold the first entries of a run's history. New blocks join the open
@@ -86,17 +90,26 @@ final class BlockGroups {
     return low;
   }
 
-  Payload loadEventPayload(long number, long sequence) {
+  Map<Long, Payload> loadEventPayloads(long number, Set<Long> sequences) {
+    Map<Long, Payload> payloadsBySequence = new HashMap<>();
     for (HistoryBlock block : getGroup(number).getBlocksList()) {
       for (HistoryEntry entry : HistoryBlocks.decodeBlock(block)) {
         for (MailboxEvent event : History.getEvents(entry)) {
-          if (event.getSequence() == sequence) {
-            return event.getPayload();
+          if (sequences.contains(event.getSequence())) {
+            // The decoded data aliases the whole block.
+            ByteString data =
+                ByteString.copyFrom(event.getPayload().getData().asReadOnlyByteBuffer());
+            payloadsBySequence.put(
+                event.getSequence(), event.getPayload().toBuilder().setData(data).build());
           }
         }
       }
+      if (payloadsBySequence.size() == sequences.size()) {
+        return payloadsBySequence;
+      }
     }
-    throw new IllegalStateException("Block group " + number + " lacks event " + sequence);
+    throw new IllegalStateException(
+        "Block group " + number + " lacks one of the events " + sequences);
   }
 
   /** Appends {@code addition}, which is uncompressed, and closes the open group if it is full. */

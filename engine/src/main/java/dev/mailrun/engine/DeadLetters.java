@@ -13,10 +13,13 @@ import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.DeadLetterCause;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.MarkerEntry;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,25 @@ final class DeadLetters {
       run.record.setFirstDeadLetterSequence(
           run.record.getDeadLetterCount() == 0 ? 0 : getFirstSequence(run));
     }
+  }
+
+  /** Lets {@link #recordDecodeFailure} copy payloads without decoding a block for each. */
+  static void preloadUndecodablePayloads(Run run, CommitTask commit) {
+    List<Long> sequences = listUndecodableSequences(commit);
+    if (!sequences.isEmpty()) {
+      run.mailbox.preloadSealedPayloads(sequences);
+    }
+  }
+
+  static List<Long> listUndecodableSequences(CommitTask commit) {
+    List<Long> sequences = new ArrayList<>();
+    for (int index = 0; index < commit.getEntriesCount(); index++) {
+      MarkerEntry marker = commit.getEntries(index).getMarker();
+      if (marker.getKind() == MARKER_KIND_DECODE_FAILURE) {
+        sequences.add(marker.getValue());
+      }
+    }
+    return sequences;
   }
 
   /** Makes a dead letter of the event that {@code marker} reports, if it is a decoding failure. */

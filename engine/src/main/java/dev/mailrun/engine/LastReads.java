@@ -20,7 +20,8 @@ import java.util.List;
  *
  * <p>If the run fails or is terminated first, the read is abandoned and its events are dead
  * letters. That state is derived from a closed run having a last read, so abandoning a read of any
- * size rewrites no event.
+ * size rewrites no event. The pages of an unfinished closeMailbox have reached no handler, so
+ * {@link UnreadEvents} accounts for them instead.
  */
 final class LastReads {
   /** Every dead letter of a listing repeats the step names. */
@@ -50,17 +51,39 @@ final class LastReads {
   }
 
   /** Records one page of closeMailbox. All its pages are one read. */
-  static void recordDrainedPage(Run run, List<Long> sequences, boolean hasMore) {
-    if (!getRead(run).getDrainIncomplete()) {
+  static void recordDrainedPage(
+      Run run, List<Long> sequences, boolean hasMore, LogContext context) {
+    boolean isFirstPage = !getRead(run).getDrainIncomplete();
+    if (isFirstPage) {
       endRead(run);
     }
     LastRead.Builder read = run.record.getLastReadBuilder().setDrainIncomplete(hasMore);
+    if (!hasMore) {
+      read.clearRetainedCount();
+    } else if (isFirstPage && context.isVersionAtLeast(3)) {
+      read.setRetainedCount(0);
+    }
     read.setEventCount(read.getEventCount() + sequences.size());
     if (read.getFirstDrainedSequence() == 0 && !sequences.isEmpty()) {
       read.setFirstDrainedSequence(sequences.getFirst());
     }
     for (long sequence : sequences) {
-      run.mailbox.setEvent(sequence, run.mailbox.getEvent(sequence).toBuilder().setDrained(true));
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      run.mailbox.setEvent(sequence, event.toBuilder().setDrained(true));
+      addToRetainedCount(run, event, 1);
+    }
+  }
+
+  /** Returns whether the last read has events that count as unread if the run closes now. */
+  static boolean isUndelivered(Run run) {
+    return getRead(run).hasRetainedCount();
+  }
+
+  private static void addToRetainedCount(Run run, StoredEvent event, int countDelta) {
+    if (isUndelivered(run) && !UnreadEvents.isDiscardedName(run, event.getName())) {
+      run.record
+          .getLastReadBuilder()
+          .setRetainedCount(getRead(run).getRetainedCount() + countDelta);
     }
   }
 
@@ -79,6 +102,7 @@ final class LastReads {
     if (containsEvent(getRead(run), sequence, event)) {
       LastRead.Builder read = run.record.getLastReadBuilder();
       read.setEventCount(read.getEventCount() - 1);
+      addToRetainedCount(run, event, -1);
       if (read.getUndecodableSequencesCount() < Limits.MAX_OUTCOME_EVENTS) {
         read.addUndecodableSequences(sequence);
       }
@@ -96,7 +120,7 @@ final class LastReads {
   /** Makes dead letters of the events of the last read. The caller then closes the run. */
   static void abandonRead(Run run) {
     LastReadOrBuilder read = getRead(run);
-    if (read.getEventCount() > 0) {
+    if (read.getEventCount() > 0 && !isUndelivered(run)) {
       long firstSequence =
           read.getSequencesCount() > 0 ? read.getSequences(0) : read.getFirstDrainedSequence();
       DeadLetters.addToCount(run, firstSequence, read.getEventCount());

@@ -3,7 +3,9 @@ package dev.mailrun.engine;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
@@ -14,6 +16,12 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.SendEvent;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The events of a run by sequence, by reference ID, and as one queue of unread events per name.
@@ -31,6 +39,7 @@ final class Mailbox {
   private final EventList events;
   private final BlockGroups groups;
   private final NameQueues queues;
+  private Map<Long, Payload> preloadedPayloads = Map.of();
 
   Mailbox(
       RunRecord.Builder record,
@@ -183,6 +192,15 @@ final class Mailbox {
         || (!record.getMailboxClosed() && !queues.get(name).getClosed());
   }
 
+  /** Like {@link PayloadStore#matchesData}, but also confirms CRCs by a payload in a block. */
+  boolean matchesPayload(long sequence, StoredEvent event, ByteString data) {
+    StoredPayload stored = event.getPayload();
+    return payloads.matchesData(stored, data)
+        && (!stored.hasGroupNumber()
+            || !payloads.isDigestWeak(stored)
+            || loadPayload(sequence, stored).getData().equals(data));
+  }
+
   void purgePayload(long sequence, StoredEvent event) {
     if (!event.getPayload().getPurged()) {
       setEvent(sequence, event.toBuilder().setPayload(payloads.purge(event.getPayload())));
@@ -231,9 +249,35 @@ final class Mailbox {
   }
 
   private Payload loadPayload(long sequence, StoredPayload stored) {
-    return stored.hasGroupNumber()
-        ? groups.loadEventPayload(stored.getGroupNumber(), sequence)
-        : payloads.load(stored);
+    if (!stored.hasGroupNumber()) {
+      return payloads.load(stored);
+    }
+    Payload preloaded = preloadedPayloads.get(sequence);
+    return preloaded != null
+        ? preloaded
+        : requireNonNull(
+            groups.loadEventPayloads(stored.getGroupNumber(), Set.of(sequence)).get(sequence));
+  }
+
+  /** Decodes each block group once, and keeps its payloads among {@code sequences} in memory. */
+  void preloadSealedPayloads(List<Long> sequences) {
+    Map<Long, Set<Long>> sequencesByGroup = new TreeMap<>();
+    for (long sequence : sequences) {
+      StoredPayload stored =
+          hasEvent(sequence) ? getEvent(sequence).getPayload() : StoredPayload.getDefaultInstance();
+      if (stored.hasGroupNumber()) {
+        sequencesByGroup
+            .computeIfAbsent(stored.getGroupNumber(), number -> new HashSet<>())
+            .add(sequence);
+      }
+    }
+    preloadedPayloads = new HashMap<>();
+    sequencesByGroup.forEach(
+        (number, members) -> preloadedPayloads.putAll(groups.loadEventPayloads(number, members)));
+  }
+
+  void clearPreloadedPayloads() {
+    preloadedPayloads = Map.of();
   }
 
   /** Stores {@code event} and removes it from its queue. Returns its quota bytes. */

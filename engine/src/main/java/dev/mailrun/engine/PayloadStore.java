@@ -177,10 +177,14 @@ final class PayloadStore {
 
   /** Like {@link #matchesDigest}, but confirms CRCs, which anyone can forge, by external data. */
   boolean matchesData(StoredPayload stored, ByteString data) {
-    boolean needsRead =
-        usesSha256 && stored.getExternalId() != 0 && stored.getSha256Prefix().isEmpty();
+    boolean needsRead = stored.getExternalId() != 0 && isDigestWeak(stored);
     return matchesDigest(stored, data)
         && (!needsRead || loadExternal(stored.getExternalId()).equals(data));
+  }
+
+  /** Returns whether {@code stored} has only CRCs, which the current version must confirm. */
+  boolean isDigestWeak(StoredPayload stored) {
+    return usesSha256 && stored.getSha256Prefix().isEmpty();
   }
 
   static int getSize(StoredPayload stored) {

@@ -109,7 +109,7 @@ final class Sends {
   private static boolean isIdentical(Run run, SendEvent send, long sequence) {
     StoredEvent original = run.mailbox.getEvent(sequence);
     return original.getName().equals(send.getName())
-        && run.payloads.matchesData(original.getPayload(), send.getPayload().getData());
+        && run.mailbox.matchesPayload(sequence, original, send.getPayload().getData());
   }
 
   private static @Nullable CommandResult checkAdmission(

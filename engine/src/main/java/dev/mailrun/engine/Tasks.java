@@ -130,10 +130,12 @@ final class Tasks {
       run.record.clearLastOutcomeUncommitted();
     }
     updateAttributes(run, commit);
+    DeadLetters.preloadUndecodablePayloads(run, commit);
     boolean lastEntryResolved = false;
     for (int index = 0; index < commit.getEntriesCount(); index++) {
       lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
     }
+    run.mailbox.clearPreloadedPayloads();
     endGeneration(run, commit, context);
     if (!run.hasHandlerWork() || run.record.getGeneration() != commit.getGeneration()) {
       run.record.clearRunnableSince();
@@ -173,7 +175,8 @@ final class Tasks {
     if (commit.hasStatusValue()) {
       record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));
     }
-    if (commit.hasUnreadEventPolicy()) {
+    // The pages of closeMailbox are counted under the policy that was in effect at the first.
+    if (commit.hasUnreadEventPolicy() && !LastReads.isUndelivered(run)) {
       record.clearUnreadEventPolicy();
       if (commit.getUnreadEventPolicy().getSerializedSize() > 0) {
         record.setUnreadEventPolicy(commit.getUnreadEventPolicy());

@@ -3,9 +3,11 @@ package dev.mailrun.engine;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 
 import dev.mailrun.engine.format.Forwarding;
+import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.EventState;
@@ -23,19 +25,26 @@ final class UnreadEvents {
   private UnreadEvents() {}
 
   static EventState getState(Run run, long sequence, StoredEvent event) {
-    if (run.isClosed() && LastReads.containsEvent(LastReads.getRead(run), sequence, event)) {
-      return EVENT_STATE_DEAD_LETTER;
-    }
-    if (event.getState() != EVENT_STATE_UNREAD || !run.isClosed()) {
+    if (!run.isClosed()) {
       return event.getState();
     }
-    if (Mailbox.isChildOutcomeName(event.getName())
-        || run.record.getUnreadEventPolicy().getDiscardedNamesList().contains(event.getName())) {
+    boolean isInLastRead = LastReads.containsEvent(LastReads.getRead(run), sequence, event);
+    if (isInLastRead && !LastReads.isUndelivered(run)) {
+      return EVENT_STATE_DEAD_LETTER;
+    }
+    if (event.getState() != (isInLastRead ? EVENT_STATE_READ : EVENT_STATE_UNREAD)) {
+      return event.getState();
+    }
+    if (Mailbox.isChildOutcomeName(event.getName()) || isDiscardedName(run, event.getName())) {
       return EVENT_STATE_DISCARDED;
     }
     boolean awaitsForward =
         run.record.hasForwarding() && sequence >= run.record.getForwarding().getNextSequence();
     return awaitsForward ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
+  }
+
+  static boolean isDiscardedName(Run run, String name) {
+    return run.record.getUnreadEventPolicy().getDiscardedNamesList().contains(name);
   }
 
   /**
@@ -64,14 +73,19 @@ final class UnreadEvents {
         retainedCount -= run.mailbox.getQueue(name).getUnreadCount();
       }
     }
+    long firstSequence = record.getReadPrefixLength() + 1;
+    LastReadOrBuilder read = LastReads.getRead(run);
+    if (read.getRetainedCount() > 0) {
+      retainedCount += read.getRetainedCount();
+      firstSequence = Math.min(firstSequence, read.getFirstDrainedSequence());
+      // Lets the listing of dead letters start before the read prefix.
+      DeadLetters.addToCount(run, firstSequence, 0);
+    }
     // A follow-up run never forwards, or an event that nobody reads could start runs forever.
     if (retainedCount == 0 || policy.getFollowUpWorkflow().isEmpty() || record.getIsFollowUp()) {
       record.setDeadLetterCount(record.getDeadLetterCount() + retainedCount);
     } else {
-      record
-          .getForwardingBuilder()
-          .setRemainingCount(retainedCount)
-          .setNextSequence(record.getReadPrefixLength() + 1);
+      record.getForwardingBuilder().setRemainingCount(retainedCount).setNextSequence(firstSequence);
       findNextForward(run);
     }
   }

@@ -95,7 +95,7 @@ final class Waits {
     run.history.append(
         HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, context.now());
     if (context.isVersionAtLeast(2)) {
-      LastReads.recordDrainedPage(run, sequences, outcome.getHasMore());
+      LastReads.recordDrainedPage(run, sequences, outcome.getHasMore(), context);
     }
   }
 

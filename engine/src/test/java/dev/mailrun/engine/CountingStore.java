@@ -12,6 +12,7 @@ import java.util.List;
 final class CountingStore implements KeyValueReader {
   private final SortedMapStore store = new SortedMapStore();
   long readCount;
+  long payloadReadCount;
 
   void write(WriteBatch batch) {
     store.write(batch);
@@ -42,6 +43,7 @@ final class CountingStore implements KeyValueReader {
   @Override
   public byte[] get(Table table, byte[] key) {
     readCount++;
+    payloadReadCount += table == Table.PAYLOADS ? 1 : 0;
     return store.get(table, key);
   }
 

@@ -9,6 +9,7 @@ import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNDECODABLE
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
@@ -16,8 +17,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MailboxEvent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that a handler read, and that become dead letters all the same. */
 class DeadLetterTest extends EngineTestBase {
@@ -168,6 +173,36 @@ class DeadLetterTest extends EngineTestBase {
   private void sendPayments(int eventCount) {
     for (int sequence = 1; sequence <= eventCount; sequence++) {
       run.send("payment", "r" + sequence);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refund", ""})
+  void terminationBetweenPagesOfCloseMailboxAppliesTheUnreadEventPolicy(String followUpWorkflow) {
+    run.setUnreadEventPolicy(followUpWorkflow, "scan");
+    int eventCount = 2 * Limits.MAX_OUTCOME_EVENTS + 200;
+    for (int index = 1; index <= eventCount; index++) {
+      run.send(index % 100 == 0 ? "payment" : "scan", "r" + index);
+    }
+    run.closeMailbox();
+    run.setUnreadEventPolicy(followUpWorkflow);
+    run.closeMailbox();
+    run.terminate();
+    partition.runBackgroundWork();
+
+    int paymentCount = eventCount / 100;
+    boolean forwards = !followUpWorkflow.isEmpty();
+    for (MailboxEvent event : run.listEvents()) {
+      EventState retainedState = forwards ? EVENT_STATE_FORWARDED : EVENT_STATE_DEAD_LETTER;
+      assertThat(event.getState())
+          .isEqualTo(event.getName().equals("scan") ? EVENT_STATE_DISCARDED : retainedState);
+    }
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(forwards ? 0 : paymentCount);
+    assertThat(partition.listDeadLetters(100)).hasSize(forwards ? 0 : paymentCount);
+    if (forwards) {
+      TestRun followUp = partition.getRun(run.describe().getFollowUpRunId());
+      assertThat(followUp.listEvents()).hasSize(paymentCount);
+      assertThat(followUp.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r100"));
     }
   }
 }

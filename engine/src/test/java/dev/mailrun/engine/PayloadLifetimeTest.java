@@ -38,13 +38,19 @@ class PayloadLifetimeTest extends EngineTestBase {
     assertOnlySecondConflicts(first, colliding);
   }
 
-  @Test
-  void payloadThatVersion2StoredIsComparedInFull() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void payloadThatVersion2StoredIsComparedInFull(int laterReadCount) {
     Payload first = createPayload(FIRST_VALUE + " ".repeat(5_000));
     partition = mode.createPartition(2);
     run = partition.getRun("large");
     run.start(createStart("shipment").setInput(first));
     run.send(createSend("a", "r1").setPayload(first));
+    for (int index = 0; index < laterReadCount; index++) {
+      run.send("a", "later-" + index);
+      run.openWait(createWait("a").setMaxEvents(2));
+    }
+    partition.runBackgroundWork();
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
 
     assertOnlySecondConflicts(first, createPayload(COLLIDING_VALUE + " ".repeat(5_000)));

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.CloseMailboxEntry;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
@@ -219,5 +220,33 @@ class StoreCostTest {
   private void evictAll() {
     partition.restart(SlotRange.ALL);
     partition.store.readCount = 0;
+  }
+
+  @Test
+  void decodeFailuresOfSealedEventsReadEachBlockGroupOnce() {
+    var partition = new TestPartition(InlineLimits.DEFAULT);
+    TestRun run = partition.startRun("collector");
+    int eventCount = 2_000;
+    for (int index = 0; index <= eventCount; index++) {
+      run.send("payment", "r" + index);
+    }
+    int batchCount = 8;
+    for (int index = 0; index <= batchCount; index++) {
+      run.openWait(Commands.createWait("payment").setMaxEvents(eventCount / batchCount));
+    }
+    partition.runBackgroundWork();
+    partition.writeCheckpoint();
+    CommitTask.Builder commit = Commands.createCommit();
+    for (int index = 0; index < eventCount; index++) {
+      // Consecutive failures are in different groups.
+      commit.addEntries(Commands.createDecodeFailure(1 + index / 2 + index % 2 * eventCount / 2));
+    }
+    partition.store.payloadReadCount = 0;
+    run.commit(commit);
+
+    assertThat(partition.store.payloadReadCount).isBetween(1L, (long) batchCount);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(eventCount);
+    assertThat(run.getEvent(eventCount).getPayload())
+        .isEqualTo(Commands.createPayload("payload of r" + (eventCount - 1)));
   }
 }
