@@ -21,11 +21,11 @@ final class KeySetMachine implements StateMachine.Reloadable {
   private static final byte[] VALUE = new byte[100];
 
   final Replica replica;
+  final NavigableMap<Long, ByteString> announced = new TreeMap<>();
   long leadingTerm;
 
   private final TestCluster cluster;
   private final TestNode node;
-  private final NavigableMap<Long, ByteString> announced = new TreeMap<>();
   private final Map<Long, ByteString> proposals = new HashMap<>();
   private final List<ByteString> dirtyKeys = new ArrayList<>();
   private List<ByteString> drainedKeys;

@@ -76,6 +76,21 @@ class ReplicationTest {
     assertThat(leader.hasDiskSpace()).isFalse();
   }
 
+  /** A partition pins the runs of an announced entry. */
+  @Test
+  void entryThatANewLeaderOverwritesWithoutACommandIsNoLongerAnnounced() {
+    cluster.write(1);
+    cluster.isolate(leader.id);
+    cluster.propose();
+    cluster.runFor(5_000);
+    assertThat(leader.machines.get(GROUP_ID).announced).hasSize(1);
+
+    cluster.heal();
+    cluster.waitForConvergence();
+
+    assertThat(leader.machines.get(GROUP_ID).announced).isEmpty();
+  }
+
   @Test
   void firstVoterLeadsANewGroup() {
     assertThat(follower.host.getStatus(GROUP_ID).leaderNodeId()).isEqualTo(1);
