@@ -6,6 +6,6 @@ Found by an independent tester, a model. Promise: KIT-6.
 
 **Cause.** It closed the open wait as cancelled, which every call accepts.
 
-**Fix.** It closes an open wait that has a deadline as timed out.
+**Fix.** It closes an open wait that has a deadline as timed out. It also replays an open batch wait with a full batch, which a lower `maxEvents` rejects.
 
-**Test.** `HistoryReplayerTest.callThatCannotReturnTheTimeoutOfTheOpenWaitIsReported`, which failed without the fix. The tester's script exits with 0.
+**Test.** `HistoryReplayerTest.callThatCannotReturnTheTimeoutOfTheOpenWaitIsReported` and `batchLimitBelowThatOfTheOpenWaitIsReported`, which failed without the fix. The tester's script exits with 0.

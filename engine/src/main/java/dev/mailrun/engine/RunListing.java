@@ -43,7 +43,7 @@ final class RunListing {
     byte[] position = startKey;
     while (!isPageFull()) {
       int slot = RunKeys.decodeSlot(position);
-      boolean isMerged = !usesKeyOrder(position);
+      boolean isMerged = !usesKeyOrder(getCursorStatus(position));
       // Holds the next key of each status in the slot.
       var heads =
           new PriorityQueue<byte[]>(
@@ -69,9 +69,9 @@ final class RunListing {
     return position;
   }
 
-  private boolean usesKeyOrder(byte[] position) {
+  private boolean usesKeyOrder(int cursorStatus) {
     return !context.isVersionAtLeast(2)
-        || (context.skippedVersion2() && getCursorStatus(position) != MERGED_CURSOR_STATUS);
+        || (context.skippedVersion2() && cursorStatus != MERGED_CURSOR_STATUS);
   }
 
   private static int getCursorStatus(byte[] position) {

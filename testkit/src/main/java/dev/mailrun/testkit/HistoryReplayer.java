@@ -3,21 +3,25 @@ package dev.mailrun.testkit;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TextFiles;
+import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +71,7 @@ public final class HistoryReplayer {
     }
     List<HistoryEntry> entries = new ArrayList<>(export.entries());
     boolean endsOpen = !entries.isEmpty() && entries.getLast().getRecordedAt() == 0;
-    if (endsOpen) {
-      entries.add(addPlaceholderOutcome(entries.removeLast()));
-    }
+    HistoryEntry openEntry = endsOpen ? entries.removeLast() : null;
     KeptHistory history = KeptHistory.EMPTY;
     for (int position = 0; position < entries.size(); position++) {
       if (entries.get(position).getMarker().hasScope()) {
@@ -79,6 +81,14 @@ public final class HistoryReplayer {
       }
     }
     history = history.addEntries(entries.subList(history.length(), entries.size()));
+    if (openEntry != null
+        && openEntry.getWait().getMaxEvents() > 1
+        && openEntry.getWait().getNamesCount() > 0) {
+      checkReplay(workflow, run, history.addEntries(List.of(addFullBatch(openEntry))), true);
+    }
+    if (openEntry != null) {
+      history = history.addEntries(List.of(addPlaceholderOutcome(openEntry)));
+    }
     // No handler ever saw such a last outcome, so what follows it says nothing about the run.
     checkReplay(workflow, run, history, endsOpen || run.getTerminated());
   }
@@ -121,6 +131,18 @@ public final class HistoryReplayer {
     }
     var environment = HandlerEnvironment.createInline(run::getStartedAt, new SplittableRandom(0));
     return InlineExecution.runHandler(workflow, environment, task.build(), history, false, false);
+  }
+
+  /** Closes an open wait with as many events as it may return, which a lower limit rejects. */
+  private static HistoryEntry addFullBatch(HistoryEntry openEntry) {
+    WaitEntry wait = openEntry.getWait();
+    var event = MailboxEvent.newBuilder().setName(wait.getNames(0)).build();
+    return openEntry.toBuilder()
+        .setWait(
+            wait.toBuilder()
+                .setResolution(WAIT_RESOLUTION_EVENTS)
+                .addAllEvents(Collections.nCopies(wait.getMaxEvents(), event)))
+        .build();
   }
 
   /**

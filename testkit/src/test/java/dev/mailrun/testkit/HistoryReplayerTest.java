@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,27 @@ class HistoryReplayerTest {
     assertThatThrownBy(() -> replayWait.accept(context -> context.waitFor(PAYMENT)))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("the outcome is a timeout");
+  }
+
+  @Test
+  void batchLimitBelowThatOfTheOpenWaitIsReported() {
+    IntFunction<WorkflowDefinition<Void>> defineBatch =
+        maxEvents ->
+            WorkflowDefinition.of(
+                "batch",
+                Void.class,
+                (context, unused) ->
+                    context
+                        .waitForBatch(List.of(PAYMENT), maxEvents, WaitOptions.NO_TIMEOUT)
+                        .size());
+    environment.register(defineBatch.apply(10));
+    environment.getClient().start("batch", "batch", null);
+    String export = environment.exportHistory("batch");
+
+    new HistoryReplayer(defineBatch.apply(10)).replayJson(export);
+    assertThatThrownBy(() -> new HistoryReplayer(defineBatch.apply(9)).replayJson(export))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("maxEvents 9");
   }
 
   @Test
