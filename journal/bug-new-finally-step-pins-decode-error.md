@@ -28,7 +28,13 @@ type fits the payload, gets the old build's error on every replay, so the run st
 `EventDecoder.replayOrDecode` buffers the error's marker at once. `CommitBuffer.drainWithFailure` drops it only if it is the
 last entry, but the step commits it first. The SDK cannot tell `finally` from `catch`.
 
-## Proposed fix
+## Why it is open
 
-The step has run under the error, so replaying the error is the safe choice. State in docs/values.md that any recorded
-call after the error, also in `finally`, makes it permanent, and that the fixed code must then catch it. This is untested.
+A `finally` block makes the same calls as a `catch` block that compensates and rethrows. After a compensation, a replay
+that decodes the event would act on both outcomes, which VALUE-6 also forbids. Withholding the step until the error is
+known to be caught is impossible, because the handler needs the step's result to go on. So the error stays recorded, and
+fixed code must catch it. This is from reasoning; no fix was built.
+
+## Test
+
+`StepReplayTest.fixedCodeDecodesAnEventWhoseErrorHasPassedAStepInFinally` is expected to fail.

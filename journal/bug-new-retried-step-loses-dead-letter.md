@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at e02860d.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -32,6 +32,11 @@ step caught the error while another step retried. Both runs completed.
 `EventDecoder.decodeInStep` keeps the error in memory, and `ReplayContext.parallel` calls `recordStepErrors` only after
 the last round. The backoff between rounds unwinds the handler, or throws `RunCancelledException`, before that.
 
-## Proposed fix
+## Fix
 
-Record the markers after each round, in `StepRunner.runSteps`, and skip them there in a replay. This is untested.
+`StepRunner.runSteps` records and replays the markers after each round, once for each event. An earlier SDK could not
+replay them there, but a run with a [codec version](bug-upgrade-01-set-order.md) goes to none.
+
+## Test
+
+`StepReplayTest.eventThatARetriedStepCannotDecodeIsADeadLetter` failed without the fix. The script exits with 0.

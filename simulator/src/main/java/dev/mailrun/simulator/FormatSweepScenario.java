@@ -82,6 +82,7 @@ final class FormatSweepScenario {
         () -> simulation.faults.listMembers().stream().allMatch(scenario::isSwept),
         Simulation.PROGRESS_TIMEOUT);
     scenario.checkRuns(operator);
+    scenario.checkUpgradedTasks();
     operator.executeCommands(
         scenario.historiesByRunId.keySet().stream().map(RestoreScenario::createTermination));
   }
@@ -147,6 +148,22 @@ final class FormatSweepScenario {
       if (result.getCode() != ResultCode.RESULT_CODE_DUPLICATE || result.getConflict()) {
         throw new Violation("P2", "a repeated send to a converted run was answered " + result);
       }
+    }
+  }
+
+  /** Upgrades the source, whose values must keep the decoding rules of its workers. */
+  private void checkUpgradedTasks() {
+    sourceEngine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(simulation.scheduler.getNowMillis())
+            .setPolicy(PartitionEngine.DEFAULT_POLICY)
+            .build());
+    for (String runId : historiesByRunId.keySet()) {
+      RunHandle run = sourceEngine.pinRun(runId);
+      if (requireNonNull(sourceEngine.buildTask(run, 0, 0)).getHasProtocol2Commit()) {
+        throw new Violation("codec", "the task of " + runId + " has has_protocol2_commit set");
+      }
+      run.unpin();
     }
   }
 

@@ -17,6 +17,7 @@ import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CustomCodecTest {
   private static final class TextCodec implements PayloadCodec {
@@ -59,6 +60,13 @@ final class CustomCodecTest {
     assertThat(client.getEvent("run", 1).payload().orElseThrow().getContentType())
         .isEqualTo("text/plain");
     assertThat(client.getEvent("run", 2).payload()).contains(image);
+  }
+
+  @Test
+  @ExpectedToFail("Kotlin's nullability is not visible to Java reflection")
+  void defaultCodecRefusesNullForAKotlinPropertyThatIsNotNullable() {
+    EncodedValue json = wrapJson("{\"reason\":null,\"cents\":1,\"isWaived\":true}");
+    assertThatThrownBy(() -> json.decode(Surcharge.class)).hasMessageContaining("reason");
   }
 
   @Test

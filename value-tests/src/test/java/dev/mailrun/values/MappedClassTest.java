@@ -118,6 +118,12 @@ final class MappedClassTest {
     private transient String password;
   }
 
+  @Data
+  static final class Session {
+    private String user = "zefra";
+    @JsonIgnore private String xToken;
+  }
+
   @Value
   @Builder
   @Jacksonized
@@ -125,6 +131,10 @@ final class MappedClassTest {
     @Builder.Default int quantity = 1;
     @Singular List<String> tags;
     @Singular Map<String, Integer> weights;
+
+    public int getTagCount() {
+      return tags.size();
+    }
   }
 
   @Data
@@ -249,6 +259,17 @@ final class MappedClassTest {
     assertParks((context, input) -> context.step("load", type, step -> value), expectedText);
     assertParks((context, input) -> context.scope("load", type, () -> value), expectedText);
     assertParks((context, input) -> context.loop("load", type, value, Loop::exit), expectedText);
+    MailrunClient client =
+        environment
+            .register(
+                WorkflowDefinition.of(
+                    "test",
+                    type,
+                    (context, input) -> input == null ? context.continueAsNew(value) : null))
+            .getClient();
+    client.start("run", "test", null);
+    assertThat(client.describe("run").orElseThrow().failure().orElseThrow().message())
+        .contains(expectedText);
   }
 
   static Stream<Object> listOrdinaryValues() {
@@ -294,8 +315,14 @@ final class MappedClassTest {
     login.setPassword("secret");
     var getter = new IgnoredGetter();
     getter.token = "secret";
+    var session = new Session();
+    session.setXToken("secret");
     return Stream.of(
-        login, getter, new IgnoredComponent("zefra", "secret"), new IgnoredName("zefra", "secret"));
+        login,
+        session,
+        getter,
+        new IgnoredComponent("zefra", "secret"),
+        new IgnoredName("zefra", "secret"));
   }
 
   @ParameterizedTest

@@ -3,6 +3,8 @@ package dev.mailrun.sdk.internal.codec;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -16,6 +18,7 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
 import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
+import java.lang.reflect.Executable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -58,6 +61,31 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
     PropertyName alias = member instanceof AnnotatedField field ? findJavaBeanName(field) : null;
     return alias == null ? null : List.of(alias);
+  }
+
+  /**
+   * Writes a field {@code eTag} that a creator reads under that name. Jackson would write only its
+   * getter, as "etag".
+   */
+  @Override
+  public @Nullable PropertyName findNameForSerialization(Annotated member) {
+    if (!(member instanceof AnnotatedField field)
+        || field.isTransient()
+        || field.hasAnnotation(JsonProperty.class)
+        || field.hasAnnotation(JsonIgnore.class)
+        || field.getDeclaringClass().isRecord()
+        || field.getName().chars().limit(2).noneMatch(Character::isUpperCase)) {
+      return null;
+    }
+    Class<?> type = field.getDeclaringClass();
+    return Stream.<Executable>concat(
+                Arrays.stream(type.getDeclaredConstructors()),
+                Arrays.stream(type.getDeclaredMethods()))
+            .flatMap(creator -> Arrays.stream(creator.getParameters()))
+            .map(parameter -> parameter.getAnnotation(JsonProperty.class))
+            .anyMatch(property -> property != null && property.value().equals(field.getName()))
+        ? PropertyName.USE_DEFAULT
+        : null;
   }
 
   /**

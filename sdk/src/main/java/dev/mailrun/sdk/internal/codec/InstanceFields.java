@@ -1,9 +1,11 @@
 package dev.mailrun.sdk.internal.codec;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The fields that hold the state of a class, including inherited ones but no transient ones. */
 final class InstanceFields {
@@ -40,11 +42,21 @@ final class InstanceFields {
     return LAYOUTS.get(type).fields();
   }
 
-  /** Returns whether only transient fields of {@code type} match {@code propertyName}. */
-  static boolean hasTransientField(Class<?> type, String propertyName) {
+  /**
+   * Returns whether only transient or ignored fields of {@code type} match {@code propertyName}.
+   */
+  static boolean hasExcludedField(Class<?> type, String propertyName) {
     Layout layout = LAYOUTS.get(type);
-    return layout.transientFields().stream().anyMatch(field -> hasName(field, propertyName))
-        && layout.fields().stream().noneMatch(field -> hasName(field, propertyName));
+    List<Field> matches =
+        Stream.concat(layout.transientFields().stream(), layout.fields().stream())
+            .filter(field -> hasName(field, propertyName))
+            .toList();
+    return !matches.isEmpty() && matches.stream().allMatch(InstanceFields::isExcluded);
+  }
+
+  private static boolean isExcluded(Field field) {
+    JsonIgnore ignore = field.getAnnotation(JsonIgnore.class);
+    return Modifier.isTransient(field.getModifiers()) || (ignore != null && ignore.value());
   }
 
   /** Matches as accessors do, whose names lose the case of leading letters and the prefix "is". */

@@ -25,15 +25,16 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -81,7 +82,7 @@ final class RequiredFields extends BeanDeserializerModifier {
                 && !builder.hasIgnorable(definition.getName())
                 && !TransientProperties.isTransient(valueDescription.getBeanClass(), definition)
                 && (builder.getBuildMethod() == null
-                    || isBuiltProperty(valueDescription, definitions, definition));
+                    || isRequiredByBuiltClass(config, valueDescription, definitions, definition));
         if (!(property instanceof CreatorProperty)) {
           builder.addOrReplaceProperty(
               new FieldTrackingDeserializer.Property(property, index, required), true);
@@ -89,6 +90,9 @@ final class RequiredFields extends BeanDeserializerModifier {
           requiredParameterIndexes.add(property.getCreatorIndex());
         }
       }
+    }
+    if (builder.getBuildMethod() != null) {
+      ignoreDerivedProperties(valueDescription, builder);
     }
     // Only Jackson's Kotlin module knows the defaults and the nullability of Kotlin parameters.
     if (builder.getValueInstantiator().canCreateFromObjectWith()
@@ -121,6 +125,16 @@ final class RequiredFields extends BeanDeserializerModifier {
     return error;
   }
 
+  /** Jackson looks for getters without a field only on the builder, and not on the built class. */
+  private static void ignoreDerivedProperties(
+      BeanDescription valueDescription, BeanDeserializerBuilder builder) {
+    for (BeanPropertyDefinition property : valueDescription.findProperties()) {
+      if (!property.hasField() && !builder.hasProperty(property.getFullName())) {
+        builder.addIgnorable(property.getName());
+      }
+    }
+  }
+
   /**
    * Jackson makes two properties of a field such as {@code URL} and its accessors, which it names
    * {@code url}. They share an index, so that either key assigns both.
@@ -141,19 +155,25 @@ final class RequiredFields extends BeanDeserializerModifier {
   }
 
   /**
-   * Returns false for what only a builder has, such as the fields and methods of Lombok's Default
-   * and Singular. If the built class has none of the builder's names, it cannot tell them apart.
+   * Returns false for what is optional in the built class, and for what only a builder has, such as
+   * the fields and methods of Lombok's Default and Singular. If the built class has none of the
+   * builder's names, it cannot tell them apart.
    */
-  private static boolean isBuiltProperty(
+  private static boolean isRequiredByBuiltClass(
+      DeserializationConfig config,
       BeanDescription valueDescription,
       List<BeanPropertyDefinition> builderProperties,
       BeanPropertyDefinition property) {
-    Predicate<BeanPropertyDefinition> isInValue =
-        candidate ->
-            valueDescription.findProperties().stream()
-                .map(BeanPropertyDefinition::getName)
-                .anyMatch(candidate.getName()::equals);
-    return isInValue.test(property) || builderProperties.stream().noneMatch(isInValue);
+    Map<String, BeanPropertyDefinition> builtPropertiesByName = new HashMap<>();
+    valueDescription
+        .findProperties()
+        .forEach(built -> builtPropertiesByName.put(built.getName(), built));
+    BeanPropertyDefinition built = builtPropertiesByName.get(property.getName());
+    return built == null
+        ? builderProperties.stream()
+            .map(BeanPropertyDefinition::getName)
+            .noneMatch(builtPropertiesByName::containsKey)
+        : built.getPrimaryMember() == null || !isOptional(config, valueDescription, built);
   }
 
   private static boolean isOptional(

@@ -13,6 +13,7 @@ import java.util.List;
 /**
  * Omits a transient field that has a getter, unless an annotation names it as a property. Jackson's
  * PROPAGATE_TRANSIENT_MARKER would also stop reading it, and earlier histories contain such fields.
+ * It also omits the getter of an ignored field such as {@code xToken}, which Jackson does not link.
  */
 final class TransientProperties extends BeanSerializerModifier {
   private static final long serialVersionUID = 1;
@@ -33,6 +34,6 @@ final class TransientProperties extends BeanSerializerModifier {
     return (getter == null
             || !(getter.hasAnnotation(JsonProperty.class)
                 || getter.hasAnnotation(JsonGetter.class)))
-        && InstanceFields.hasTransientField(type, property.getInternalName());
+        && InstanceFields.hasExcludedField(type, property.getInternalName());
   }
 }

@@ -13,6 +13,7 @@ import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * entries exist, but no marker, knows that the first execution got a value, and parks the run. It
  * also parks it at the end of the history if another build may have got a value and started a step.
  *
- * <p>A step is not replayed, so an error inside it needs no position. Its marker follows the step,
- * and only makes the event a dead letter.
+ * <p>A step is not replayed, so an error inside it needs no position. Its marker follows the
+ * attempt, and only makes the event a dead letter.
  */
 final class EventDecoder implements ScopedState {
   private static final String KEY_TYPE_MARKER_NAME = "payload";
@@ -87,14 +88,26 @@ final class EventDecoder implements ScopedState {
     return new Source(sequence, payload, values.getCodecVersion());
   }
 
-  /** Replays or records the errors that occurred inside the steps that have just ended. */
-  void recordStepErrors() {
-    while (isStepMarker(peekMarker())) {
+  /**
+   * Replays or records the errors that occurred inside the attempts that have just ended.
+   *
+   * @param recordedSequences the events with a marker from earlier attempts, to which this adds
+   */
+  void recordStepErrors(Set<Long> recordedSequences) {
+    for (MarkerEntry marker = peekMarker();
+        marker != null && isStepMarker(marker);
+        marker = peekMarker()) {
+      recordedSequences.add(marker.getValue());
       cursor.advance();
     }
     if (!stepErrorsBySequence.isEmpty() && canRecordErrors && cursor.peek() == null) {
       new TreeMap<>(stepErrorsBySequence)
-          .forEach((sequence, error) -> appendMarker(new Call(sequence, STEP_MARKER_NAME), error));
+          .forEach(
+              (sequence, error) -> {
+                if (recordedSequences.add(sequence)) {
+                  appendMarker(new Call(sequence, STEP_MARKER_NAME), error);
+                }
+              });
       stepErrorsBySequence.clear();
     }
   }
@@ -179,8 +192,8 @@ final class EventDecoder implements ScopedState {
         : null;
   }
 
-  private static boolean isStepMarker(@Nullable MarkerEntry marker) {
-    return marker != null && marker.getName().equals(STEP_MARKER_NAME);
+  private static boolean isStepMarker(MarkerEntry marker) {
+    return marker.getName().equals(STEP_MARKER_NAME);
   }
 
   private void appendMarker(Call call, Failure error) {

@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Builds {@link Failure} records of bounded size. */
 final class Failures {
@@ -23,15 +25,33 @@ final class Failures {
   }
 
   static Failure summarize(Throwable cause) {
-    return create(cause.getClass().getName(), Objects.requireNonNullElse(cause.getMessage(), ""));
+    return create(cause.getClass().getName(), readText(cause::getMessage));
   }
 
   static Failure captureWithStackTrace(Throwable cause) {
+    return summarize(cause).toBuilder()
+        .setStackTrace(truncate(readText(() -> formatStackTrace(cause)), MAX_STACK_TRACE_CHARS))
+        .build();
+  }
+
+  /** Returns {@code cause.toString()}, or a substitute if that throws. */
+  static String describeThrowable(Throwable cause) {
+    return readText(cause::toString);
+  }
+
+  private static String formatStackTrace(Throwable cause) {
     var stackTrace = new StringWriter();
     cause.printStackTrace(new PrintWriter(stackTrace));
-    return summarize(cause).toBuilder()
-        .setStackTrace(truncate(stackTrace.toString(), MAX_STACK_TRACE_CHARS))
-        .build();
+    return stackTrace.toString();
+  }
+
+  /** An application's exception computes its text with code that may itself fail. */
+  private static String readText(Supplier<@Nullable String> source) {
+    try {
+      return Objects.requireNonNullElse(source.get(), "");
+    } catch (Throwable error) {
+      return "(formatting the exception threw " + error.getClass().getName() + ")";
+    }
   }
 
   static Failure createDivergence(

@@ -114,7 +114,8 @@ public final class HandlerExecution implements Runnable {
       throw cursor.finish("completion", commit -> commit.setComplete(result));
     } catch (TerminalException e) {
       throw cursor.finish(
-          "failure with " + e, commit -> commit.setFail(Failures.captureWithStackTrace(e)));
+          "failure with " + Failures.describeThrowable(e),
+          commit -> commit.setFail(Failures.captureWithStackTrace(e)));
     } catch (RunCancelledException e) {
       throw cursor.finish("cancellation", commit -> commit.setCancelled(true));
     }

@@ -111,7 +111,7 @@ final class HandlerGate {
       if (++callsWhileUnwinding == MAX_CALLS_WHILE_UNWINDING) {
         stopEndlessUnwind();
       }
-      throw Suspension.INSTANCE;
+      throw new Suspension();
     }
   }
 
@@ -119,7 +119,7 @@ final class HandlerGate {
   Suspension unwind(Decision decision) {
     unwinding = true;
     finalDecision = decision;
-    return Suspension.INSTANCE;
+    return new Suspension();
   }
 
   /** Reports {@code decision} and waits for the worker's answer. */
@@ -131,7 +131,7 @@ final class HandlerGate {
     Resumption next = answer.join();
     if (next == null) {
       unwinding = true;
-      throw Suspension.INSTANCE;
+      throw new Suspension();
     }
     owner = next.owner();
     return next.history();

@@ -138,9 +138,9 @@ final class ReplayContext implements WorkflowContext {
       long keyIndex = stepKeys.allocateIndex(steps.get(index).name(), index, cursor);
       branches.add(new StepBranch(run, values, steps.get(index), index, keyIndex, 1));
     }
-    var runner = new StepRunner(cursor, gate, waits, signals, new AttemptExecutor(environment));
+    var runner =
+        new StepRunner(cursor, gate, waits, signals, decoder, new AttemptExecutor(environment));
     StepEntry[] outcomes = runner.runSteps(branches);
-    decoder.recordStepErrors();
     List<T> results = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
       results.add(StepBranch.decodeResult(values, steps.get(index), outcomes[index]));

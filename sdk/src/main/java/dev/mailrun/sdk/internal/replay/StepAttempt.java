@@ -56,7 +56,7 @@ final class StepAttempt implements StepContext {
       return branch.createFailure(e, false);
     } catch (Exception e) {
       return cancellable && isCancellationRequested()
-          ? branch.createCancellation("the attempt ended with " + e)
+          ? branch.createCancellation("the attempt ended with " + Failures.describeThrowable(e))
           : branch.createFailure(e, true);
     } finally {
       signals.exitStep();

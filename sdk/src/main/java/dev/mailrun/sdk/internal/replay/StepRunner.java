@@ -8,8 +8,11 @@ import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays or executes a group of steps, in rounds of one attempt each. The entries are recorded in
@@ -26,6 +29,7 @@ record StepRunner(
     HandlerGate gate,
     WaitRunner waits,
     StepSignals signals,
+    EventDecoder decoder,
     AttemptExecutor executor) {
   static boolean announcesStep(HistoryEntry entry) {
     return entry.getMarker().getKind() == MARKER_KIND_STEP_START;
@@ -34,13 +38,19 @@ record StepRunner(
   /** Returns the last attempt of each step. */
   StepEntry[] runSteps(List<StepBranch> steps) {
     var outcomes = new StepEntry[steps.size()];
+    Set<Long> undecodableSequences = new HashSet<>(0);
     for (var branches = steps; !branches.isEmpty(); branches = awaitBackoff(branches, outcomes)) {
-      runRound(branches, outcomes);
+      Throwable error = runRound(branches, outcomes);
+      decoder.recordStepErrors(undecodableSequences);
+      if (error != null) {
+        throw cursor.crash(error);
+      }
     }
     return outcomes;
   }
 
-  private void runRound(List<StepBranch> branches, StepEntry[] outcomes) {
+  /** Returns the error of an attempt that fails the task, or null. */
+  private @Nullable Throwable runRound(List<StepBranch> branches, StepEntry[] outcomes) {
     var announcedIndexes = new BitSet();
     List<StepBranch> remaining = branches;
     while (!remaining.isEmpty()) {
@@ -51,8 +61,7 @@ record StepRunner(
         }
         // While this handler waits for a commit, another worker may record the steps.
         if (!cursor.commitBeforeStep(remaining.size() > 1)) {
-          record(remaining, announcedIndexes, outcomes);
-          return;
+          return record(remaining, announcedIndexes, outcomes);
         }
       } else if (announcesStep(recorded)) {
         announcedIndexes.set(replayAnnouncement(remaining, recorded));
@@ -61,6 +70,7 @@ record StepRunner(
         remaining = remaining.subList(1, remaining.size());
       }
     }
+    return null;
   }
 
   /** Sleeps for the longest backoff of the branches that retry, and returns their next attempts. */
@@ -121,7 +131,8 @@ record StepRunner(
     return cursor.diverge(recorded, Failures.describeStep(branch.step().name(), branch.index()));
   }
 
-  private void record(List<StepBranch> branches, BitSet announcedIndexes, StepEntry[] outcomes) {
+  private @Nullable Throwable record(
+      List<StepBranch> branches, BitSet announcedIndexes, StepEntry[] outcomes) {
     boolean wasAnnouncedEarlier = !announcedIndexes.isEmpty() && !cursor.hasReachedStep();
     List<StepAttempt> attempts = new ArrayList<>(branches.size());
     for (StepBranch branch : branches) {
@@ -142,9 +153,7 @@ record StepRunner(
     for (StepBranch branch : branches) {
       cursor.append(HistoryEntry.newBuilder().setStep(outcomes[branch.index()]).build());
     }
-    if (round.error() != null) {
-      throw cursor.crash(round.error());
-    }
+    return round.error();
   }
 
   private AttemptExecutor.Round execute(Step<?> firstStep, List<StepAttempt> attempts) {

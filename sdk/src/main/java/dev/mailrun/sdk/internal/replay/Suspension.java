@@ -1,13 +1,10 @@
 package dev.mailrun.sdk.internal.replay;
 
-/** Unwinds a handler. It has no stack trace and no mutable state, so one instance serves all. */
+/** Unwinds a handler. Each throw needs its own, because no throwable may suppress itself. */
 final class Suspension extends Error {
   private static final long serialVersionUID = 1;
 
-  @SuppressWarnings("StaticAssignmentOfThrowable")
-  static final Suspension INSTANCE = new Suspension();
-
-  private Suspension() {
+  Suspension() {
     super("the workflow handler is suspending; do not catch this error", null, false, false);
   }
 }

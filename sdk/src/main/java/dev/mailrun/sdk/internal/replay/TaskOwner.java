@@ -8,7 +8,7 @@ public interface TaskOwner {
   /** Returns the task as the node delivered it. */
   Task getTask();
 
-  /** Returns the milliseconds since the task was delivered. */
+  /** Returns the milliseconds since the node built the task, as far as the worker can tell. */
   default long getTaskAgeMillis() {
     return 0;
   }

@@ -76,6 +76,7 @@ final class ActiveTask implements TaskOwner {
   private final Task task;
   private final LongSupplier nanoClock;
   private final long deliveryNanos;
+  private final long transitMillis;
   private State state = State.QUEUED;
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
@@ -95,11 +96,17 @@ final class ActiveTask implements TaskOwner {
   private @Nullable StepPacer admittingPacer;
 
   ActiveTask(
-      Host host, Task task, HostedWorkflow workflow, TaskHandler handler, HistoryPager pager) {
+      Host host,
+      Task task,
+      HostedWorkflow workflow,
+      TaskHandler handler,
+      HistoryPager pager,
+      long transitMillis) {
     this.host = host;
     this.task = task;
     this.nanoClock = workflow.environment.nanoClock();
     this.deliveryNanos = nanoClock.getAsLong();
+    this.transitMillis = transitMillis;
     this.lastToken = task.getToken();
     this.workflow = workflow;
     this.handler = handler;
@@ -261,7 +268,7 @@ final class ActiveTask implements TaskOwner {
 
   @Override
   public long getTaskAgeMillis() {
-    return (nanoClock.getAsLong() - deliveryNanos) / 1_000_000;
+    return transitMillis + (nanoClock.getAsLong() - deliveryNanos) / 1_000_000;
   }
 
   /** A stopping worker still starts an announced step, since no other worker may. */

@@ -54,6 +54,7 @@ final class NodeSession implements NodeConnection.Listener {
   private final NodeConnection connection;
   private final CreditBalance taskCredits = new CreditBalance(1);
   private final CreditBalance byteCredits = new CreditBalance(NEGLIGIBLE_CREDIT_BYTES);
+  private final ArrivalClock arrivalClock = new ArrivalClock();
   private volatile long leaseEndNanos;
   private double capacityShare;
   private int taskCount;
@@ -150,6 +151,15 @@ final class NodeSession implements NodeConnection.Listener {
     return retiring;
   }
 
+  /**
+   * Returns a lower bound on the time since the node built {@code task}, which has just arrived.
+   */
+  long getTransitMillis(Task task) {
+    return task.getClusterTime() == 0
+        ? 0
+        : Math.max(0, arrivalClock.getLastArrivalTime() - task.getClusterTime());
+  }
+
   void countDelivery(Task task) {
     lastTaskNanos = loop.getNanoTime();
     demand++;
@@ -231,6 +241,7 @@ final class NodeSession implements NodeConnection.Listener {
   @Override
   public void onFrame(NodeConnection source, NodeFrame frame) {
     workerCount = frame.getWorkerCount();
+    arrivalClock.recordFrame(frame, loop.getNanoTime());
     silentTickCount = 0;
     if (frame.hasAcknowledgedNanos()) {
       leaseEndNanos = frame.getAcknowledgedNanos() + LEASE_NANOS;

@@ -193,7 +193,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
             delivered,
             workflow,
             new TaskHandler(delivered, workflow, cache),
-            new HistoryPager(delivered, readAheadPermits));
+            new HistoryPager(delivered, readAheadPermits),
+            session.getTransitMillis(delivered));
     task.setAssignment(new TaskAssignment(session, delivered.getToken()));
     unfinishedTasks.add(task);
     scheduler.onTaskAdded(task);

@@ -57,6 +57,7 @@ final class EngineNode implements Network, KeyValueReader {
   private Link link;
   private long taskCounter;
   long taskClusterTime;
+  long nodeMillis;
   Task lastTask;
 
   /**
@@ -108,6 +109,9 @@ final class EngineNode implements Network, KeyValueReader {
   }
 
   private boolean assignTasks(NodeFrame.Builder frame) {
+    if (nodeMillis != 0) {
+      frame.setNodeMillis(nodeMillis).setEarliestMillis(taskClusterTime);
+    }
     while (List.copyOf(runs.values()).stream().anyMatch(this::deliverMessage)) {
       // A delivery may cause another one.
     }

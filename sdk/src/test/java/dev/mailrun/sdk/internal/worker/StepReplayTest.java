@@ -3,12 +3,15 @@ package dev.mailrun.sdk.internal.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.StepOptions;
+import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +25,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps, markers, divergence and suspension, against the real state machine. */
 @ParameterizedClass(name = "threaded = {0}")
@@ -165,6 +171,118 @@ final class StepReplayTest {
     harness.update(node -> node.taskClusterTime = 3 * dayMillis);
     harness.send(FIRST, "a");
     assertThat(harness.getResultJson()).isEqualTo("[1,3]");
+  }
+
+  /** A frame whose clocks are both an hour behind the previous one's has spent that in transit. */
+  @ParameterizedTest(name = "node clock {0} h, cluster time {1} h")
+  @CsvSource({"9, 9, 10", "10, 9, 9", "9, 10, 10"})
+  void currentTimeIncludesTheTransitTimeOfTheTask(int nodeHour, int clusterHour, int expectedHour) {
+    setNodeHours(10, 10);
+    harness.run(
+        (context, unused) -> {
+          context.waitFor(FIRST);
+          return Math.round(context.currentTime().toEpochMilli() / 3_600_000.0);
+        });
+    setNodeHours(nodeHour, clusterHour);
+    harness.send(FIRST, "a");
+    assertThat(harness.getResultJson()).isEqualTo(String.valueOf(expectedHour));
+  }
+
+  private void setNodeHours(int nodeHour, int clusterHour) {
+    harness.update(
+        node -> {
+          node.nodeMillis = nodeHour * 3_600_000L;
+          node.taskClusterTime = clusterHour * 3_600_000L;
+        });
+  }
+
+  @Test
+  void suspensionPassesAResourceThatUsesTheContext() {
+    List<Exception> caught = new CopyOnWriteArrayList<>();
+    harness.run(
+        (context, unused) -> {
+          try (AutoCloseable lock = () -> context.step("unlock", step -> {})) {
+            return context.waitFor(FIRST).payload();
+          } catch (Exception e) {
+            return caught.add(e);
+          }
+        });
+    harness.send(FIRST, "a");
+    assertThat(caught).isEmpty();
+    assertThat(harness.getResultJson()).isEqualTo("\"a\"");
+  }
+
+  private static final class UnprintableException extends TerminalException {
+    private static final long serialVersionUID = 1;
+
+    UnprintableException() {
+      super("");
+    }
+
+    @Override
+    public String getMessage() {
+      throw new IllegalStateException("the message has a null field");
+    }
+  }
+
+  @Test
+  void exceptionWhoseMessageThrowsFailsItsStepAndItsRun() {
+    var callCount = new AtomicInteger();
+    harness.run(
+        (context, unused) -> {
+          try {
+            context.step(
+                "charge",
+                step -> {
+                  callCount.incrementAndGet();
+                  throw new UnprintableException();
+                });
+          } catch (StepFailedException e) {
+            throw new UnprintableException();
+          }
+          return null;
+        });
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_FAILED);
+    assertThat(harness.describe().getFailure().getType()).endsWith("UnprintableException");
+    assertThat(callCount).hasValue(1);
+  }
+
+  @Test
+  void eventThatARetriedStepCannotDecodeIsADeadLetter() {
+    harness.run(
+        (context, unused) -> {
+          Received<String> event = context.waitFor(FIRST);
+          return context.step(
+              "book", String.class, step -> step.attempt() < 3 ? event.payload() : "skipped");
+        });
+    harness.send(FIRST, List.of());
+    assertThat(harness.describe().getDeadLetterCount()).isEqualTo(1);
+
+    harness.advanceTime(Duration.ofHours(1));
+    harness.advanceTime(Duration.ofHours(1));
+    assertThat(harness.getResultJson()).isEqualTo("\"skipped\"");
+    assertThat(harness.readHistory()).filteredOn(HistoryEntry::hasMarker).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("the SDK cannot tell a step in finally from one in a catch block that rethrows")
+  void fixedCodeDecodesAnEventWhoseErrorHasPassedAStepInFinally() {
+    harness.run(createUnlockingHandler(Long.class));
+    harness.send(FIRST, 9.5);
+    harness.deploy(createUnlockingHandler(Double.class));
+    harness.advanceTime(Duration.ofHours(1));
+    assertThat(harness.getResultJson()).isEqualTo("9.5");
+  }
+
+  private static Workflow<Integer, Object> createUnlockingHandler(Class<?> type) {
+    return (context, unused) -> {
+      Received<?> event = context.waitFor(EventKey.of(FIRST.name(), type));
+      try {
+        return event.payload();
+      } finally {
+        context.step("unlock", step -> {});
+      }
+    };
   }
 
   @Test
