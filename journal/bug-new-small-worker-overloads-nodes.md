@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6, and repeated at 67377057.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -35,7 +35,11 @@ handler with short steps spends most of its time there even on an idle node, wha
 throughput. The queue grows to 4,096 runs a partition, and `AdmissionControl` has one limit for all
 workflows. It falls to about 1,024 once the queue has stood for a second.
 
-## Proposed fix
+## Fix
 
-Count the queue only while commits take longer than they do without a backlog, as `WorkBudget`
-measures. Or count a workflow's delayed runs only against that workflow's commands.
+A workflow's waiting runs count only while the node's unanswered commits are 25 ms old on average, which means
+that they take about 50 ms. `DispatcherTest.backlogOfASmallWorkerIsNotDelayedWhileCommitsAreFast` failed without
+the fix. The script exited with 1 before it and with 0 after it, on three cores.
+
+A node whose commits always take over 50 ms still counts such a backlog. The effect on goodput under a real
+overload was not measured.

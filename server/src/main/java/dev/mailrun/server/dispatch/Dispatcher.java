@@ -48,6 +48,9 @@ public final class Dispatcher {
   /** Bounds the unanswered commands of all workers. Large ones get half, so that others pass. */
   static final long MAX_PENDING_COMMAND_BYTES = 128 << 20;
 
+  /** The mean age of unanswered commands that take 50 ms, which is several lingers and syncs. */
+  private static final long SLOW_COMMIT_AGE_MICROS = 25_000;
+
   private static final int LARGE_COMMAND_BYTES = 16 << 10;
 
   private final EventLoop loop;
@@ -65,6 +68,11 @@ public final class Dispatcher {
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
   private long pendingCommandBytes;
+  private int pendingCommandCount;
+
+  /** It may overflow, which its difference to a multiple of the time undoes. */
+  private long pendingSubmitMicrosSum;
+
   private int delayedRunCount;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
@@ -108,8 +116,14 @@ public final class Dispatcher {
     session.setSmallestPoolSize(size);
   }
 
+  private long getUptimeMicros() {
+    return (loop.getNanoTime() - startNanos) / 1_000;
+  }
+
   private void endTurn() {
-    activePools.forEach(WorkerPool::endTurn);
+    long totalAgeMicros = pendingCommandCount * getUptimeMicros() - pendingSubmitMicrosSum;
+    boolean areCommitsSlow = totalAgeMicros > pendingCommandCount * SLOW_COMMIT_AGE_MICROS;
+    activePools.forEach(pool -> pool.endTurn(areCommitsSlow));
     activePools.removeIf(WorkerPool::isIdle);
     delayedRunCount = 0;
     for (PartitionDispatcher partition : partitionsById.values()) {
@@ -263,12 +277,17 @@ public final class Dispatcher {
       // The worker keeps the task and repeats the command. One of protocol 1 would drop both.
       callback.accept(NodeResults.OVERLOADED);
     } else {
+      long submitMicros = getUptimeMicros();
       pendingCommandBytes += sizeBytes;
+      pendingCommandCount++;
+      pendingSubmitMicrosSum += submitMicros;
       table.submit(
           session,
           request,
           result -> {
             pendingCommandBytes -= sizeBytes;
+            pendingCommandCount--;
+            pendingSubmitMicrosSum -= submitMicros;
             callback.accept(result);
           });
     }

@@ -145,8 +145,10 @@ final class WorkerPool {
     }
   }
 
-  void endTurn() {
-    double share = assignedCount == 0 ? 0 : (double) committingCount / assignedCount;
+  /** Short handlers mostly wait for the log on an idle node too, so only slow commits count. */
+  void endTurn(boolean areCommitsSlow) {
+    double share =
+        assignedCount == 0 || !areCommitsSlow ? 0 : (double) committingCount / assignedCount;
     committingShare += SMOOTHING_FACTOR * (share - committingShare);
   }
 

@@ -610,6 +610,23 @@ class DispatcherTest {
   }
 
   @Test
+  void backlogOfASmallWorkerIsNotDelayedWhileCommitsAreFast() {
+    var worker = new TestWorker(harness, "build", 4);
+    IntStream.range(0, 500).forEach(index -> harness.submit(createStart("run-" + index)));
+    harness.advanceMillis(50);
+    harness.setCommitDelayMillis(10);
+
+    for (int round = 0; round < 20; round++) {
+      List<Task> tasks = worker.takeTasksAfter(1);
+      assertThat(tasks).hasSize(4);
+      tasks.forEach(task -> worker.commit(createCompletion(task)));
+      runTurns(12);
+      assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+      worker.addCredits(4);
+    }
+  }
+
+  @Test
   void runThatLoadsWhileTheCreditsRunOutStillCountsAsDelayed() {
     var worker = new TestWorker(harness, "build", 0);
     int runCount = 2_000; // More than the cache holds.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signatures were computed with {@code openssl dgst -sha256 -hmac}. */
 class WebhookRoutesTest {
@@ -42,6 +43,23 @@ class WebhookRoutesTest {
       """;
 
   @TempDir Path directory;
+
+  @Test
+  @ExpectedToFail("journal/bug-k10-unsigned-reference-header.md")
+  void capturedRequestWithAnotherReferenceHeaderIsADuplicate() throws Exception {
+    String settings = SETTINGS.replace("reference-pointer = /id", "reference-header = X-Delivery");
+    NodeSecurity security = NodeSecurity.NONE.withWebhooks(load(settings));
+    try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
+      harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 1");
+      harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 2");
+
+      assertThat(
+              harness.commands.stream()
+                  .map(command -> command.getSend().getReferenceId())
+                  .distinct())
+          .hasSize(1);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"hex," + HEX, "hex,sha256=" + HEX, "base64," + BASE64})

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One worker serves so many nodes that each has a window of a few tasks, which keeps changing. */
 class CreditTest {
@@ -96,6 +97,30 @@ class CreditTest {
     assertThat(startCount).hasValue(1);
     loop.advance(MILLISECONDS.toNanos(200));
     assertThat(startCount).hasValue(4);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-repeated-worker-losses.md")
+  void runsThatManyUnrelatedLossesHitStartWithinFiveSeconds() {
+    var startCount = new AtomicInteger();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(
+            execution -> startCount.incrementAndGet(), false, loop::getNanoTime, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    var frame = NodeFrame.newBuilder();
+    for (int count = 0; count < 20; count++) {
+      frame.addTasksBuilder().setWorkflow(WORKFLOW).setWorkerLossCount(7);
+    }
+    nodes.getFirst().deliver(frame);
+
+    for (int count = 0; count < 10; count++) {
+      loop.advance(MILLISECONDS.toNanos(500));
+      nodes.getFirst().deliver(NodeFrame.newBuilder());
+    }
+
+    assertThat(startCount).hasValue(20);
   }
 
   @Test

@@ -1,0 +1,22 @@
+# A captured webhook can be stored again under another reference header
+
+Found in the documentation by a model. Promise: P2, HOOK-2.
+
+Status: open
+
+## How it shows
+
+With `reference-header`, whoever has captured a signed request can repeat it with another value of that header.
+The run gets a second event.
+
+## Why it is open
+
+With the formats `hex` and `base64`, no fix exists. The sender signs only the body, so the repetition has the
+same bytes as a second, real event with an equal body, such as a second scan of a parcel. Deriving the reference
+ID from the signature would acknowledge that event and drop it.
+
+With `timestamped`, a repetition is possible for 5 minutes. Retries of the sender share only the header, and
+repetitions only the signature, so a fix needs two reference IDs for an event. That was not tried.
+
+`reference-pointer` is safe. `WebhookRoutesTest.capturedRequestWithAnotherReferenceHeaderIsADuplicate` is expected
+to fail.
