@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: DEAD-3.
 
-Status: fixed
+Status: open beyond the limits of the search, otherwise fixed
 
 ## How it showed
 
@@ -17,11 +17,15 @@ Version 1 does not track a run's last read, and the close did not consult the hi
 When such a run fails, is terminated or continues as new, `Version1Reads` searches its history backwards for
 the last event wait or `closeMailbox`, and for the steps since.
 
+One command must not stall its node, so the search ends after 16,384 entries, and takes the last 16 pages of a
+`closeMailbox`. Beyond that, the events stay `read`. A complete search would have to continue in purges after
+the close, which was not built.
+
 ## Test
 
-Three cases of `Version1RunTest` failed without the fix. The tester's script exits with 0.
+Three tests of `Version1RunTest` failed without the fix. `readEventIsADeadLetterAfterManyLaterEntries` is
+expected to fail. The tester's script exits with 0.
 
 ## Cost
 
-The search is limited to the last 16,384 entries and to the last page of a `closeMailbox`, because one command
-must not stall its node.
+Such a close reads the history since the last event wait.

@@ -138,7 +138,7 @@ final class LastReads {
         : Collections.binarySearch(read.getSequencesList(), sequence) >= 0;
   }
 
-  /** Ends the last read. It touches at most twice {@link Limits#MAX_OUTCOME_EVENTS} events. */
+  /** Ends the last read. It touches a bounded number of events. */
   static void endRead(Run run) {
     LastReadOrBuilder read = getRead(run);
     for (int index = 0; index < read.getUndecodableSequencesCount(); index++) {

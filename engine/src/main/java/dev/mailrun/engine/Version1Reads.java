@@ -15,10 +15,11 @@ import java.util.List;
 final class Version1Reads {
   private static final int PAGE_ENTRY_COUNT = 256;
   private static final int MAX_SCANNED_ENTRIES = 16_384;
+  private static final int MAX_PAGE_COUNT = 16;
 
   private Version1Reads() {}
 
-  /** Records the last event wait or page of closeMailbox as the last read, if the run has none. */
+  /** Records the last event wait or closeMailbox as the last read, if the run has none. */
   static void recoverLastRead(Run run, LogContext context) {
     if (!context.isVersionAtLeast(3) || run.record.hasLastRead() || !mayHaveUntrackedRead(run)) {
       return;
@@ -26,10 +27,12 @@ final class Version1Reads {
     List<StepEntry> laterSteps = new ArrayList<>();
     int minPosition = Math.max(run.history.getLength() - MAX_SCANNED_ENTRIES, 0);
     for (int end = run.history.getLength(); end > minPosition; end -= PAGE_ENTRY_COUNT) {
+      int position = end;
       for (HistoryEntry entry :
           readEntries(run, Math.max(end - PAGE_ENTRY_COUNT, 0), end).reversed()) {
+        position--;
         if (entry.hasCloseMailbox() || LastReads.isEventWait(entry.getWait())) {
-          recordRead(run, entry);
+          recordRead(run, entry, position);
           laterSteps.reversed().forEach(step -> LastReads.recordStep(run, step));
           return;
         }
@@ -58,14 +61,27 @@ final class Version1Reads {
     return entries;
   }
 
-  private static void recordRead(Run run, HistoryEntry entry) {
-    for (MailboxEvent event : History.getEvents(entry)) {
-      if (!Mailbox.isChildOutcomeName(event.getName())
-          && run.mailbox.getEvent(event.getSequence()).getState() == EVENT_STATE_READ) {
-        LastRead.Builder read = run.record.getLastReadBuilder();
-        read.addSequences(event.getSequence())
-            .setEventCount(read.getEventCount() + 1)
-            .setDrainIncomplete(entry.getCloseMailbox().getHasMore());
+  /** Records {@code lastEntry}, and the earlier pages of closeMailbox that it continues. */
+  private static void recordRead(Run run, HistoryEntry lastEntry, int position) {
+    List<HistoryEntry> pages = new ArrayList<>(List.of(lastEntry));
+    while (lastEntry.hasCloseMailbox()
+        && pages.size() <= position
+        && pages.size() < MAX_PAGE_COUNT) {
+      HistoryEntry previous = run.history.getEntry(position - pages.size(), false);
+      if (!previous.getCloseMailbox().getHasMore()) {
+        break;
+      }
+      pages.add(previous);
+    }
+    for (HistoryEntry page : pages.reversed()) {
+      for (MailboxEvent event : History.getEvents(page)) {
+        if (!Mailbox.isChildOutcomeName(event.getName())
+            && run.mailbox.getEvent(event.getSequence()).getState() == EVENT_STATE_READ) {
+          LastRead.Builder read = run.record.getLastReadBuilder();
+          read.addSequences(event.getSequence())
+              .setEventCount(read.getEventCount() + 1)
+              .setDrainIncomplete(lastEntry.getCloseMailbox().getHasMore());
+        }
       }
     }
   }

@@ -12,11 +12,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetterCause;
 import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResendDeadLetter;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that state machine version 1 left behind continue at the current version. */
 class Version1RunTest extends EngineTestBase {
@@ -59,16 +62,31 @@ class Version1RunTest extends EngineTestBase {
   }
 
   @Test
-  void drainedEventsAreDeadLettersOfARunThatIsTerminatedLater() {
-    run.send("payment", "r1");
-    run.send("payment", "r2");
-    run.closeMailbox();
+  @ExpectedToFail("The search for the last read of version 1 ends after 16,384 entries")
+  void readEventIsADeadLetterAfterManyLaterEntries() {
+    readEvent("r1");
+    for (int index = 0; index < 17; index++) {
+      run.commit(createCommit().addAllEntries(Collections.nCopies(1_000, createStep("poll", ""))));
+    }
+    upgradePartition();
+    run.fail();
+
+    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, Limits.MAX_OUTCOME_EVENTS + 1})
+  void drainedEventsAreDeadLettersOfARunThatIsTerminatedLater(int eventCount) {
+    for (int index = 0; index < eventCount; index++) {
+      run.send("payment", "r" + index);
+    }
+    while (run.closeMailbox().getResolvedEntry().getCloseMailbox().getHasMore()) {}
     run.openWait(createWait().setTimeoutMs(60_000));
     upgradePartition();
     run.terminate();
 
-    assertThat(partition.listDeadLetters(10)).hasSize(2);
-    assertThat(run.describe().getDeadLetterCount()).isEqualTo(2);
+    assertThat(partition.listDeadLetters(100)).hasSize(eventCount);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(eventCount);
   }
 
   @Test
