@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 962c03a8.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -33,8 +33,16 @@ The answer `OK` settles a lost attempt, which can still arrive until its deadlin
 recognizes it by its token, but keeps only the last eight tokens. A hold of a run that is already held
 uses one too.
 
-## Proposed fix
+## Fix
 
-Keep each token until its request has expired, and refuse further changes as `OVERLOADED` if too many
-are kept. This needs a new state machine version. Without one, a client with a lost attempt could delay its
-answer until the deadline.
+From version 3, a run keeps each token for 10 minutes, 40 times the default timeout of the SDK. An attempt
+expires with its request. While a run has 2,048 tokens, it refuses further changes as `OVERLOADED`.
+
+## Test
+
+`TimeoutHoldTest.delayedReleaseEndsNoLaterHoldAndFurtherHoldsWaitForItsExpiry` failed without the fix. The
+tester's script exits with 0.
+
+## Cost
+
+A token takes 14 bytes of the run's record, until a later hold or release finds it expired.

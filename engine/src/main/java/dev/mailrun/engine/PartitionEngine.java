@@ -477,7 +477,7 @@ public final class PartitionEngine {
       case FAIL_TASK -> Tasks.failTask(run, command.getFailTask(), context);
       case COMPLETE_DELIVERY ->
           Outbox.completeDelivery(run, command.getCompleteDelivery(), context);
-      case SET_TIMEOUT_HOLD -> TimeoutHolds.setHold(run, command.getSetTimeoutHold());
+      case SET_TIMEOUT_HOLD -> TimeoutHolds.setHold(run, command.getSetTimeoutHold(), context);
       case EXPIRE -> RunResults.OK;
       default -> Results.create(RESULT_CODE_INVALID_ARGUMENT, "The command has no known kind");
     };

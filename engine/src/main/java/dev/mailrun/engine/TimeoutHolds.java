@@ -1,9 +1,14 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.WaitEntryOrBuilder;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -12,7 +17,13 @@ import java.util.List;
  * steps, are never held, because no event can end them.
  */
 final class TimeoutHolds {
-  private static final int MAX_REQUEST_TOKENS = 8;
+  /** A token is kept this long, so that a delayed attempt of its request undoes no later one. */
+  private static final long TOKEN_RETENTION_MILLIS = 600_000;
+
+  /** The last tokens are kept at any age. Before state machine version 3, no others are. */
+  private static final int MIN_TOKEN_COUNT = 8;
+
+  private static final int MAX_TOKEN_COUNT = 2_048;
 
   private TimeoutHolds() {}
 
@@ -39,7 +50,7 @@ final class TimeoutHolds {
         .build();
   }
 
-  static CommandResult setHold(Run run, SetTimeoutHold command) {
+  static CommandResult setHold(Run run, SetTimeoutHold command, LogContext context) {
     List<Long> tokens = run.record.getTimeoutHoldTokensList();
     if (command.getRequestToken() != 0 && tokens.contains(command.getRequestToken())) {
       return RunResults.createSuccess(run);
@@ -47,13 +58,33 @@ final class TimeoutHolds {
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }
-    List<Long> retained =
-        List.copyOf(tokens.subList(tokens.size() < MAX_REQUEST_TOKENS ? 0 : 1, tokens.size()));
+    boolean keepsTimes = context.isVersionAtLeast(3);
+    long now = Rewinds.toIndexTime(run, context.now());
+    List<Long> times = new ArrayList<>(run.record.getTimeoutHoldTimesList());
+    times.addAll(0, Collections.nCopies(tokens.size() - times.size(), now));
+    int expiredCount = 0;
+    while (tokens.size() - expiredCount >= MIN_TOKEN_COUNT
+        && (!keepsTimes || now - times.get(expiredCount) >= TOKEN_RETENTION_MILLIS)) {
+      expiredCount++;
+    }
+    if (tokens.size() - expiredCount >= MAX_TOKEN_COUNT) {
+      return Results.create(
+          RESULT_CODE_OVERLOADED,
+          "The run has had %d holds and releases within %d ms"
+              .formatted(MAX_TOKEN_COUNT, TOKEN_RETENTION_MILLIS));
+    }
+    List<Long> retained = List.copyOf(tokens.subList(expiredCount, tokens.size()));
     run.record
         .setTimeoutsHeld(command.getHeld())
         .clearTimeoutHoldTokens()
         .addAllTimeoutHoldTokens(retained)
         .addTimeoutHoldTokens(command.getRequestToken());
+    if (keepsTimes) {
+      run.record
+          .clearTimeoutHoldTimes()
+          .addAllTimeoutHoldTimes(times.subList(expiredCount, times.size()))
+          .addTimeoutHoldTimes(now);
+    }
     return RunResults.createSuccess(run);
   }
 }

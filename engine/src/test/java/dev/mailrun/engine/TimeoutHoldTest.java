@@ -4,6 +4,7 @@ import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,23 @@ final class TimeoutHoldTest extends EngineTestBase {
         PartitionEngine.DEFAULT_POLICY.toBuilder()
             .setTimeoutsHeld(held)
             .setSettingsRevision(revision));
+  }
+
+  @Test
+  void delayedReleaseEndsNoLaterHoldAndFurtherHoldsWaitForItsExpiry() {
+    setRunHold(false, 1);
+    for (int token = 2; token <= 2_048; token++) {
+      setRunHold(true, token);
+    }
+    setRunHold(false, 1);
+    assertThat(run.describe().getTimeoutsHeld()).isTrue();
+
+    var release = SetTimeoutHold.newBuilder().setRequestToken(2_049);
+    assertThat(run.apply(Command.newBuilder().setSetTimeoutHold(release)).getCode())
+        .isEqualTo(RESULT_CODE_OVERLOADED);
+    partition.now += 600_000;
+    setRunHold(false, 2_049);
+    assertThat(run.describe().getTimeoutsHeld()).isFalse();
   }
 
   private void setRunHold(boolean held, long requestToken) {
