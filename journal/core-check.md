@@ -1,0 +1,52 @@
+# An independent check of the core under faults
+
+An independent tester, a model, wrote [a load script and a checker](reproductions/core-check/) that share
+no code with `mailrun verify`. Eight runs with 52,330 workflow runs showed no lost, repeated or reordered
+event, no early timeout and no inconsistent read.
+
+```sh
+export MAILRUN_HOME=$PWD
+journal/reproductions/core-check/record.py out --seconds 170    # needs root, unshare, nft and cc
+journal/reproductions/core-check/check.py out --verbose
+```
+
+`record.py` starts separate processes with TLS, tokens and zones. SDK and HTTP clients race starts, sends,
+duplicates, reads, cancellations, holds, re-sends and listings on the same runs. Handlers record every wait,
+step, child and run-to-run send. `check.py` compares both records with the final mailboxes and histories.
+It reported an event, a dead letter and deadlines that were altered in a copy of one record.
+
+## Runs
+
+Each lasted 150 to 210 s, with 25 to 60 starts a second, on five cores of a shared machine. The scripts grew
+between runs: holds and re-sends are in runs 5 to 8, and listings under faults in 7 and 8.
+
+| Run | Commit | Nodes, replicas, workers | Faults | Result |
+|---|---|---|---|---|
+| 1 | b5529c9 | 6, 5, 4 | Kills, cuts and resets of two nodes or a zone; loss, clock steps, emptied and full disks, worker faults | Held, except as noted below |
+| 2 | b5529c9 | 4 to 6, 3, 4 | Joins, drains, overload, steps of a majority of clocks, `--record-index=1MiB` | Held |
+| 3 | b5529c9 | 3, 3, 4 | Restart loops of one, two or all nodes, on full disks or with kills during the start | Held |
+| 4 | 7b9fdc6 | 5, 5, 4 | Two nodes miss 400 MB, with a second fault during the catch-up; overload | Held |
+| 5 | 7b9fdc6 | 7, 5, 100 | Kills, pauses, cuts, resets, loss, zones, drains | 6 steps repeated |
+| 6 | 67377057 | 5 to 6, 3, 100 | New mounts of one, most or all nodes; resets, cuts, drains, a join | 5 steps repeated, 1 at-most-once step unknown |
+| 7 | 67377057 | 6 to 9, 5, 3 | Steps of a majority of clocks, by 1.4 s to a day, together with kills, pauses and lost zones | Held |
+| 8 | 8478df0f | 6, 5, 4 | The faults of runs 1 and 4, and new mounts | Held |
+
+- Run 1 counted P7 from the launch of six JVMs, which took up to 7 s to open their ports. Later runs count
+  from the open ports.
+- The sampled repeats of run 5 followed resets between nodes. They match [workers/04](bug-workers-04-isolated-leader.md),
+  whose fix came later. The resets of run 6 repeated no sampled step.
+- The sampled repeats of run 6 followed a restart of all nodes, after which 600 TLS connections took 5 s on saturated
+  cores. With two cores for the workers and three for three nodes, restarts repeated none of 200 steps, with
+  60 or 300 workers.
+
+Reading the code led to four bugs, each with its own script:
+[zone loss during a move](bug-new-zone-loss-during-move.md),
+[child outcomes on nearly full disks](bug-new-low-disk-blocks-child-outcomes.md),
+[a small worker's backlog](bug-new-small-worker-overloads-nodes.md) and
+[stuck deliveries](bug-new-stuck-deliveries-exhaust-read-budget.md).
+
+## Limits
+
+Disks are tmpfs, so no run had a slow sync or lost an unsynced write. A clock step shifts the process's wall
+clock, but not file times. The checker applies the 5 s of P7 from the end of each fault, and only prints
+the failover times and the delays of handlers. It does not cover retention, storms, backups or parking.
