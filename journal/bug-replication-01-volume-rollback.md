@@ -13,6 +13,11 @@ things end that wait: `--witness-dir`, where the WAL's end is synced before each
 `mailrun confirm-disk`. A confirmation holds the ctime of `lock`, since the first version was renewed by
 the restore of a backup that contained it. The simulator no longer reserves a witness for rollbacks and corruptions.
 
+The first version of the fix missed a btrfs snapshot that replaces its subvolume, which keeps the mount ID,
+the device, the inodes and the ctimes, and a kernel before 6.8, whose next mount gets the same ID. The ID now
+includes the subvolume, and the inode of the file system's directory in sysfs (`MountIdsTest`). No old kernel
+was run; a newer one reused the plain mount ID of an ext4 image and changed that inode.
+
 **Rules that were considered and not built.**
 
 | Rule | Why not |

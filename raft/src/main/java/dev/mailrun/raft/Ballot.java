@@ -21,12 +21,13 @@ final class Ballot {
     return trustByVoter.containsKey(nodeId);
   }
 
-  boolean isWon(Membership membership, boolean candidateSuspect) {
+  boolean isWon(ReplicaState candidate) {
+    Membership membership = candidate.getMembership();
     List<Trust> grants =
         membership.voters().stream().map(trustByVoter::get).filter(Objects::nonNull).toList();
     long trustedCount = grants.stream().filter(trust -> trust == Trust.TRUSTED).count();
-    long lostCount = grants.stream().filter(trust -> trust == Trust.LOST).count();
-    return (grants.size() == membership.voters().size() && lostCount < membership.getQuorumSize())
-        || (!candidateSuspect && trustedCount >= membership.getQuorumSize());
+    return (grants.size() == membership.voters().size()
+            && !candidate.hasLostQuorum(voterId -> trustByVoter.get(voterId) == Trust.LOST))
+        || (!candidate.isSuspect() && trustedCount >= membership.getQuorumSize());
   }
 }

@@ -163,7 +163,7 @@ final class Elector {
 
   private void addPreVote(Ballot ballot, int voterId, Trust trust) {
     ballot.addGrant(voterId, trust);
-    if (ballot.isWon(state.getMembership(), state.isSuspect())) {
+    if (ballot.isWon(state)) {
       startElection();
     }
   }
@@ -185,9 +185,7 @@ final class Elector {
   }
 
   boolean hasWon() {
-    return votes != null
-        && state.isHardStateDurable()
-        && votes.isWon(state.getMembership(), state.isSuspect());
+    return votes != null && state.isHardStateDurable() && votes.isWon(state);
   }
 
   void onPreVoteRequest(int candidateId, VoteRequest request) {

@@ -170,9 +170,12 @@ final class Leader {
 
   /** Returns whether all other voters pass {@code test}, and no quorum of them has lost data. */
   private boolean isUnanimous(Predicate<FollowerProgress> test) {
-    return Arrays.stream(votingFollowers).allMatch(test)
-        && Arrays.stream(votingFollowers).filter(FollowerProgress::hasLostData).count()
-            < state.getMembership().getQuorumSize();
+    return Arrays.stream(votingFollowers).allMatch(test) && !state.hasLostQuorum(this::hasLostData);
+  }
+
+  private boolean hasLostData(int nodeId) {
+    FollowerProgress follower = findFollower(nodeId);
+    return follower != null && follower.hasLostData();
   }
 
   void flush() {

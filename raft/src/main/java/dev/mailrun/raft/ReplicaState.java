@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -102,6 +103,18 @@ final class ReplicaState {
 
   boolean isMembershipCommitted() {
     return memberships.size() == 1;
+  }
+
+  /**
+   * Returns whether voters that pass {@code isLost} could have committed entries by themselves.
+   * Until the last membership is committed, they may have done so under the one before it.
+   */
+  boolean hasLostQuorum(IntPredicate isLost) {
+    return memberships.descendingMap().values().stream()
+        .limit(2)
+        .anyMatch(
+            recent ->
+                recent.voters().stream().filter(isLost::test).count() >= recent.getQuorumSize());
   }
 
   boolean isHardStateDurable() {

@@ -6,6 +6,8 @@ import dev.mailrun.raft.Message.VoteReply;
 import dev.mailrun.raft.Message.VoteRequest;
 import dev.mailrun.raft.TestReplica.DiskImage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
   private final TestGroup group = TestGroup.createWithLeader(3, 0);
@@ -121,6 +123,29 @@ class RecoveryTest {
 
     assertThat(group.getLeaderIds()).isEmpty();
     assertThat(group.getNode(2).isSuspect()).isTrue();
+  }
+
+  /** Two of four voters are no quorum, but they were one before the uncommitted promotion. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncommittedPromotionDoesNotHideALostQuorum(boolean restartsLeader) {
+    TestGroup four = TestGroup.createWithLeader(3, 1);
+    RaftNode leader = four.getNode(1);
+    leader.proposeMembership(leader.getMembership().withLearner(4));
+    four.runUntil(() -> leader.isFollowerResponsive(4) && leader.isMembershipCommitted());
+    four.isolate(2, 3);
+    leader.proposeMembership(leader.getMembership().withVoter(4));
+    four.runUntilIdle();
+    if (restartsLeader) {
+      four.get(1).restart(four.get(1).disk);
+    }
+    four.get(2).restart(DiskImage.createEmpty());
+    four.get(3).restart(DiskImage.createEmpty());
+    four.heal();
+    four.runTicks(100);
+
+    assertThat(four.getLeaderIds()).isEmpty();
+    assertThat(four.getNode(2).isSuspect()).isTrue();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.mailrun.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
@@ -79,6 +81,12 @@ final class LostMajorityScenario {
         "the survivors have every committed entry",
         () -> SurvivingCopies.exist(simulation.cluster, nodeIds),
         Simulation.PROGRESS_TIMEOUT);
+    // A move may have replaced one of the two nodes since they were drawn.
+    List<Integer> lostGroupIds =
+        requireNonNull(simulation.cluster.findLeadersOfAllGroups()).values().stream()
+            .filter(leader -> leader.voters().size() == 3 && leader.voters().containsAll(nodeIds))
+            .map(ReplicaStatus::groupId)
+            .toList();
     for (SimulatedNode node : damagedNodes) {
       node.kill();
       node.replaceStorage(
@@ -90,11 +98,48 @@ final class LostMajorityScenario {
       node.start();
     }
     simulation.scheduler.runFor(Duration.ofSeconds(4));
-    if (simulation.cluster.findLeadersOfAllGroups() != null) {
-      throw new Violation("recovery", "every group has a leader after data loss on " + nodeIds);
+    for (SimulatedNode node : simulation.cluster.getNodes()) {
+      for (ReplicaStatus replica : node.listReplicas()) {
+        if (replica.role() == ReplicaStatus.Role.LEADER
+            && lostGroupIds.contains(replica.groupId())) {
+          throw new Violation("recovery", "after data loss on " + nodeIds + ": " + replica);
+        }
+      }
     }
     new LostMajorityScenario(simulation, List.of()).recoverGroups();
     simulation.waitUntilReplicasConverge();
+    simulation.heal();
+  }
+
+  /**
+   * Two voters start without their volumes at any moment, also during a move and while the third
+   * lacks entries. No group may go on without them. One then gets its volume back, which leaves a
+   * copy of every entry for the recovery.
+   */
+  static void runWithMissingVolumes(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(8);
+    workloads.planDuplicates(4);
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    SimulatedNode laggingNode = nodes.get(simulation.random.nextInt(nodes.size()));
+    if (simulation.random.nextBoolean()) {
+      SimulatedNode drainedNode = nodes.get(simulation.random.nextInt(nodes.size()));
+      simulation.faults.inject(FaultKind.DRAIN_NODE, drainedNode, FAULT_PERIOD);
+    }
+    simulation.scheduler.runFor(Latency.ofMillis(200, 3_000).draw(simulation.random));
+    List<SimulatedNode> emptiedNodes = drawTwoVoters(simulation);
+    laggingNode.kill();
+    simulation.scheduler.runFor(Latency.ofMillis(0, 2_000).draw(simulation.random));
+    emptiedNodes.forEach(SimulatedNode::kill);
+    NodeStorage volume = emptiedNodes.getFirst().getStorage();
+    emptiedNodes.forEach(node -> node.replaceStorage(NodeStorage.createEmpty()));
+    simulation.faults.restartNodes();
+    simulation.scheduler.runFor(Duration.ofSeconds(4));
+
+    emptiedNodes.getFirst().replaceStorage(volume);
+    simulation.faults.restartNodes();
+    simulation.scheduler.runFor(Duration.ofSeconds(2));
+    new LostMajorityScenario(simulation, List.of()).recoverGroups();
     simulation.heal();
   }
 

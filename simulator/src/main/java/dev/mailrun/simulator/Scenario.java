@@ -38,6 +38,7 @@ enum Scenario {
   MISSED_SPLIT(RecoveryScenarios::recoverAfterMissedSplit, ClusterShape::drawMedium),
   CUT_OFF_NODES(RecoveryScenarios::recoverWhileCutOff, ClusterShape::drawMedium),
   DAMAGED_MAJORITY(LostMajorityScenario::runWithDamagedDisks, ClusterShape::drawMedium),
+  MISSING_VOLUMES(LostMajorityScenario::runWithMissingVolumes, ClusterShape::drawMedium),
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
   STEP_CONNECTIVITY(StepScenario::runWithConnectivityFaults, ClusterShape::drawAnySize),

@@ -2,7 +2,6 @@ package dev.mailrun.simulator.fault;
 
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
-import dev.mailrun.simulator.cluster.SimulatedNode;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,32 +17,12 @@ public final class SurvivingCopies {
         && leaders.values().stream().allMatch(leader -> hasSurvivor(leader, lostNodeIds))
         && cluster.getNodes().stream()
             .flatMap(node -> node.listReplicas().stream())
-            .noneMatch(replica -> isAheadOfLeader(replica, leaders.get(replica.groupId())))
-        && cluster.getNodes().stream()
-            .filter(node -> !lostNodeIds.contains(node.getLastNodeId()))
-            .allMatch(node -> hasOnlyCurrentReplicas(node, leaders));
+            .noneMatch(replica -> isAheadOfLeader(replica, leaders.get(replica.groupId())));
   }
 
   /** A deposed leader's view is stale. */
   private static boolean isAheadOfLeader(ReplicaStatus replica, @Nullable ReplicaStatus leader) {
     return leader == null || replica.term() > leader.term();
-  }
-
-  /**
-   * A removed replica could elect itself with the votes of the nodes that lose the record of its
-   * removal, which is undetectable.
-   */
-  private static boolean hasOnlyCurrentReplicas(
-      SimulatedNode node, Map<Integer, ReplicaStatus> leaders) {
-    return node.getMember() != null
-        && node.listReplicas().stream()
-            .allMatch(
-                replica -> {
-                  ReplicaStatus leader = leaders.get(replica.groupId());
-                  return leader != null
-                      && (leader.voters().contains(node.getLastNodeId())
-                          || leader.learners().contains(node.getLastNodeId()));
-                });
   }
 
   private static boolean hasSurvivor(ReplicaStatus status, Collection<Integer> lostNodeIds) {

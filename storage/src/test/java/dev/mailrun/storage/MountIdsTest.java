@@ -1,0 +1,55 @@
+package dev.mailrun.storage;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MountIdsTest {
+  private final MemorySegment status = MemorySegment.ofArray(new long[32]);
+
+  @TempDir Path sysfs;
+
+  @Test
+  void directoriesOfOneMountHaveOneId() throws IOException {
+    Path child = Files.createDirectory(sysfs.resolve("child"));
+
+    assertThat(MountIds.readMountId(child)).isEqualTo(MountIds.readMountId(sysfs));
+  }
+
+  /** The offsets of {@code stx_dev_minor}, {@code stx_mnt_id} and {@code stx_subvol}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0x8c, 0x90, 0xa0})
+  void idChangesWithTheDeviceMountOrSubvolume(int offset) throws IOException {
+    long mountId = computeMountId();
+    status.set(JAVA_INT, offset, 1);
+
+    assertThat(computeMountId()).isNotEqualTo(mountId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ext4", "xfs"})
+  void idChangesWithARemountThatReusesTheKernelsId(String type) throws IOException {
+    Path devices = Files.createDirectories(sysfs.resolve("dev", "block"));
+    Files.createSymbolicLink(devices.resolve("0:0"), Path.of("../../devices/block/sdb1"));
+    Path directory = Files.createDirectories(sysfs.resolve("fs", type, "sdb1"));
+    long mountId = computeMountId();
+    assertThat(computeMountId()).isEqualTo(mountId);
+
+    Files.move(directory, sysfs.resolve("unmounted"));
+    Files.createDirectory(directory);
+
+    assertThat(computeMountId()).isNotEqualTo(mountId);
+  }
+
+  private long computeMountId() throws IOException {
+    return MountIds.computeMountId("boot", status, sysfs);
+  }
+}
