@@ -80,11 +80,16 @@ final class DispatchScenarios {
     scenario.waitForStatus(RunStatus.RUN_STATUS_COMPLETED);
   }
 
-  /** Runs without a marker wake under two builds that depart from their histories, then a third. */
+  /** Runs with and without a marker wake under two builds that depart from their histories. */
   static void parkAfterEveryBuild(Simulation simulation) {
     var scenario = new DispatchScenarios(simulation);
     SimulatedWorker worker = scenario.addWorker();
-    List<WorkflowDefinition<?>> original = createDefinitions((context, _) -> sleep(context));
+    List<WorkflowDefinition<?>> original =
+        createDefinitions(
+            (context, _) -> {
+              boolean isMarked = RUN_IDS.indexOf(context.runId()) % 2 == 0;
+              return (!isMarked || context.getVersion("change", 1) >= 0) && sleep(context);
+            });
     List<WorkflowDefinition<?>> departing =
         createDefinitions((context, _) -> context.step("check", Boolean.class, _ -> true));
     worker.deploy("original", original);

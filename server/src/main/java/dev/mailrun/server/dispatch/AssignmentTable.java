@@ -190,7 +190,7 @@ final class AssignmentTable {
     } else if (!assignment.tryAcceptCommit(command.getCommit())) {
       revoke(assignment);
       callback.accept(NodeResults.TASK_LOST);
-    } else if (recordDecline(assignment, command.getFailTask())) {
+    } else if (command.hasFailTask() && recordDecline(assignment, command.getFailTask())) {
       assignment.build.onCommand(command);
       transition(assignment, State.ENDED);
       callback.accept(OK);
@@ -211,22 +211,23 @@ final class AssignmentTable {
   }
 
   /**
-   * Returns whether {@code failure} would park the run although another worker may execute it. A
-   * version marker shows that a build for the run exists, so only then is an unknown one awaited.
+   * Directs the next task after a failure to another build, and returns whether {@code failure}
+   * would park the run although another worker may execute it. A version marker shows that a build
+   * for the run exists, so only then is an unknown one awaited.
    */
   private boolean recordDecline(Assignment assignment, FailTask failure) {
-    if (!failure.getPark() || (failure.getStepStarted() && !failure.getUnknownVersion())) {
+    String runId = assignment.run.getRunId();
+    if (!hints.addDecline(
+        runId, assignment.worker.hello, RunHints.DeclineCause.classifyFailure(failure))) {
       return false;
     }
-    String runId = assignment.run.getRunId();
-    hints.addDecline(runId, assignment.worker.hello);
     if (failure.getUnknownVersion()) {
       return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
     }
     if (router.createOtherBuildFilter(assignment.run, getPool(assignment)) != null) {
-      return true;
+      return failure.getPark();
     }
-    // Each retry of the parked run tries every build again.
+    // Each further retry tries every build again.
     hints.clearDeclines(runId);
     return false;
   }
@@ -235,6 +236,7 @@ final class AssignmentTable {
     String runId = assignment.run.getRunId();
     if (result.getCode() == ResultCode.RESULT_CODE_OK && commit.hasProgress()) {
       hints.clearWorkerLosses(runId);
+      hints.clearDeclinesWithoutMarker(runId);
       assignment.markStarted(getNanoTime(), false);
       if (commit.cachedHandler() != null && !result.getTaskContinues()) {
         assignment.worker.firstCachedHandlerNumber =

@@ -1,5 +1,6 @@
 package dev.mailrun.server.dispatch;
 
+import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.WorkerHello;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,8 +31,28 @@ final class RunHints {
     }
   }
 
-  /** The workers, and their builds, that cannot replay the run. */
-  record Declines(Set<String> buildIds, Set<String> workerIds) {
+  /** Why a build failed, from the weakest evidence that it cannot execute the run. */
+  enum DeclineCause {
+    EXCEPTION,
+    INCOMPATIBILITY,
+    UNKNOWN_VERSION;
+
+    static DeclineCause classifyFailure(FailTask failure) {
+      if (failure.getUnknownVersion()) {
+        return UNKNOWN_VERSION;
+      }
+      return failure.getPark() ? INCOMPATIBILITY : EXCEPTION;
+    }
+  }
+
+  /**
+   * The workers, and their builds, that have failed to execute the run, and the strongest cause.
+   */
+  record Declines(Set<String> buildIds, Set<String> workerIds, DeclineCause cause) {
+    boolean hasUnknownVersion() {
+      return cause == DeclineCause.UNKNOWN_VERSION;
+    }
+
     boolean isOtherBuild(WorkerSession worker) {
       return !buildIds.contains(worker.hello.getBuildId());
     }
@@ -85,16 +106,33 @@ final class RunHints {
     declines.remove(runId);
   }
 
-  void addDecline(String runId, WorkerHello worker) {
+  /** Only the lack of a version is known to outlast the run's progress. */
+  void clearDeclinesWithoutMarker(String runId) {
     Declines known = declines.get(runId);
-    if (known == null) {
-      known = new Declines(new HashSet<>(), new HashSet<>());
+    if (known != null && !known.hasUnknownVersion()) {
+      clearDeclines(runId);
+    }
+  }
+
+  /**
+   * An exception may not recur, so it excludes its build only while no build has a stronger cause.
+   * Returns false if it is ignored for that reason.
+   */
+  boolean addDecline(String runId, WorkerHello worker, DeclineCause cause) {
+    Declines known = declines.get(runId);
+    if (known == null || (known.cause() == DeclineCause.EXCEPTION && cause != known.cause())) {
+      known = new Declines(new HashSet<>(), new HashSet<>(), cause);
+    } else if (cause == DeclineCause.EXCEPTION && cause != known.cause()) {
+      return false;
+    } else if (cause == DeclineCause.UNKNOWN_VERSION) {
+      known = new Declines(known.buildIds(), known.workerIds(), cause);
     }
     known.buildIds().add(worker.getBuildId());
     if (known.workerIds().size() < MAX_DECLINING_WORKERS) {
       known.workerIds().add(worker.getWorkerId());
     }
     putBounded(declines, runId, known);
+    return true;
   }
 
   private static @Nullable CachedHandler filterEvicted(@Nullable CachedHandler handler) {

@@ -39,10 +39,9 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   }
 
   /**
-   * Returns the compatible workers that may have the version markers which others lacked, or null
-   * if no worker has declined {@code run}, or if none is left to try. The result matches no worker
-   * of {@code pool} while the run waits for one that is attached, or may be attached, to another
-   * node.
+   * Returns the compatible workers that may execute what others failed to, or null if no worker has
+   * declined {@code run}, or if none is left to try. The result matches no worker of {@code pool}
+   * while the run waits for one that is attached, or may be attached, to another node.
    */
   @Nullable Predicate<WorkerSession> createUntriedFilter(RunHandle run, WorkerPool pool) {
     RunHints.Declines declines = hints.getDeclines(run.getRunId());
@@ -50,7 +49,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
       return null;
     }
     Predicate<WorkerSession> otherBuilds = createOtherBuildFilter(run, pool);
-    if (otherBuilds != null) {
+    if (otherBuilds != null || !declines.hasUnknownVersion()) {
       return otherBuilds;
     }
     Predicate<WorkerSession> untried =

@@ -545,7 +545,7 @@ class DispatcherTest {
   }
 
   @Test
-  void failureAfterAStepStartedParksAtOnce() {
+  void buildThatFailedAfterAStepStartedIsReportedToTheNext() {
     harness.submit(createStart("run"));
     var first = new TestWorker(harness, "first", 10);
     Request.Builder parking = createParking(first.takeTasksAfter(50).getFirst(), false).toBuilder();
@@ -554,8 +554,24 @@ class DispatcherTest {
 
     first.commit(parking.build());
 
-    assertThat(second.takeTasksAfter(50)).isEmpty();
-    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(second.takeTasksAfter(50)).singleElement().matches(Task::hasEarlierBuilds);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
+  void retryAfterAnExceptionWaitsForAnotherBuild() {
+    harness.submit(createStart("run"));
+    var failing = new TestWorker(harness, "failing", 10);
+    Request.Builder failure =
+        createParking(failing.takeTasksAfter(50).getFirst(), false).toBuilder();
+    failure.getCommandBuilder().getFailTaskBuilder().setPark(false);
+    var busy = new TestWorker(harness, "busy", 0);
+
+    failing.commit(failure.build());
+
+    assertThat(failing.takeTasksAfter(1_000)).isEmpty();
+    busy.addCredits(1);
+    assertThat(busy.takeTasksAfter(500)).hasSize(1);
   }
 
   @ParameterizedTest
