@@ -29,6 +29,11 @@ interface Call {
     return false;
   }
 
+  /** Returns whether a lost attempt that is applied after the answer could take effect again. */
+  default boolean mayApplyTwice() {
+    return false;
+  }
+
   /** Returns false if a leader's {@code response} calls for another attempt. */
   default boolean isFinal(Response response, boolean inDoubt) {
     return true;
@@ -53,6 +58,12 @@ interface Call {
     @Override
     public boolean expiresAtDeadline() {
       return true;
+    }
+
+    /** A resume has no request token, and could end a later parking of the run. */
+    @Override
+    public boolean mayApplyTwice() {
+      return command.hasResume();
     }
 
     /** OK means that a re-send is in the outbox. A later attempt gets the answer of its target. */

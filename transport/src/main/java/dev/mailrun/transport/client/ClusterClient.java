@@ -363,6 +363,10 @@ public final class ClusterClient {
               "The overdue filter needs state machine version 2; upgrade every node first";
           router.refreshMap();
           backOff(operation);
+        } else if (code == ResultCode.RESULT_CODE_OK
+            && operation.inDoubt
+            && operation.call.mayApplyTwice()) {
+          operation.deferredResponse = response;
         } else if (operation.call.isFinal(response, operation.inDoubt)) {
           operation.resultPending &= Results.isRetryable(response.getResult());
           complete(operation, response);
@@ -424,6 +428,10 @@ public final class ClusterClient {
   }
 
   void handleTimer(Operation operation) {
+    if (operation.deferredResponse != null) {
+      complete(operation, operation.deferredResponse);
+      return;
+    }
     if (loop.getNanoTime() - operation.deadlineNanos < 0) {
       timers.setTimer(operation, operation.deadlineNanos);
       router.dispatch(operation);

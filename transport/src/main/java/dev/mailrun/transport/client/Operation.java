@@ -8,8 +8,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Call} across its attempts. At any time it is in flight, in a wait queue, or backing off.
- * Its timer is set to the end of the backoff in the last case, and to the deadline otherwise.
+ * A {@link Call} across its attempts. At any time it is in flight, in a wait queue, holding a
+ * deferred response, or backing off. Its timer is set to the end of the backoff in the last case,
+ * and to the deadline otherwise.
  */
 final class Operation extends TimerQueue.Timer implements NodeConnection.ResponseHandler {
   final Call call;
@@ -21,6 +22,9 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
 
   /** Whether a leader has begun the command, and a later attempt is to fetch its result. */
   boolean resultPending;
+
+  /** The response to report at the deadline, when the attempts that are in doubt have expired. */
+  @Nullable Response deferredResponse;
 
   int attemptCount;
   int lastNodeId;

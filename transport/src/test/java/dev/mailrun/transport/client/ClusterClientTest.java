@@ -550,6 +550,25 @@ class ClusterClientTest {
   }
 
   @Test
+  void resumeIsConfirmedOnlyAfterItsLostAttemptHasExpired() {
+    Command.Builder command = Command.newBuilder().setRunId(SEND.getRunId());
+    command.getResumeBuilder();
+    submitWithLostReply(command.build());
+    second.answerWith(ResultCode.RESULT_CODE_OK);
+    third.responder = second.responder;
+
+    cluster.advanceMillis(TIMEOUT_NANOS / 1_000_000 - 20);
+    assertThat(second.requests.size() + third.requests.size()).isEqualTo(1);
+    assertThat(results).isEmpty();
+    cluster.advanceMillis(20);
+    assertThat(results).containsExactly(ResultCode.RESULT_CODE_OK);
+
+    submit(command.build());
+    cluster.advanceMillis(10);
+    assertThat(results).as("results of a command without a lost attempt").hasSize(2);
+  }
+
+  @Test
   void everyCommandExpiresAtItsDeadline() {
     var command =
         Command.newBuilder().setRunId("run").setTerminate(TerminateRun.getDefaultInstance());
