@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -37,8 +37,21 @@ spare node has the longer log and is forced. The follower is no longer a member,
 confirms its removal, and `Reconciler.onRemovalConfirmation` destroys the replica with all its slots.
 From reading, a snapshot of the parent would replace those slots too, if the follower were still a member.
 
-## Proposed fix
+## Fix
 
-Before a replica that missed a split is destroyed or takes a snapshot, split off the other slots locally
-as dormant replicas. It is enough to do so while the map shows the child without a leader. Alternatively,
-let `recover CHILD` split its slots off the follower's replica, and refuse `recover PARENT` until then.
+Before a replica is destroyed or replaced by a snapshot, `Reconciler.findMissedChildren` lists the finished
+splits that it has missed. If the map shows one of them without a live majority, the replica stops its Raft
+core and applies its whole log, since the last acknowledged entries may lie beyond the commit index that
+it knows. One batch then stores the children as dormant replicas and the parent as stateless.
+
+The decision uses the node's map. A snapshot that arrives before the map shows the loss still replaces the
+slots. That needs a parent that has kept its majority on other nodes than the child's.
+
+## Test
+
+All four cases of `MissedSplitTest.childSurvivesIfAnotherNodeIsTheSurvivorOfItsParent` failed without the fix,
+as did seed 3 of the new scenario `partial-repair`. The script exits with 0.
+
+## Cost
+
+The report of `recover` names index 1 for a dormant replica, whatever it holds.

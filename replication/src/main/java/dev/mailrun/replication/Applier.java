@@ -46,6 +46,9 @@ final class Applier implements Replica {
   private boolean proposalRefused;
   private boolean closed;
 
+  /** Whether uncommitted entries are applied too. No checkpoint may then be written. */
+  private boolean applyingWholeLog;
+
   /** The checkpoint in flight is the leader's, so the state machine is out of date. */
   private boolean reloadPending;
 
@@ -119,7 +122,8 @@ final class Applier implements Replica {
   /** Returns the size of the entries that are committed and not applied. */
   private long getBacklogBytes() {
     EntryCache cache = log.cache;
-    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(durable.getCommitIndex());
+    long commitIndex = Math.max(appliedIndex, durable.getCommitIndex());
+    return cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(commitIndex);
   }
 
   void onAppended(Entry entry) {
@@ -217,6 +221,9 @@ final class Applier implements Replica {
 
   /** Only synced entries are applied, so the store is never ahead of the log. */
   private long getApplicableIndex() {
+    if (applyingWholeLog && !closed) {
+      return Math.min(log.getLastIndex(), splitIndex - 1);
+    }
     RaftNode raft = group.getRaft();
     return closed || raft == null ? 0 : Math.min(raft.getCommitIndex(), raft.getDurableIndex());
   }
@@ -310,7 +317,8 @@ final class Applier implements Replica {
     if (!isNextEntryReady()
         || waitingForData
         || appliedIndex + 1 == splitIndex
-        || machine.getDirtyBytes() > MAX_DIRTY_CHECKPOINTS * settings.checkpointBytes()) {
+        || (machine.getDirtyBytes() > MAX_DIRTY_CHECKPOINTS * settings.checkpointBytes()
+            && !applyingWholeLog)) {
       return 0;
     }
     announceEntries();
@@ -341,8 +349,24 @@ final class Applier implements Replica {
         : null;
   }
 
+  /** Treats the log up to its first split as committed. The Raft core must have been stopped. */
+  void applyWholeLog() {
+    applyingWholeLog = true;
+    context.requestTurn();
+  }
+
+  /** Returns whether {@link #applyWholeLog} has finished, and {@link #drainState} may be called. */
+  boolean hasAppliedWholeLog() {
+    return applyingWholeLog
+        && !closed
+        && !checkpoints.isWriting()
+        && appliedIndex >= getApplicableIndex();
+  }
+
   boolean isCheckpointDue(long nowNanos) {
-    return !closed && checkpoints.isDue(appliedIndex, machine.getDirtyBytes(), nowNanos);
+    return !closed
+        && !applyingWholeLog
+        && checkpoints.isDue(appliedIndex, machine.getDirtyBytes(), nowNanos);
   }
 
   void startCheckpoint() {

@@ -79,6 +79,8 @@ final class ApplyScheduler {
       Entry split = applier.getReadySplit();
       if (split != null) {
         lifecycle.applySplit(group, applier, split);
+      } else if (applier.hasAppliedWholeLog()) {
+        lifecycle.storeDormantChildren(group, applier);
       } else if (!checkpointStarted && applier.isCheckpointDue(nowNanos)) {
         // Its completion starts another turn, which serves the next group.
         applier.startCheckpoint();

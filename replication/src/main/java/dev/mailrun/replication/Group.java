@@ -16,6 +16,7 @@ import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,9 @@ final class Group implements RaftHost, RaftLog, RaftMember {
 
   /** The index that a stateless member has reached in a fast-forward, or 0. */
   long fastForwardIndex;
+
+  /** By group ID: the slots that become dormant replicas once the whole log is applied. */
+  Map<Integer, SlotRange> dormantChildren = Map.of();
 
   private final HostContext context;
   private @Nullable RaftNode raft;
@@ -164,6 +168,12 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     storedIndex = 0;
     flushedIndex = 0;
     restartRaft();
+  }
+
+  /** Stops the core until {@link #restartRaft}. */
+  void stopRaft() {
+    raft = null;
+    restartPending = false;
   }
 
   /** Stops the core, and starts a new one when all earlier writes are durable. */

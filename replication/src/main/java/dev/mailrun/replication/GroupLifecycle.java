@@ -12,7 +12,9 @@ import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.Split;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -195,14 +197,67 @@ final class GroupLifecycle {
 
   /** Returns the first state of the new group, given that of the parent at {@code split}. */
   static AppliedState.Builder startChildState(AppliedState.Builder parentState, Split split) {
-    return split.getDormant()
-        ? parentState
-            .clone()
-            .setIndex(Records.INITIAL_VERSION)
-            .setTerm(Records.INITIAL_VERSION)
-            .setConfigurationVersion(Records.INITIAL_VERSION)
-            .setMembership(Membership.EMPTY.encode())
-        : parentState;
+    return split.getDormant() ? createDormantState(parentState) : parentState;
+  }
+
+  private static AppliedState.Builder createDormantState(AppliedState.Builder parentState) {
+    return parentState
+        .clone()
+        .setIndex(Records.INITIAL_VERSION)
+        .setTerm(Records.INITIAL_VERSION)
+        .setConfigurationVersion(Records.INITIAL_VERSION)
+        .setMembership(Membership.EMPTY.encode());
+  }
+
+  /**
+   * Starts to discard the state of {@code parent}, except for the slots of the splits that it has
+   * missed. Returns false, and changes nothing, if there are no such slots to keep.
+   *
+   * <p>The last acknowledged entries may lie beyond the known commit index, so the whole log is
+   * applied first, as in a forced recovery. The parent itself never stores or serves the result.
+   */
+  boolean tryPreserveMissedChildren(Group parent) {
+    Map<Integer, SlotRange> children = context.findMissedChildren.apply(parent.id);
+    if (children.isEmpty()) {
+      return false;
+    }
+    parent.dormantChildren = children;
+    parent.busy = true;
+    parent.stopRaft();
+    requireNonNull(parent.getApplier()).applyWholeLog();
+    return true;
+  }
+
+  /** The parent stays visible until its children are, so that a recovery finds one of them. */
+  void storeDormantChildren(Group parent, Applier applier) {
+    WriteBatch batch = new WriteBatch();
+    AppliedState.Builder state = createDormantState(applier.drainState(batch).toBuilder());
+    applier.close();
+    Map<Group, AppliedState> statesByChild = new LinkedHashMap<>();
+    int endSlot = applier.getSlots().endSlot();
+    for (Map.Entry<Integer, SlotRange> entry : parent.dormantChildren.entrySet()) {
+      Group child = prepareChild(parent, entry.getKey(), parent.getLastIndex() + 1);
+      SlotRange slots = entry.getValue();
+      AppliedState childState = withSlots(state, slots.firstSlot(), slots.endSlot());
+      Records.putReplica(batch, child.id, createStartRecord(child, childState));
+      statesByChild.put(child, childState);
+      endSlot = Math.min(endSlot, slots.firstSlot());
+    }
+    var ownSlots = new SlotRange(applier.getSlots().firstSlot(), endSlot);
+    Records.putReplica(batch, parent.id, createStatelessRecord(parent, ownSlots));
+    Runnable onFlushed =
+        () -> {
+          LOG.info("Kept groups {} of group {}", parent.dormantChildren.keySet(), parent.id);
+          parent.slots = ownSlots;
+          discardState(parent, null, () -> truncator.requestFlush(() -> {}));
+          statesByChild.forEach(Group::attachState);
+        };
+    context.writeStore(
+        store -> {
+          batch.compressRecords();
+          store.write(batch);
+        },
+        () -> truncator.requestFlush(onFlushed));
   }
 
   private Group prepareChild(Group parent, int childId, long splitIndex) {
@@ -233,7 +288,9 @@ final class GroupLifecycle {
     }
     LOG.info("Destroying the replica of group {}", group.id);
     group.removedVersion = Math.max(configurationVersion, knownVersion);
-    discardState(group, null, () -> truncator.requestFlush(() -> {}));
+    if (!tryPreserveMissedChildren(group)) {
+      discardState(group, null, () -> truncator.requestFlush(() -> {}));
+    }
     return true;
   }
 
@@ -286,6 +343,12 @@ final class GroupLifecycle {
   }
 
   private static WriteBatch createStatelessBatch(Group group, @Nullable SlotRange partialSlots) {
+    return Records.putReplica(
+        new WriteBatch(), group.id, createStatelessRecord(group, partialSlots));
+  }
+
+  private static ReplicaRecord createStatelessRecord(
+      Group group, @Nullable SlotRange partialSlots) {
     ReplicaRecord.Builder record =
         ReplicaRecord.newBuilder()
             .setDiscardedIndex(group.getLastIndex())
@@ -293,6 +356,6 @@ final class GroupLifecycle {
     if (partialSlots != null) {
       record.setPartialSlots(Records.encodeSlots(partialSlots));
     }
-    return Records.putReplica(new WriteBatch(), group.id, record.build());
+    return record.build();
   }
 }

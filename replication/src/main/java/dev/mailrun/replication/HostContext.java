@@ -1,8 +1,11 @@
 package dev.mailrun.replication;
 
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.WriteAheadLog;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** The services that all parts of a {@link ReplicaHost} share. Confined to the loop. */
@@ -27,6 +30,9 @@ final class HostContext {
 
   /** Whether the leader of a group ID may tell its state machine that it leads. */
   IntPredicate mayServe = _ -> true;
+
+  /** See {@link ReplicaManager#preserveMissedChildren}. */
+  IntFunction<Map<Integer, SlotRange>> findMissedChildren = _ -> Map.of();
 
   /** Whether the host starts no new work. */
   boolean shuttingDown;

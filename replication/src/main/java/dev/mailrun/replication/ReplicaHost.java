@@ -15,8 +15,10 @@ import dev.mailrun.transport.peer.PeerChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -318,6 +320,11 @@ public final class ReplicaHost implements ReplicaManager {
   @Override
   public boolean splitOffDormantReplica(int groupId, int splitSlot, int newGroupId) {
     return proposeSplit(groupId, splitSlot, newGroupId, /* dormant= */ true);
+  }
+
+  @Override
+  public void preserveMissedChildren(IntFunction<Map<Integer, SlotRange>> findMissedChildren) {
+    context.findMissedChildren = findMissedChildren;
   }
 
   @Override

@@ -5,7 +5,9 @@ import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,15 @@ public interface ReplicaManager {
    * lead.
    */
   boolean splitOffDormantReplica(int groupId, int splitSlot, int newGroupId);
+
+  /**
+   * Keeps the slots of splits that a replica has missed, as dormant replicas, when it is destroyed
+   * or replaced by a snapshot.
+   *
+   * @param findMissedChildren maps a group ID to the slots to keep, by the ID of their new group.
+   *     The ranges are adjacent and end with the replica's slots.
+   */
+  void preserveMissedChildren(IntFunction<Map<Integer, SlotRange>> findMissedChildren);
 
   /**
    * Delays {@link StateMachine#onLeadershipStart} until the group ID passes {@code mayServe}. Such

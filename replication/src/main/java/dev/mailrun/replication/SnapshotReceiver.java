@@ -105,7 +105,8 @@ final class SnapshotReceiver {
       return false;
     }
     return group.getApplier() == null
-        || raft.offerSnapshot(senderId, message.getTerm(), state.getIndex(), state.getTerm());
+        || (raft.offerSnapshot(senderId, message.getTerm(), state.getIndex(), state.getTerm())
+            && !lifecycle.tryPreserveMissedChildren(group));
   }
 
   /** An installation keeps its whole reservation: written rows reach the disk only with a flush. */

@@ -43,6 +43,15 @@ final class RecoveryScenarios {
 
   /** A follower is down during a split, and the other replicas are then lost. No run may be. */
   static void recoverAfterMissedSplit(Simulation simulation) {
+    recoverAfterMissedSplit(simulation, /* repairsParent= */ false);
+  }
+
+  /** As above, but another node has replaced the follower in the parent before the loss. */
+  static void recoverAfterPartialRepair(Simulation simulation) {
+    recoverAfterMissedSplit(simulation, /* repairsParent= */ true);
+  }
+
+  private static void recoverAfterMissedSplit(Simulation simulation, boolean repairsParent) {
     var scenario = new RecoveryScenarios(simulation);
     simulation.cluster.addNode();
     simulation.cluster.addNode();
@@ -58,6 +67,15 @@ final class RecoveryScenarios {
         "the split ends",
         () -> findSplit(lostNodes.getFirst()).filter(p -> p.getId() == child.getId()).isEmpty(),
         Simulation.PROGRESS_TIMEOUT);
+    if (repairsParent) {
+      simulation.cluster.waitUntil(
+          "the follower has left the parent",
+          () ->
+              lostNodes.getFirst().listReplicas().stream()
+                  .filter(replica -> replica.groupId() == child.getParentId())
+                  .anyMatch(replica -> !replica.voters().contains(survivor.getLastNodeId())),
+          Simulation.PROGRESS_TIMEOUT);
+    }
     simulation.faults.destroyNodes(lostNodes);
     survivor.start();
     var recovery = new LostMajorityScenario(simulation, lostNodes);

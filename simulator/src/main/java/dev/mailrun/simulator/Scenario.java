@@ -36,6 +36,7 @@ enum Scenario {
   SUSPENDED_SURVIVOR(ClockScenarios::runSuspendedSurvivor),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   MISSED_SPLIT(RecoveryScenarios::recoverAfterMissedSplit, ClusterShape::drawMedium),
+  PARTIAL_REPAIR(RecoveryScenarios::recoverAfterPartialRepair, ClusterShape::drawMedium),
   CUT_OFF_NODES(RecoveryScenarios::recoverWhileCutOff, ClusterShape::drawMedium),
   DAMAGED_MAJORITY(LostMajorityScenario::runWithDamagedDisks, ClusterShape::drawMedium),
   MISSING_VOLUMES(LostMajorityScenario::runWithMissingVolumes, ClusterShape::drawMedium),
@@ -71,14 +72,17 @@ enum Scenario {
   BUSY_COMPLETION(ReportedFaults::floodCompletingRun, ClusterShape::drawForHighLoad),
   EXTREME_TIMEOUTS(ReportedFaults::waitWithExtremeTimeouts);
 
-  /** Every scenario but two with their own tests, and the cheap random ones six times as often. */
+  /**
+   * Every scenario but those with their own tests, and the cheap random ones six times as often.
+   */
   private static final List<Scenario> DEFAULT_ROTATION =
       Stream.concat(
               Collections.nCopies(5, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
                   .stream()
                   .flatMap(List::stream),
               Stream.of(values())
-                  .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS))
+                  .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
+                  .filter(scenario -> scenario != PARTIAL_REPAIR))
           .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.

@@ -32,8 +32,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--scenario",
-      description =
-          "One of ${COMPLETION-CANDIDATES} (default: all but sustained-race in rotation).")
+      description = "One of ${COMPLETION-CANDIDATES} (default: most of them in rotation).")
   private @Nullable Scenario scenario;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one per core).")

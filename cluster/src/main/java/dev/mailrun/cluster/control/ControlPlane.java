@@ -55,6 +55,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     context.history().addListener(this::onTopology);
     onTopology(context.getTopology());
     context.replicas().restrictServingLeaders(groupId -> !context.hasMissedSplit(groupId));
+    context.replicas().preserveMissedChildren(reconciler::findMissedChildren);
     forkElections.start();
     schedulePass();
   }

@@ -55,6 +55,32 @@ class MissedSplitTest {
     survivor.losePower();
     survivor.start();
 
+    recoverAndVerifyKeys();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5_300, 6_100, 20_000})
+  void childSurvivesIfAnotherNodeIsTheSurvivorOfItsParent(int powerLossMillis) {
+    cluster.scheduler.runUntil(() -> hasSpareReplica(PARENT_ID), Duration.ofMinutes(2));
+    restartSurvivorAlone();
+    assertThat(hasSpareReplica(PARENT_ID)).isTrue();
+    assertThat(hasSpareReplica(child.getId())).isFalse();
+    operatorNode.member.getAdmin().execute(createRequest(PARENT_ID, true).build(), _ -> {});
+    cluster.scheduler.runFor(Duration.ofMillis(powerLossMillis));
+    survivor.losePower();
+    survivor.start();
+
+    recoverAndVerifyKeys();
+  }
+
+  private boolean hasSpareReplica(int groupId) {
+    return cluster.listUpNodes().stream()
+        .filter(node -> node != survivor && !otherReplicas.contains(node))
+        .flatMap(node -> node.member.listReplicas().stream())
+        .anyMatch(replica -> replica.groupId() == groupId);
+  }
+
+  private void recoverAndVerifyKeys() {
     cluster.waitUntil("all partitions are recovered", this::recoverUnavailablePartitions);
 
     // Replicas move again once the load that caused the split has left the controller's window.
