@@ -132,9 +132,6 @@ controller had recorded the tokens. A replica now campaigns early only when it b
 
 - If every former replica of a partition was copied after it left, and every later one before it joined, no
   copy has the partition. It stays unavailable.
-- A node can log a split without having received its map, if that is delayed by over a report interval. If it is
-  copied then, and all others before that map, the fork does not know the split.
-- A copy that runs 7311692 sends no node hello, and passes a client port as a client.
-- A fork that stopped before its controller recorded the tokens is not told from a later one with its name.
-- Nodes that are named as lost but only cut off are a second cluster until they reach a survivor.
+- [Forks and unforked copies](bug-forks-and-copies.md) has the other gaps of copies.
+- Nodes that are named as lost, and that [nothing reaches](bug-replication-05-cut-off-nodes.md), are a second cluster until a ban arrives.
 - A restore of a backup from the last second of a process can leave `lock` unchanged.

@@ -347,7 +347,11 @@ public final class ClusterMember {
 
     @Override
     public @Nullable NodeInfo findNode(int nodeId) {
-      return topology == null ? null : topology.findNode(nodeId);
+      NodeInfo node = topology == null ? null : topology.findNode(nodeId);
+      long forkToken = store.findForkToken(nodeId);
+      return node == null || node.getForkToken() != 0 || forkToken == 0
+          ? node
+          : node.toBuilder().setForkToken(forkToken).build();
     }
 
     @Override

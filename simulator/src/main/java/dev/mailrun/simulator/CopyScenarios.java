@@ -258,7 +258,7 @@ final class CopyScenarios {
     }
   }
 
-  private static QueryResult describeRun(Simulation simulation, SimulatedNode node, String runId) {
+  static QueryResult describeRun(Simulation simulation, SimulatedNode node, String runId) {
     Query query =
         Query.newBuilder().setRunId(runId).setDescribe(DescribeRun.getDefaultInstance()).build();
     List<QueryResult> results = new ArrayList<>();

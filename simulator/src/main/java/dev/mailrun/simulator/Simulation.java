@@ -67,17 +67,23 @@ final class Simulation {
 
   /** Throws a {@link dev.mailrun.simulator.history.Violation} if the system breaks a promise. */
   static Result run(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
-    Simulation simulation = new Simulation(scenario, seed, traceOutput);
-    simulation.cluster.initialize();
-    simulation.faults.takeOldBackups();
-    simulation.cluster.startWorkers();
-    simulation.scheduler.runFor(WARM_UP);
+    Simulation simulation = start(scenario, seed, traceOutput);
     scenario.run(simulation);
     if (!simulation.audited) {
       simulation.auditRuns();
     }
     simulation.waitUntilIdle();
     return new Result(simulation.scheduler.getTraceHash(), simulation.collectCounters());
+  }
+
+  /** Forms a cluster of the shape that {@code scenario} draws, and runs no script. */
+  static Simulation start(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
+    Simulation simulation = new Simulation(scenario, seed, traceOutput);
+    simulation.cluster.initialize();
+    simulation.faults.takeOldBackups();
+    simulation.cluster.startWorkers();
+    simulation.scheduler.runFor(WARM_UP);
+    return simulation;
   }
 
   private Duration getMaxClockLag() {

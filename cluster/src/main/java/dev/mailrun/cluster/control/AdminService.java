@@ -72,9 +72,8 @@ final class AdminService implements ClusterAdmin {
       new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
     } else if (controller != null && call.hasReplacePartitionId()) {
       new ControllerCommands(controller, onReply).replacePartition(call, senderId);
-    } else if (call.hasListPositions() && forkElections.isPrepared()) {
-      onReply.accept(
-          Reply.newBuilder().setPositions(forkElections.listPositions(call.getListPositions())));
+    } else if (call.hasListPositions()) {
+      forkElections.answerPoll(call.getListPositions(), onReply);
     } else {
       recoveries.onCall(call, onReply);
     }

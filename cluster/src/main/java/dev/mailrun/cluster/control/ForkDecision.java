@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ReplicaPosition;
 import dev.mailrun.cluster.wire.Reply;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import java.util.Objects;
  *
  * <p>If one half of a split is in no copy, the other half is discarded and the parent splits again.
  * The parent waits until that is durable: afterwards, no node could tell the old half from the new.
+ * A half that no map lists counts as missing. The controller waits for its removal too, because it
+ * will allocate that group ID again.
  */
 record ForkDecision(List<Integer> electableGroupIds, List<Integer> discardedGroupIds) {
   private static final Comparator<ReplicaPosition> LOG_ORDER =
@@ -29,23 +32,48 @@ record ForkDecision(List<Integer> electableGroupIds, List<Integer> discardedGrou
   /**
    * Judges the positions that {@code nodeId} reported in the same poll. Its current ones may follow
    * a split that no reply shows, and would then look like halves without a sibling.
+   *
+   * @param lastGroupId the highest group ID in the newest map of any copy
+   * @param lastNodeId the highest node ID in that map
    */
-  static ForkDecision decide(int nodeId, Map<Integer, Reply> repliesByNodeId) {
+  static ForkDecision decide(
+      int nodeId, Map<Integer, Reply> repliesByNodeId, int lastGroupId, int lastNodeId) {
     List<ReplicaPosition> positions =
         repliesByNodeId.values().stream()
             .flatMap(reply -> reply.getPositions().getPositionsList().stream())
             .toList();
+    List<ReplicaPosition> listed =
+        positions.stream().filter(position -> position.getGroupId() <= lastGroupId).toList();
+    boolean hasUnlistedHalf =
+        positions.stream()
+            .filter(position -> position.getGroupId() > lastGroupId)
+            .anyMatch(half -> mustBeDiscarded(half, listed));
     Reply ownReply = Objects.requireNonNull(repliesByNodeId.get(nodeId));
     var decision = new ForkDecision(new ArrayList<>(), new ArrayList<>());
     for (ReplicaPosition local : ownReply.getPositions().getPositionsList()) {
-      if (positions.stream()
-          .anyMatch(other -> isPartOf(local, other) && !hasAllParts(other, positions))) {
+      if (mustBeDiscarded(local, listed) || mustYieldToOlderCopy(local, positions, lastNodeId)) {
         decision.discardedGroupIds.add(local.getGroupId());
-      } else if (positions.stream().noneMatch(other -> hasPrecedence(other, local))) {
+      } else if (positions.stream().noneMatch(other -> hasPrecedence(other, local))
+          && !(hasUnlistedHalf && local.getGroupId() == Topology.CONTROLLER_GROUP_ID)) {
         decision.electableGroupIds.add(local.getGroupId());
       }
     }
     return decision;
+  }
+
+  private static boolean mustBeDiscarded(ReplicaPosition part, List<ReplicaPosition> listed) {
+    return listed.stream().anyMatch(other -> isPartOf(part, other) && !hasAllParts(other, listed));
+  }
+
+  /** A member that no map lists has no address in the fork, so it would block the election. */
+  private static boolean mustYieldToOlderCopy(
+      ReplicaPosition local, List<ReplicaPosition> positions, int lastNodeId) {
+    return local.getLastMemberId() > lastNodeId
+        && positions.stream()
+            .filter(other -> other.getGroupId() == local.getGroupId())
+            .filter(other -> other.getEndSlot() > other.getFirstSlot())
+            .anyMatch(
+                other -> other.getLastMemberId() > 0 && other.getLastMemberId() <= lastNodeId);
   }
 
   private static boolean hasPrecedence(ReplicaPosition other, ReplicaPosition local) {

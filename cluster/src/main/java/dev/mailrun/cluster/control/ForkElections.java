@@ -11,6 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,7 @@ final class ForkElections {
   private final ReplicaManager replicas;
   private final Set<Integer> electableGroupIds = new HashSet<>();
   private final Set<Integer> discardedGroupIds = new HashSet<>();
+  private final Map<Integer, Long> forkTokensByNodeId = new TreeMap<>();
   private boolean prepared;
   private boolean polling;
 
@@ -58,7 +62,10 @@ final class ForkElections {
     List<Integer> nodeIds = store.listForkedNodeIds().stream().filter(this::isMember).toList();
     replicas.restrictSuspectCandidates(electableGroupIds::contains);
     polling = true;
-    var request = PositionsRequest.newBuilder().setMapVersion(context.history().getVersion());
+    var request =
+        PositionsRequest.newBuilder()
+            .setMapVersion(context.history().getVersion())
+            .putAllForkTokens(forkTokensByNodeId);
     calls.sendToAll(
         nodeIds,
         _ -> Call.newBuilder().setListPositions(request),
@@ -66,12 +73,23 @@ final class ForkElections {
   }
 
   /** Returns whether the committed splits are applied, and the obsolete members are reset. */
-  boolean isPrepared() {
+  private boolean isPrepared() {
     return prepared || store.listForkedNodeIds().isEmpty();
   }
 
-  ReplicaPositions listPositions(PositionsRequest request) {
-    ReplicaPositions.Builder positions = ReplicaPositions.newBuilder();
+  void answerPoll(PositionsRequest request, Consumer<Reply.Builder> onReply) {
+    store.saveForkTokens(
+        request.getForkTokensMap(),
+        () -> {
+          if (isPrepared()) {
+            onReply.accept(Reply.newBuilder().setPositions(listPositions(request)));
+          }
+        });
+  }
+
+  private ReplicaPositions listPositions(PositionsRequest request) {
+    ReplicaPositions.Builder positions =
+        ReplicaPositions.newBuilder().setForkToken(store.getForkToken());
     if (request.getMapVersion() < context.history().getVersion()) {
       positions.setMapUpdate(context.history().createUpdate(request.getMapVersion()));
     }
@@ -82,7 +100,11 @@ final class ForkElections {
           .setFirstSlot(replica.slots().firstSlot())
           .setEndSlot(replica.slots().endSlot())
           .setLastTerm(replicas.getLastTerm(replica.groupId()))
-          .setLastIndex(replica.lastIndex());
+          .setLastIndex(replica.lastIndex())
+          .setLastMemberId(
+              Stream.concat(replica.voters().stream(), replica.learners().stream())
+                  .max(Integer::compare)
+                  .orElse(0));
     }
     return positions.build();
   }
@@ -101,7 +123,22 @@ final class ForkElections {
     }
     // A controller must know the splits of all copies before it allocates a group ID.
     replies.values().forEach(reply -> context.history().apply(reply.getPositions().getMapUpdate()));
-    ForkDecision decision = ForkDecision.decide(context.getNodeId(), replies);
+    // No log may grow before every node could tell this fork from a later one with its name.
+    Map<Integer, Long> previousTokens = Map.copyOf(forkTokensByNodeId);
+    forkTokensByNodeId.clear();
+    replies.forEach(
+        (nodeId, reply) -> forkTokensByNodeId.put(nodeId, reply.getPositions().getForkToken()));
+    forkTokensByNodeId.values().removeIf(token -> token == 0);
+    if (!forkTokensByNodeId.equals(previousTokens)) {
+      tick();
+      return;
+    }
+    ForkDecision decision =
+        ForkDecision.decide(
+            context.getNodeId(),
+            replies,
+            context.getTopology().getLastPartitionId(),
+            context.getTopology().getMap().getLastNodeId());
     electableGroupIds.addAll(decision.electableGroupIds());
     discardedGroupIds.addAll(decision.discardedGroupIds());
     prepared = discardedGroupIds.isEmpty();

@@ -140,6 +140,11 @@ public record Fork(
             .toByteString());
     directory.write(
         MembershipFiles.MEMBERSHIP_FILE,
-        membership.toBuilder().setMap(map).setBootstrapPending(false).build().toByteString());
+        membership.toBuilder()
+            .setMap(map)
+            .setBootstrapPending(false)
+            .clearForkTokens()
+            .build()
+            .toByteString());
   }
 }

@@ -17,6 +17,7 @@ import dev.mailrun.storage.DataDirectory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,7 +37,7 @@ public final class MembershipStore {
   private boolean dirty;
   private boolean writing;
   private int pauseCount;
-  private boolean hasUnsavedSplit;
+  private boolean hasUrgentChange;
   private boolean closed;
 
   public MembershipStore(MemberEnvironment environment) {
@@ -93,6 +94,30 @@ public final class MembershipStore {
     return membership.getForkedNodeIdsList();
   }
 
+  /** Returns the stored fork token of {@code nodeId}, or 0. */
+  public long findForkToken(int nodeId) {
+    return membership.getForkTokensOrDefault(nodeId, 0);
+  }
+
+  /** Stores the tokens. If a node already has another one, {@code onDurable} never runs. */
+  public void saveForkTokens(Map<Integer, Long> tokensByNodeId, Runnable onDurable) {
+    if (tokensByNodeId.entrySet().stream()
+        .anyMatch(
+            entry ->
+                findForkToken(entry.getKey()) != 0
+                    && findForkToken(entry.getKey()) != entry.getValue())) {
+      return;
+    }
+    MembershipRecord next = membership.toBuilder().putAllForkTokens(tokensByNodeId).build();
+    if (tokensByNodeId.isEmpty() || (next.equals(membership) && !dirty && !writing)) {
+      onDurable.run();
+    } else {
+      nextWriteCallbacks.add(onDurable);
+      hasUrgentChange = true;
+      saveMembership(next);
+    }
+  }
+
   public void markForkResumed() {
     saveMembership(membership.toBuilder().clearForkedNodeIds().build());
   }
@@ -119,7 +144,7 @@ public final class MembershipStore {
    */
   public void saveMap(ClusterMap map) {
     if (map.getVersion() > getMap().getVersion()) {
-      hasUnsavedSplit |= map.getPartitionsCount() > getMap().getPartitionsCount();
+      hasUrgentChange |= map.getPartitionsCount() > getMap().getPartitionsCount();
       saveMembership(membership.toBuilder().setMap(map).build());
     }
   }
@@ -159,9 +184,9 @@ public final class MembershipStore {
   }
 
   private void writeMembershipIfDirty() {
-    if (dirty && !writing && (pauseCount == 0 || hasUnsavedSplit) && !closed) {
+    if (dirty && !writing && (pauseCount == 0 || hasUrgentChange) && !closed) {
       dirty = false;
-      hasUnsavedSplit = false;
+      hasUrgentChange = false;
       writing = true;
       // The end of the bootstrap must not wait.
       long pauseNanos = isBootstrapPending() ? 0 : MIN_WRITE_INTERVAL_NANOS;

@@ -33,7 +33,7 @@ class ForkDecisionTest {
 
   private static List<ForkDecision> decideOnBothNodes(ReplicaPosition... halves) {
     Map<Integer, Reply> replies = Map.of(1, createReply(PARENT), 2, createReply(halves));
-    return List.of(ForkDecision.decide(1, replies), ForkDecision.decide(2, replies));
+    return List.of(ForkDecision.decide(1, replies, 2, 2), ForkDecision.decide(2, replies, 2, 2));
   }
 
   private static Reply createReply(ReplicaPosition... positions) {

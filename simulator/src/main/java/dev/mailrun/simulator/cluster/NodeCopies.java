@@ -10,6 +10,7 @@ import dev.mailrun.storage.DataDirectory;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /** Creates machines outside the cluster that hold volume snapshots of its nodes. */
 public final class NodeCopies {
@@ -38,7 +39,7 @@ public final class NodeCopies {
   /** Returns a stopped copy of the node at {@code index}, after {@code mailrun fork}. */
   public SimulatedNode forkNode(int index) {
     SimulatedNode copy = createCopy(index, createForkConfig(index));
-    applyFork(copy, FORK_NAME, 0, false);
+    applyFork(copy, FORK_NAME, NodeConfigs::getNodeName, false);
     return copy;
   }
 
@@ -47,20 +48,25 @@ public final class NodeCopies {
    */
   public void repeatFork(SimulatedNode copy, int index) {
     copy.replaceStorage(cluster.getNodes().get(index).getStorage().copyBlocks());
-    applyFork(copy, FORK_NAME, 0, false);
+    applyFork(copy, FORK_NAME, NodeConfigs::getNodeName, false);
   }
 
-  /** Forks the stopped {@code copy} in place, after it has run in a fork under its own name. */
+  /** Forks the stopped {@code copy} in place. Nodes are given by ID, as a fork renames them. */
   public void forkAgain(SimulatedNode copy, String name, boolean acceptsDataLoss) {
-    applyFork(copy, name, INDEX_OFFSET, acceptsDataLoss);
+    applyFork(
+        copy,
+        name,
+        index -> Integer.toString(cluster.getNodes().get(index).getLastNodeId()),
+        acceptsDataLoss);
   }
 
-  private void applyFork(SimulatedNode copy, String name, int nameOffset, boolean acceptsDataLoss) {
+  private void applyFork(
+      SimulatedNode copy, String name, IntFunction<String> getNameOrId, boolean acceptsDataLoss) {
     Map<String, NodeAddresses> addressesByNode = new TreeMap<>();
     for (int i = 0; i < cluster.getNodes().size(); i++) {
       MemberSettings member = createForkConfig(i).member();
       addressesByNode.put(
-          NodeConfigs.getNodeName(nameOffset + i),
+          getNameOrId.apply(i),
           new NodeAddresses(member.peerAddress(), member.clientAddress(), member.httpAddress()));
     }
     for (int count = random.nextInt(1, 3); count > 0; count--) {

@@ -1,0 +1,17 @@
+# Forks and unforked copies
+
+Found by the models that wrote and reviewed `mailrun fork`; see [identity.md](identity.md). None was shown on real processes.
+
+Status: open for the last three rows.
+
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| Two sets of copies elected a leader each, and `fork` seeds 23663 and 93755 of ea95f00 never answered | Copies campaigned on their own configurations | `ForkElections`, described in identity.md | `fork-across-moves` |
+| A fork that stopped early accepted a later fork with its name | Only the controller recorded the fork tokens, seconds after the first logs had grown | The poll collects the tokens, and repeats with them. A node stores them before it answers, and no replica campaigns before that | `ForkTest.forkThatStopped…` |
+| A fork kept a split that no copied map had, and could give its group ID away again | Both halves were present, so they took precedence | A half that no map lists is discarded, and the parent resumes. The controller waits for that | `ForkTest.forkFollowsItsMap…` |
+| A partition never resumed if a copy had a member that no copied map had. Found while writing the previous test | The longest log needed that member's answer | Such a copy is discarded if another one has only listed members | `ForkTest.forkResumesIf…` |
+| A split that no map has is only in the uncommitted end of a copy's log | The poll shows applied splits | None. It needs a copy in one round trip while a map is delayed, and was not reproduced | None |
+| Unforked copies of all nodes, whose names lead to each other, serve as the cluster | They have the same bytes and get the same messages as a cluster that restarts on new machines, which must serve | None exists | Expected to fail: `ForkTest.unforkedCopies…` |
+| An unforked copy that runs 0.1.0 passes a client port | It sends no node hello. Its forwarded requests equal those of a client | None. Refusing only its deliveries was not built | Expected to fail: `ForkTest.deliveryWithoutANodeHello…` |
+
+**Cost.** A fork resumes one poll and one file write later. A discarded copy's newest changes are lost, like those after any copy.
