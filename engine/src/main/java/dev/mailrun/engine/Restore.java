@@ -151,6 +151,11 @@ final class Restore {
       handle.update(run);
     } else {
       cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);
+      Run run = handle.getRun();
+      if (run != null) {
+        // A prefetch detects a newly stored item only by the checkpoint of its run.
+        handle.update(run);
+      }
     }
   }
 }

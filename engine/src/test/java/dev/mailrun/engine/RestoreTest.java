@@ -20,6 +20,7 @@ import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
@@ -58,6 +59,30 @@ final class RestoreTest {
     rows.forEach(this::loadRow);
     assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_OK);
     assertThat(target.store.dumpContents()).isEqualTo(source.store.dumpContents());
+  }
+
+  @Test
+  void prefetchBeforeTheLastRowsAreStoredHidesNoItem() {
+    target.restartsBeforeCommands = false;
+    List<RunRow> rows = readRows();
+    applyAction(RESTORE_ACTION_BEGIN);
+    rows.stream().filter(row -> row.getItemKind() == 0).forEach(this::loadRow);
+    target.writeCheckpoint();
+    rows.stream().filter(row -> row.getItemKind() != 0).forEach(this::loadRow);
+    applyAction(RESTORE_ACTION_FINISH);
+    Command repeated =
+        Command.newBuilder()
+            .setRunId("waiting/ü")
+            .setSend(SendEvent.newBuilder().setName("scan-2").setReferenceId("reference-500"))
+            .build();
+    RunHandle run = target.engine.pinRun(repeated.getRunId());
+    ItemPrefetch prefetch = target.engine.createCommandPrefetch(run, repeated);
+
+    prefetch.readItems(target.store, sizeBytes -> true);
+    target.writeCheckpoint();
+
+    assertThat(prefetch.callWithItems(() -> target.engine.apply(run, repeated)).result().getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_DUPLICATE);
   }
 
   @Test
