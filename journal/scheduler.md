@@ -20,7 +20,7 @@ one by 20 s.
 | | **That, and round robin over workflows** | Chosen (9fde15f): 66 and 161 ms. |
 | A timer's workflow | Read the run during the scan | Not built. On a cold disk the scan would take as long as the storm. |
 | | A prefix of the key | Not built. It needs a scan for each workflow. |
-| | **A hash of one byte as the entry's value** | Chosen. A flag in the record keeps the bytes of version 1 unchanged. |
+| | **A hash of one byte as the entry's value** | Chosen, and [later widened](bug-k19-timeout-behind-a-storm.md). A flag in the record keeps the bytes of version 1 unchanged. |
 
 A queue has two cursors. One reads every entry shortly before it is due, and evicts the middle of the
 largest group when the buffer is full. The other reads the evicted entries again when there is room.
@@ -147,8 +147,7 @@ positions and the arithmetic on checkpoint phases.
 ## Open
 
 - A timeout of the storm's own group overtakes it only if it is due before or after all of the storm. The
-  same holds for one pair of groups in 255, and for waits that began under version 1.
+  same holds for waits that began under version 1.
 - Timeouts are now recorded ahead of slow workers, which costs another read and write of each run. The old
   pacer held a storm back for them. That cost was not measured.
-- A batch of child starts counts toward the partition of its first child only.
 - Catch-up does not draw on the budget, and a leader does not see that a follower's store is behind.

@@ -34,6 +34,13 @@ abstract class DueIndexService implements Leadership.Service {
   }
 
   /**
+   * Lowers {@code tokenCount} with the simulator's small queues, so that a few runs fill a group.
+   */
+  static int limitTokens(Leadership leadership, int tokenCount) {
+    return Math.min(tokenCount, leadership.getContext().limits().queueCapacity());
+  }
+
+  /**
    * Handles a run that is due, and ends {@code job} exactly once. The run is pinned until then, and
    * is handled again if it is still due.
    */

@@ -33,7 +33,11 @@ final class OutboxService extends DueIndexService {
   private final CommandRouter router;
 
   OutboxService(Leadership leadership, CommandRouter router) {
-    super(leadership, Table.OUTBOX, Scheduler.WorkClass.DELIVERY, MAX_TOKENS_IN_FLIGHT);
+    super(
+        leadership,
+        Table.OUTBOX,
+        Scheduler.WorkClass.DELIVERY,
+        limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
     this.router = router;
   }
 

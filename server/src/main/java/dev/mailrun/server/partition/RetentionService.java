@@ -15,7 +15,11 @@ final class RetentionService extends DueIndexService {
   private static final int ITEMS_PER_TOKEN = 16;
 
   RetentionService(Leadership leadership) {
-    super(leadership, Table.RETENTION, Scheduler.WorkClass.MAINTENANCE, MAX_TOKENS_IN_FLIGHT);
+    super(
+        leadership,
+        Table.RETENTION,
+        Scheduler.WorkClass.MAINTENANCE,
+        limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
   }
 
   @Override
