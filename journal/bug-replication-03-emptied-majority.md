@@ -10,6 +10,6 @@ Found by an independent tester, a model. Promise: P1, P4.
 
 **Cost.** The operator must run `recover` even if the survivor was complete, or `confirm-disk` after copying current directories. New fields in the WAL and the vote; earlier releases ignore them, and their suspects count as lost. A candidate of an earlier release still follows the old rule.
 
-**Test.** `RecoveryTest.lostQuorumElectsNobody` and `leaderDoesNotRefillALostQuorum`, `StaleDiskTest.quorumThatLostDataWaitsForARecovery`, and the simulator's `damaged-majority`. The tester's script exits with 0.
+**Test.** `RecoveryTest.lostQuorumElectsNobody` and `leaderDoesNotRefillALostQuorum`, `StaleDiskTest.quorumThatLostDataWaitsForARecovery`, and the simulator's `damaged-majority` and `missing-volumes`. The tester's script exits with 0.
 
 Two tests expected the automatic resumption and were replaced. The random schedule no longer damages a majority; the new scenario does, and runs `recover`.

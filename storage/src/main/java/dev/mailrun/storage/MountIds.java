@@ -54,20 +54,16 @@ final class MountIds {
         status.get(JAVA_INT, STX_DEV_MAJOR_OFFSET)
             + ":"
             + status.get(JAVA_INT, STX_DEV_MINOR_OFFSET);
-    String identity =
-        String.join(
-            " ",
-            bootId,
-            device,
-            Long.toString(status.get(JAVA_LONG, STX_MNT_ID_OFFSET)),
-            Long.toString(status.get(JAVA_LONG, STX_SUBVOL_OFFSET)),
-            readSysfsInode(sysfs, device));
+    String inode = readSysfsInode(sysfs, device);
+    String mount = inode.isEmpty() ? "id " + status.get(JAVA_LONG, STX_MNT_ID_OFFSET) : inode;
+    String subvolume = Long.toString(status.get(JAVA_LONG, STX_SUBVOL_OFFSET));
+    String identity = String.join(" ", bootId, device, mount, subvolume);
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   /**
    * Returns the inode of the directory that ext4 and XFS create for each mounted device, or "". It
-   * changes also where the kernel reuses the mount ID.
+   * changes also where the kernel reuses the mount ID, and not with a further bind mount.
    */
   private static String readSysfsInode(Path sysfs, String device) throws IOException {
     Path link = sysfs.resolve("dev", "block", device);

@@ -37,9 +37,7 @@ class MountIdsTest {
   @ParameterizedTest
   @ValueSource(strings = {"ext4", "xfs"})
   void idChangesWithARemountThatReusesTheKernelsId(String type) throws IOException {
-    Path devices = Files.createDirectories(sysfs.resolve("dev", "block"));
-    Files.createSymbolicLink(devices.resolve("0:0"), Path.of("../../devices/block/sdb1"));
-    Path directory = Files.createDirectories(sysfs.resolve("fs", type, "sdb1"));
+    Path directory = createSysfsDirectory(type);
     long mountId = computeMountId();
     assertThat(computeMountId()).isEqualTo(mountId);
 
@@ -47,6 +45,22 @@ class MountIdsTest {
     Files.createDirectory(directory);
 
     assertThat(computeMountId()).isNotEqualTo(mountId);
+  }
+
+  /** A new container, or a service with a mount namespace, has a new {@code stx_mnt_id}. */
+  @Test
+  void idSurvivesANewBindMountOfAFileSystemThatStaysMounted() throws IOException {
+    createSysfsDirectory("ext4");
+    long mountId = computeMountId();
+    status.set(JAVA_INT, 0x90, 1);
+
+    assertThat(computeMountId()).isEqualTo(mountId);
+  }
+
+  private Path createSysfsDirectory(String type) throws IOException {
+    Path devices = Files.createDirectories(sysfs.resolve("dev", "block"));
+    Files.createSymbolicLink(devices.resolve("0:0"), Path.of("../../devices/block/sdb1"));
+    return Files.createDirectories(sysfs.resolve("fs", type, "sdb1"));
   }
 
   private long computeMountId() throws IOException {
