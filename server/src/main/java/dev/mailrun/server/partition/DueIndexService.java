@@ -74,7 +74,7 @@ abstract class DueIndexService implements Leadership.Service {
     queue.refill(leadership.getTime());
   }
 
-  final boolean hasRoom(int group) {
+  boolean hasRoom(int group) {
     return tokenCountsByGroup.getOrDefault(group, 0) < Math.max(1, unusedTokenCount);
   }
 

@@ -24,21 +24,28 @@ import java.util.Map;
 final class OutboxService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
 
-  private record Attempt(Command command, int group, int tokenCount) {
+  private record Attempt(Command command, int group, int tokenCount, int reservedBytes) {
     int getSizeBytes() {
       return command.getSerializedSize();
     }
   }
 
   private final CommandRouter router;
+  private final DestinationBudget destinations;
 
-  OutboxService(Leadership leadership, CommandRouter router) {
+  OutboxService(Leadership leadership, CommandRouter router, DestinationBudget destinations) {
     super(
         leadership,
         Table.OUTBOX,
         Scheduler.WorkClass.DELIVERY,
         limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
     this.router = router;
+    this.destinations = destinations;
+  }
+
+  @Override
+  boolean hasRoom(int group) {
+    return super.hasRoom(group) && destinations.hasRoom(group);
   }
 
   @Override
@@ -57,7 +64,7 @@ final class OutboxService extends DueIndexService {
       return;
     }
     job.holdTokens(0, 0);
-    List<Attempt> attempts = admitCommands(delivery);
+    List<Attempt> attempts = admitCommands(delivery, reservation);
     reservation.shrinkTo(attempts.stream().mapToInt(Attempt::getSizeBytes).sum());
     if (attempts.isEmpty()) {
       job.deferToGroup(run, getDestinationGroup(delivery.command()));
@@ -70,6 +77,7 @@ final class OutboxService extends DueIndexService {
           answer -> {
             answersByRunId.put(attempt.command().getRunId(), answer);
             addTokensInFlight(attempt.group(), -attempt.tokenCount());
+            destinations.addHeldBytes(attempt.group(), -attempt.reservedBytes());
             reservation.shrinkBy(attempt.getSizeBytes());
             leadership.getContext().turns().requestTurn();
             if (answersByRunId.size() == attempts.size()) {
@@ -84,14 +92,16 @@ final class OutboxService extends DueIndexService {
   }
 
   /** Takes tokens for the commands whose destinations have room. A later job sends the others. */
-  private List<Attempt> admitCommands(Delivery delivery) {
+  private List<Attempt> admitCommands(Delivery delivery, ReadBudget.Reservation reservation) {
     List<Attempt> attempts = new ArrayList<>();
     for (Command command : delivery.commands()) {
       int group = getDestinationGroup(command);
       int tokenCount = 1 + leadership.getScheduler().chargeBytes(command.getSerializedSize());
       if (hasRoom(group)) {
         addTokensInFlight(group, tokenCount);
-        attempts.add(new Attempt(command, group, tokenCount));
+        int reservedBytes = reservation.isEmpty() ? 0 : command.getSerializedSize();
+        destinations.addHeldBytes(group, reservedBytes);
+        attempts.add(new Attempt(command, group, tokenCount, reservedBytes));
       }
     }
     return attempts;

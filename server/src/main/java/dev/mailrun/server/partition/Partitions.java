@@ -63,10 +63,12 @@ public final class Partitions implements StateMachine.Factory {
 
   /** Starts the leader's work. {@code router} delivers the commands of outboxes. */
   public void start(ClusterClock clock, CommandRouter router) {
+    var destinations =
+        new DestinationBudget(context.readBudget().getShare(ReadBudget.Purpose.DELIVERY));
     addLeadershipListener(
         leadership -> {
           leadership.addService(new TimerService(leadership));
-          leadership.addService(new OutboxService(leadership, router));
+          leadership.addService(new OutboxService(leadership, router, destinations));
           leadership.addService(new RetentionService(leadership));
           leadership.addService(new FormatSweep(leadership));
           new ForkVerifier(leadership, router).verifyRemainingReceivers();

@@ -70,6 +70,10 @@ public final class ReadBudget {
       this.capacityBytes = capacityBytes;
     }
 
+    long getCapacityBytes() {
+      return capacityBytes;
+    }
+
     /** Calls {@code onReserved} now or later, in order of arrival. It must release the bytes. */
     public void reserveBytes(long sizeBytes, Consumer<Reservation> onReserved) {
       Reservation reservation = createEmptyReservation();
@@ -117,6 +121,10 @@ public final class ReadBudget {
 
     private Reservation(Share share) {
       this.share = share;
+    }
+
+    boolean isEmpty() {
+      return sizeBytes == 0;
     }
 
     /** Returns whether at least {@code requiredBytes} are now reserved. Any thread may call it. */

@@ -60,6 +60,7 @@ public final class LeaderHarness implements Replica {
   public final List<Command> appliedCommands = new ArrayList<>();
   private final MemoryStateStore store = new MemoryStateStore();
   public final TurnScheduler turns = new TurnScheduler(loop);
+  final ReadBudget readBudget = new ReadBudget(loop, turns, READ_BUDGET_BYTES);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
   public final Partitions partitions;
   private final StateMachine machine;
@@ -89,7 +90,7 @@ public final class LeaderHarness implements Replica {
                 () -> policy,
                 metrics,
                 NodeLimits.DEFAULT,
-                new ReadBudget(loop, turns, READ_BUDGET_BYTES)),
+                readBudget),
             1 << 16);
     dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.Task;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,27 @@ class OutboxServiceTest {
     assertThat(harness.router.deliveredRunIds)
         .hasSize(3 + partitionCount * childCount)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void unavailablePartitionDoesNotExhaustTheReadBudgetOfTheNode() {
+    harness.router.unavailablePartitions.addAll(List.of(0, 1));
+    startChildren(0, 1, 500_000);
+    startChildren(1, 60, 500_000);
+    harness.advanceMillis(1_000);
+    harness.reelect();
+    harness.advanceMillis(10_000);
+    harness.router.unavailablePartitions.remove(0);
+
+    long maxReservedBytes = 0;
+    for (int sample = 0; sample < 70; sample++) {
+      harness.advanceMillis(100);
+      maxReservedBytes = Math.max(maxReservedBytes, harness.readBudget.getReservedBytes());
+    }
+
+    long shareBytes = LeaderHarness.READ_BUDGET_BYTES / 8;
+    assertThat(maxReservedBytes).isBetween(1L, shareBytes / 2 + 1_000_000);
+    assertThat(harness.router.deliveredRunIds).containsExactly("0/0");
   }
 
   @ParameterizedTest
