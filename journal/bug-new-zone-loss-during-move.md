@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -37,9 +37,21 @@ zone a holds two. With five replicas, a zone of two becomes three of six. The st
 of the `Reconciler` (1 s). If the old voter leads, it lasts until `LeaderPreference` has replaced it,
 one group every 2 s. If any desired voter is out of sync, it lasts until that one has caught up.
 
-## Proposed fix
+## Fix
 
-Replace the voter in one joint configuration, whose old and new majorities both survive the zone.
-Without joint consensus, the window can only be shortened: transfer the leadership before the promotion,
-promote only when all other voters are in sync, and propose the removal as soon as the promotion commits.
-Document what remains.
+From state machine version 3, the promotion enters a joint configuration (`Membership.jointVoters`), whose
+quorum is a majority of the old voters and a majority of the new ones. The removal of either node ends it. If
+the target changes meanwhile, `Reconfiguration` removes a failed one of the two, or makes both ordinary voters
+once a majority of all is in sync.
+
+Moves before version 3, and those of a group with an even number of replicas, still use single changes.
+
+## Test
+
+Both cases of `ZoneLossTest`, a partition and the controller group, failed without the fix.
+`RandomizedSafetyTest` runs another 1,000 seeds with replacements. The script exits with 0.
+
+## Cost
+
+A second format of the membership entry, which earlier releases cannot decode. A group that loses the disks of
+a majority of either voter set during a move needs `cluster recover`.

@@ -1,9 +1,7 @@
 package dev.mailrun.raft;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The grants of one vote or pre-vote. A candidate wins with a majority of replicas that are not
@@ -23,11 +21,9 @@ final class Ballot {
 
   boolean isWon(ReplicaState candidate) {
     Membership membership = candidate.getMembership();
-    List<Trust> grants =
-        membership.voters().stream().map(trustByVoter::get).filter(Objects::nonNull).toList();
-    long trustedCount = grants.stream().filter(trust -> trust == Trust.TRUSTED).count();
-    return (grants.size() == membership.voters().size()
+    return (trustByVoter.keySet().containsAll(membership.voters())
             && !candidate.hasLostQuorum(voterId -> trustByVoter.get(voterId) == Trust.LOST))
-        || (!candidate.isSuspect() && trustedCount >= membership.getQuorumSize());
+        || (!candidate.isSuspect()
+            && membership.isQuorum(voterId -> trustByVoter.get(voterId) == Trust.TRUSTED));
   }
 }

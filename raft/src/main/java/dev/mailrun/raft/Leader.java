@@ -78,7 +78,7 @@ final class Leader {
     if (state.getCommitIndex() < firstIndex || !state.isMembershipCommitted() || isTransferring()) {
       return 0;
     }
-    if (membership.voters().isEmpty() || membership.countVoterChanges(state.getMembership()) > 1) {
+    if (membership.voters().isEmpty() || !state.getMembership().canChangeTo(membership)) {
       throw new IllegalArgumentException(
           "membership %s must have a voter and differ from %s by at most one voter"
               .formatted(membership, state.getMembership()));
@@ -283,15 +283,30 @@ final class Leader {
     }
   }
 
-  /** Returns the highest value that a majority of voters has reached. Suspects count as zero. */
+  /** Returns the highest value that a quorum has reached. Suspects count as zero. */
   private long getQuorumValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
-    // The last element is overwritten if the leader has been removed from the voters.
-    quorumValues[quorumValues.length - 1] = ownValue;
-    for (int i = 0; i < votingFollowers.length; i++) {
-      FollowerProgress follower = votingFollowers[i];
-      quorumValues[i] = follower.isSuspect() ? 0 : getValue.applyAsLong(follower);
+    List<Integer> jointVoters = state.getMembership().jointVoters();
+    return jointVoters.isEmpty()
+        ? getMajorityValue(0, ownValue, getValue)
+        : Math.min(
+            getMajorityValue(jointVoters.getFirst(), ownValue, getValue),
+            getMajorityValue(jointVoters.getLast(), ownValue, getValue));
+  }
+
+  /** Returns the highest value that a majority of the voters without {@code excludedId} has. */
+  private long getMajorityValue(
+      int excludedId, long ownValue, ToLongFunction<FollowerProgress> getValue) {
+    int count = 0;
+    boolean isVoter = votingFollowers.length < quorumValues.length;
+    if (isVoter && state.nodeId != excludedId) {
+      quorumValues[count++] = ownValue;
     }
-    Arrays.sort(quorumValues);
-    return quorumValues[(quorumValues.length - 1) / 2];
+    for (FollowerProgress follower : votingFollowers) {
+      if (follower.nodeId != excludedId) {
+        quorumValues[count++] = follower.isSuspect() ? 0 : getValue.applyAsLong(follower);
+      }
+    }
+    Arrays.sort(quorumValues, 0, count);
+    return quorumValues[(count - 1) / 2];
   }
 }

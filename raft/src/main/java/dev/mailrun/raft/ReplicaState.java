@@ -112,9 +112,7 @@ final class ReplicaState {
   boolean hasLostQuorum(IntPredicate isLost) {
     return memberships.descendingMap().values().stream()
         .limit(2)
-        .anyMatch(
-            recent ->
-                recent.voters().stream().filter(isLost::test).count() >= recent.getQuorumSize());
+        .anyMatch(recent -> recent.isMajorityOfAnySet(isLost));
   }
 
   boolean isHardStateDurable() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.mailrun.raft.Message.Append;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipChangeTest {
   private final TestGroup group = TestGroup.createWithLeader(3, 1);
@@ -63,6 +65,23 @@ class MembershipChangeTest {
   void changeOfTwoVotersIsRefused() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> leader.proposeMembership(Membership.ofVoters(List.of(1, 2, 4))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 4, true", "1, 4, false", "1, 3, false", "1, 2, false"})
+  void jointConfigurationNeedsAMajorityOfBothVoterSets(int firstId, int secondId, boolean elects) {
+    leader.proposeMembership(leader.getMembership().withLearner(4));
+    group.runUntil(() -> leader.isFollowerResponsive(4));
+    leader.proposeMembership(leader.getMembership().withReplacement(4, 3));
+    group.runTicks(4);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> leader.proposeMembership(Membership.ofVoters(List.of(3, 4, 5))));
+
+    group.dropFilter = envelope -> envelope.involves(firstId) || envelope.involves(secondId);
+    group.replicas.forEach(TestReplica::restart);
+    group.runTicks(60);
+
+    assertThat(group.getLeaderIds()).hasSize(elects ? 1 : 0);
   }
 
   @Test
@@ -166,5 +185,7 @@ class MembershipChangeTest {
     Membership membership = new Membership(List.of(900, 3, 70_000), List.of(5));
 
     assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
+    Membership joint = membership.withReplacement(5, 3);
+    assertThat(Membership.decode(joint.encode())).isEqualTo(joint);
   }
 }

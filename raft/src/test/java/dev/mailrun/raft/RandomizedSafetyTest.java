@@ -9,7 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Interleaves ticks, syncs, deliveries and faults at random, and then demands progress. Set the
@@ -19,12 +20,13 @@ class RandomizedSafetyTest {
   private static final int SEED_COUNT = Integer.getInteger("raft.seeds", 1_000);
   private static final int STEP_COUNT = 8_000;
 
-  @Test
-  void committedEntriesAndConfirmedReadsSurviveRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void committedEntriesAndConfirmedReadsSurviveRandomFaults(boolean replacesVoters) {
     long committedCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        committedCount += new Execution(seed).run();
+        committedCount += new Execution(seed, replacesVoters).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed " + seed + " failed", failure);
       }
@@ -38,13 +40,15 @@ class RandomizedSafetyTest {
     private final TestGroup group;
     private final SplittableRandom random;
     private final boolean changesMembership;
+    private final boolean replacesVoters;
     private final List<Read> reads = new ArrayList<>();
     private final List<Envelope> delayed = new ArrayList<>();
     private final Map<Integer, DiskImage> backups = new HashMap<>();
     private int isolatedId;
 
-    Execution(int seed) {
-      changesMembership = seed % 3 == 0;
+    Execution(int seed, boolean replacesVoters) {
+      changesMembership = replacesVoters || seed % 3 == 0;
+      this.replacesVoters = replacesVoters;
       group = new TestGroup(seed, seed % 2 == 0 ? 3 : 5, changesMembership ? 2 : 0);
       random = group.random;
     }
@@ -145,8 +149,16 @@ class RandomizedSafetyTest {
       Membership membership = leader.getMembership();
       if (!membership.contains(nodeId)) {
         leader.proposeMembership(membership.withLearner(nodeId));
+      } else if (!membership.jointVoters().isEmpty()) {
+        int jointId = membership.jointVoters().get(random.nextInt(2));
+        leader.proposeMembership(
+            random.nextInt(4) == 0 ? membership.withVoter(jointId) : membership.without(jointId));
       } else if (!membership.isVoter(nodeId) && leader.isFollowerResponsive(nodeId)) {
-        leader.proposeMembership(membership.withVoter(nodeId));
+        List<Integer> voters = membership.voters();
+        leader.proposeMembership(
+            replacesVoters
+                ? membership.withReplacement(nodeId, voters.get(random.nextInt(voters.size())))
+                : membership.withVoter(nodeId));
       } else if (membership.voters().size() > 3) {
         leader.proposeMembership(membership.without(nodeId));
       }

@@ -280,20 +280,45 @@ public final class ReplicaHost implements ReplicaManager {
   public boolean promoteLearner(int groupId, int nodeId) {
     return startChange(
         groupId,
-        (group, leader) ->
-            leader.getMembership().learners().contains(nodeId)
-                && ReplicaStatuses.isCaughtUp(group, nodeId)
-                && leader.proposeMembership(leader.getMembership().withVoter(nodeId)) != 0);
+        (group, leader) -> {
+          Membership current = leader.getMembership();
+          boolean isAllowed =
+              current.jointVoters().isEmpty()
+                  ? isPromotable(group, current, nodeId)
+                  : current.jointVoters().contains(nodeId);
+          return isAllowed && leader.proposeMembership(current.withVoter(nodeId)) != 0;
+        });
+  }
+
+  @Override
+  public boolean replaceVoter(int groupId, int learnerId, int voterId) {
+    return startChange(
+        groupId,
+        (group, leader) -> {
+          Membership current = leader.getMembership();
+          return current.jointVoters().isEmpty()
+              && current.isVoter(voterId)
+              && isPromotable(group, current, learnerId)
+              && leader.proposeMembership(current.withReplacement(learnerId, voterId)) != 0;
+        });
+  }
+
+  private static boolean isPromotable(Group group, Membership membership, int nodeId) {
+    return membership.learners().contains(nodeId) && ReplicaStatuses.isCaughtUp(group, nodeId);
   }
 
   @Override
   public boolean removeMember(int groupId, int nodeId) {
     return startChange(
         groupId,
-        (_, leader) ->
-            nodeId != context.nodeId
-                && leader.getMembership().contains(nodeId)
-                && leader.proposeMembership(leader.getMembership().without(nodeId)) != 0);
+        (_, leader) -> {
+          Membership current = leader.getMembership();
+          List<Integer> removableVoters =
+              current.jointVoters().isEmpty() ? current.voters() : current.jointVoters();
+          return nodeId != context.nodeId
+              && (removableVoters.contains(nodeId) || current.learners().contains(nodeId))
+              && leader.proposeMembership(current.without(nodeId)) != 0;
+        });
   }
 
   @Override

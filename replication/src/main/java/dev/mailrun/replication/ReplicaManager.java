@@ -58,10 +58,23 @@ public interface ReplicaManager {
 
   boolean addLearner(int groupId, int nodeId);
 
-  /** Makes a learner a voter. Refused until the learner has caught up. */
+  /**
+   * Makes a learner a voter. Refused until the learner has caught up. In a joint configuration,
+   * {@code nodeId} must be one of the joint voters, and both become ordinary voters.
+   */
   boolean promoteLearner(int groupId, int nodeId);
 
-  /** Removes a voter or a learner other than the leader, which must transfer leadership first. */
+  /**
+   * Like {@link #promoteLearner}, but enters a joint configuration, which the removal of either
+   * node ends. The other voters thus keep their majority if both nodes fail. Every node must
+   * support state machine version 3.
+   */
+  boolean replaceVoter(int groupId, int learnerId, int voterId);
+
+  /**
+   * Removes a voter or a learner other than the leader, which must transfer leadership first. In a
+   * joint configuration, a voter must be one of the joint voters.
+   */
   boolean removeMember(int groupId, int nodeId);
 
   boolean transferLeadership(int groupId, int nodeId);

@@ -18,6 +18,7 @@ final class ReplicaStatuses {
         applier.getTerm(),
         applier.getMembership().voters(),
         applier.getMembership().learners(),
+        applier.getMembership().jointVoters(),
         applier.getOutline().getConfigurationVersion(),
         applier.hasPendingChange(),
         group.getLastIndex(),

@@ -21,6 +21,9 @@ import java.util.TreeMap;
  * deletes data: only the group's leader can confirm that a replica has been removed.
  */
 final class Reconciler {
+  /** The state machine version from which every node decodes a joint configuration. */
+  private static final int JOINT_CONFIGURATION_VERSION = 3;
+
   private final ControlContext context;
   private final ControlChannel channel;
   private final ReportRoute route;
@@ -153,7 +156,14 @@ final class Reconciler {
   private void executeStep(int groupId, Reconfiguration step) {
     switch (step.action()) {
       case ADD_LEARNER -> replicas.addLearner(groupId, step.nodeId());
-      case PROMOTE_LEARNER -> replicas.promoteLearner(groupId, step.nodeId());
+      case PROMOTE_LEARNER -> {
+        int version = context.getTopology().getMap().getStateMachineVersion();
+        if (step.replacedId() != 0 && version >= JOINT_CONFIGURATION_VERSION) {
+          replicas.replaceVoter(groupId, step.nodeId(), step.replacedId());
+        } else {
+          replicas.promoteLearner(groupId, step.nodeId());
+        }
+      }
       case REMOVE_MEMBER -> replicas.removeMember(groupId, step.nodeId());
     }
   }

@@ -8,8 +8,11 @@ import java.util.Optional;
  * The next membership change of a group. A new member is a caught-up voter before an old one is
  * removed, so a move never lowers the number of copies. A leader that is to leave waits until
  * {@link LeaderPreference} has replaced it.
+ *
+ * @param replacedId for a promotion, the voter to replace in a joint configuration, or 0. The two
+ *     are usually in one zone, whose loss would leave no majority of the combined voters.
  */
-record Reconfiguration(Action action, int nodeId) {
+record Reconfiguration(Action action, int nodeId, int replacedId) {
   enum Action {
     ADD_LEARNER,
     PROMOTE_LEARNER,
@@ -22,12 +25,27 @@ record Reconfiguration(Action action, int nodeId) {
     if (leader.changePending()) {
       return Optional.empty();
     }
+    List<Integer> surplus = listSurplusVoters(leader, desired);
+    boolean isOneRemovalLeft =
+        surplus.size() == 1
+            && leader.jointVoters().containsAll(surplus)
+            && leader.voters().containsAll(desired);
+    if (!leader.jointVoters().isEmpty() && !isOneRemovalLeft) {
+      return leaveJointConfiguration(leader, leaderNodeId, surplus);
+    }
     for (int learner : leader.learners()) {
       if (!desired.contains(learner)) {
         return create(Action.REMOVE_MEMBER, learner);
       }
       if (isCaughtUp(leader, learner)) {
-        return create(Action.PROMOTE_LEARNER, learner);
+        // With an even number of voters, a joint configuration would need more of them, not fewer.
+        boolean replaces =
+            surplus.size() == 1
+                && leader.voters().size() == desired.size()
+                && desired.size() % 2 == 1;
+        return Optional.of(
+            new Reconfiguration(
+                Action.PROMOTE_LEARNER, learner, replaces ? surplus.getFirst() : 0));
       }
     }
     for (int nodeId : desired) {
@@ -46,11 +64,28 @@ record Reconfiguration(Action action, int nodeId) {
         .toList();
   }
 
+  private static List<Integer> listSurplusVoters(ReplicaStatus leader, List<Integer> desired) {
+    return leader.voters().stream().filter(voter -> !desired.contains(voter)).toList();
+  }
+
+  /** The target has changed during a replacement. No other voter can change until that ends. */
+  private static Optional<Reconfiguration> leaveJointConfiguration(
+      ReplicaStatus leader, int leaderNodeId, List<Integer> surplus) {
+    List<Integer> inSync = listInSyncVoters(leader, leaderNodeId);
+    for (int voter : leader.jointVoters()) {
+      if (surplus.contains(voter) && !inSync.contains(voter)) {
+        return create(Action.REMOVE_MEMBER, voter);
+      }
+    }
+    return 2 * inSync.size() > leader.voters().size()
+        ? create(Action.PROMOTE_LEARNER, leader.jointVoters().getFirst())
+        : Optional.empty();
+  }
+
   private static Optional<Reconfiguration> chooseRemoval(
       ReplicaStatus leader, int leaderNodeId, List<Integer> desired) {
     List<Integer> inSync = listInSyncVoters(leader, leaderNodeId);
-    List<Integer> surplus =
-        leader.voters().stream().filter(voter -> !desired.contains(voter)).toList();
+    List<Integer> surplus = listSurplusVoters(leader, desired);
     for (int voter : surplus) {
       if (!inSync.contains(voter)) {
         return create(Action.REMOVE_MEMBER, voter);
@@ -72,6 +107,6 @@ record Reconfiguration(Action action, int nodeId) {
   }
 
   private static Optional<Reconfiguration> create(Action action, int nodeId) {
-    return Optional.of(new Reconfiguration(action, nodeId));
+    return Optional.of(new Reconfiguration(action, nodeId, 0));
   }
 }

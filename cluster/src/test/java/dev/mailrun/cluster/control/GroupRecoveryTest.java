@@ -45,6 +45,7 @@ class GroupRecoveryTest {
             1,
             List.of(1, 2, 3),
             List.of(4),
+            List.of(),
             1,
             changePending,
             10,

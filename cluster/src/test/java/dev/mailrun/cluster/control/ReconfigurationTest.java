@@ -22,7 +22,9 @@ class ReconfigurationTest {
           123,    '',       '',      321,     none
           123,    '',       '',      124,     ADD_LEARNER 4
           123,    4,        4,       124,     none
-          123,    4,        '',      124,     PROMOTE_LEARNER 4
+          123,    4,        '',      124,     PROMOTE_LEARNER 4 for 3
+          123,    4,        '',      1234,    PROMOTE_LEARNER 4
+          12,     4,        '',      14,      PROMOTE_LEARNER 4
           1234,   '',       '',      124,     REMOVE_MEMBER 3
           1234,   '',       '',      423,     none
           123,    4,        4,       125,     REMOVE_MEMBER 4
@@ -33,6 +35,32 @@ class ReconfigurationTest {
           """)
   void choosesTheNextSafeStep(
       String voters, String learners, String lagging, String desired, String expected) {
+    assertThat(chooseStep(voters, learners, "", lagging, desired)).isEqualTo(expected);
+  }
+
+  /** Node 4 is replacing node 3, among voters 1 to 4. */
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          lagging, desired, expected
+          '',      124,     REMOVE_MEMBER 3
+          '',      123,     REMOVE_MEMBER 4
+          34,      124,     REMOVE_MEMBER 3
+          34,      125,     REMOVE_MEMBER 3
+          4,       125,     REMOVE_MEMBER 4
+          2,       145,     PROMOTE_LEARNER 3
+          '',      134,     PROMOTE_LEARNER 3
+          34,      1234,    none
+          """)
+  void jointConfigurationEndsWithoutLosingItsQuorum(
+      String lagging, String desired, String expected) {
+    assertThat(chooseStep("1234", "", "34", lagging, desired)).isEqualTo(expected);
+  }
+
+  private static String chooseStep(
+      String voters, String learners, String jointVoters, String lagging, String desired) {
     List<ReplicaStatus.Follower> followers =
         Stream.concat(parseIds(voters).stream(), parseIds(learners).stream())
             .filter(id -> id != LEADER_ID)
@@ -47,6 +75,7 @@ class ReconfigurationTest {
             1,
             parseIds(voters),
             parseIds(learners),
+            parseIds(jointVoters),
             1,
             false,
             1,
@@ -56,12 +85,14 @@ class ReconfigurationTest {
             0,
             followers);
 
-    String step =
-        Reconfiguration.chooseNext(leader, LEADER_ID, parseIds(desired))
-            .map(next -> next.action() + " " + next.nodeId())
-            .orElse("none");
-
-    assertThat(step).isEqualTo(expected);
+    return Reconfiguration.chooseNext(leader, LEADER_ID, parseIds(desired))
+        .map(
+            next ->
+                next.action()
+                    + " "
+                    + next.nodeId()
+                    + (next.replacedId() == 0 ? "" : " for " + next.replacedId()))
+        .orElse("none");
   }
 
   private static List<Integer> parseIds(String digits) {
