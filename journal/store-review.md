@@ -29,8 +29,8 @@ One of 12,000 further seeds timed out a wait of 400 ms after 156 ms. After four 
 | Keep the bound from rising | It must rise after another suspension |
 | **Also count a single jump of over 50 ms, if the leader logged the previous entry** | The seed passes |
 
-One case remains: the bound rises with a catch-up just before the first entry of a leader that has restarted or
-split since the previous one. No seed has reached it.
+That missed the first entry of a leader that has restarted or split since the previous one;
+[bug-clock-catch-ups.md](bug-clock-catch-ups.md) has its fix.
 
 ## Rollback and upgrade
 

@@ -72,11 +72,15 @@ final class CatchUpCounter {
         batch.hasElapsedMs()
             ? Math.max(pendingMillis + advanceMillis - batch.getElapsedMs(), 0)
             : TOLERANCE_MILLIS + advanceMillis;
-    boolean isJumpCertain =
-        batch.getElapsedIsComplete() && advanceMillis - batch.getElapsedMs() > TOLERANCE_MILLIS;
-    long catchUpMillis = isJumpCertain ? jumpMillis : Math.min(reductionMillis, jumpMillis);
+    // A restarted leader cannot tell its outage from a catch-up. Only an unchanged gap excludes
+    // one.
+    boolean hasGapChanged = isLagPossible() && Math.abs(reductionMillis) > TOLERANCE_MILLIS;
+    boolean countsWholeJump =
+        (batch.getElapsedIsComplete() || (batch.hasElapsedMs() && hasGapChanged))
+            && advanceMillis - batch.getElapsedMs() > TOLERANCE_MILLIS;
+    long catchUpMillis = countsWholeJump ? jumpMillis : Math.min(reductionMillis, jumpMillis);
     boolean lagEnded = newGapMillis <= TOLERANCE_MILLIS;
-    if (lagEnded || isJumpCertain || reductionMillis > TOLERANCE_MILLIS) {
+    if (lagEnded || countsWholeJump || reductionMillis > TOLERANCE_MILLIS) {
       totalMillis += catchUpMillis;
       pendingMillis = 0;
       gapMillis = lagEnded ? 0 : newGapMillis;

@@ -113,7 +113,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     OffsetRange range = agreement.getRange(now);
     // The next vote ends a short lag. Until then the interval covers it, so that no deadline moves.
     long lag = agreement.possibleLag();
-    long coveredLag = steadyClock.mayLag() && lag <= Agreement.MAX_SHORT_LAG_NANOS ? lag : 0;
+    boolean isLagLikely = steadyClock.mayLag() || steadyClock.isAheadOf(range);
+    long coveredLag = isLagLikely && lag <= Agreement.MAX_SHORT_LAG_NANOS ? lag : 0;
     return new Interval(
         Math.floorDiv(now + range.lower(), NANOS_PER_MILLI),
         Math.ceilDiv(now + range.upper() + coveredLag, NANOS_PER_MILLI),

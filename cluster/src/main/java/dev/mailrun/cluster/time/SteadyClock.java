@@ -95,6 +95,11 @@ final class SteadyClock {
         null);
   }
 
+  /** After an agreement, this holds only if most wall clocks confirm this clock against it. */
+  boolean isAheadOf(OffsetRange range) {
+    return offset > range.upper();
+  }
+
   /** Returns whether a suspension since the last vote may explain why the wall clock is ahead. */
   boolean mayLag() {
     return Math.min(wallGain, getWallError()) > READING_ERROR_NANOS;

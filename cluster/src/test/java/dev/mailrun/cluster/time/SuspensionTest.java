@@ -94,6 +94,13 @@ class SuspensionTest {
     }
   }
 
+  /** In these seeds, two suspended peers outvote a node whose clocks are right. */
+  @ParameterizedTest
+  @ValueSource(longs = {172, 180, 526})
+  void outvotedNodeCoversAShortLagOfItsPeers(long seed) {
+    consecutiveSuspensionsOfDifferentNodesLeaveNoLag(seed);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {3_000, -3_000})
   void correctedStepDoesNotMakeWrongClockOfRestartedPeerTrusted(long stepMillis) {

@@ -1,0 +1,36 @@
+package dev.mailrun.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.engine.format.CatchUpState;
+import dev.mailrun.protocol.CommandBatch;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpCounterTest {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a wrong clock is outvoted, 3600000, 69, 106, 106, true, 0",
+    "the bound rises with a catch-up, 1000, 1500, 818, 100, true, 718",
+    "the same under a restarted leader, 1000, 1500, 818, 100, false, 718",
+    "the bound falls by less than the catch-up, 1000, 800, 818, 100, false, 718",
+    "an outage during a quarantined step, 1000, 1000, 818, 100, false, 0",
+    "an outage before a lag, 0, 1000, 818, 100, false, 0",
+  })
+  void entryCountsOnlyWhatMayBeACatchUp(
+      String description,
+      long gapMillis,
+      long newGapMillis,
+      long advanceMillis,
+      long elapsedMillis,
+      boolean isComplete,
+      long expectedMillis) {
+    var counter = new CatchUpCounter(CatchUpState.newBuilder().setGapMs(gapMillis).build());
+    var batch = CommandBatch.newBuilder().setElapsedMs(elapsedMillis);
+
+    counter.recordEntry(
+        batch.setElapsedIsComplete(isComplete).build(), advanceMillis, newGapMillis, newGapMillis);
+
+    assertThat(counter.getTotalMillis()).as(description).isEqualTo(expectedMillis);
+  }
+}
