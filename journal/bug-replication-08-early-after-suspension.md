@@ -19,4 +19,4 @@ Status: fixed if a worker keeps running; open otherwise.
 **Cost.** A worker whose clock runs fast costs a node at most one clock round each 0.5 s.
 
 **Test.** `WitnessTest`; its cases `…WithoutAWitness` are expected to fail. The tester's script: the first two cases pass. It exits
-with 1 for the third, whose worker starts only as the nodes are suspended.
+with 1 for the third, whose worker starts only as the nodes are suspended. With one wait before the suspension, that deadline moved by 0 ms.
