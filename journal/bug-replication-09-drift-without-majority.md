@@ -2,6 +2,8 @@
 
 Found by an independent tester, a model, on ea95f00.
 
+Status: fixed; open if fewer than two reachable wall clocks are free of steps.
+
 **Cause.** Without a majority, the held interval widened by the largest drift for ever.
 
 **Fix.** It ends 1 s beyond the wall clocks within reach that have not stepped and lie inside it, if those are at least two and most
@@ -9,6 +11,7 @@ of the reachable ones. Steps still have no effect.
 
 **Cost.** A new assumption: during such an outage, those wall clocks do not all drift over 1 s the same way. Without one no fix exists,
 because the survivors may be the wrong minority. With fewer than two such clocks the interval widens as before.
+Expected to fail: `MajorityClockTest.intervalStaysBoundedWithoutMajorityBesideAWrongWallClock`.
 
 **Test.** `MajorityClockTest.intervalStaysBoundedWithoutMajority` and `stepOfAllSurvivorsWithoutMajorityIsNotFollowed`.
 The tester's script: exit status 0; after 4 hours a timeout was 2.1 s late, where it had been 14.4 s.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MajorityClockTest {
   private static final long TIGHT_MILLIS = 9;
@@ -290,6 +291,17 @@ class MajorityClockTest {
     cluster.assertSafeFor(ofSeconds(10));
 
     cluster.assertAccurateFor(ofHours(3), 2_020);
+  }
+
+  @Test
+  @ExpectedToFail("One wall clock alone does not bound an interval that is held without a majority")
+  void intervalStaysBoundedWithoutMajorityBesideAWrongWallClock() {
+    var cluster = new ClockSimulation(5, 1).startAll();
+    cluster.nodes.subList(2, 5).forEach(Node::kill);
+    cluster.getNode(0).stepWallClock(ofHours(1));
+    cluster.advance(ofSeconds(10));
+
+    cluster.assertAccurateFor(ofHours(2), 5_000);
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the ring of seven nodes, nodes 1 to 3 are the controllers and hold partitions 1 to 4. */
 class LostMajorityTest {
@@ -181,6 +182,22 @@ class LostMajorityTest {
     small.runSeconds(5);
 
     assertThat(survivor.member.getClock().isAvailable()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Nodes that nothing reaches equal destroyed ones, and learn of no ban")
+  void recoveryLeavesNoSecondControllerAmongNodesThatNothingReaches() {
+    var small = MemberCluster.form(1, 3, 1);
+    List<MemberNode> cutOffNodes = small.nodes.subList(0, 2);
+    small.isolate(cutOffNodes);
+    small.runSeconds(15);
+
+    small.execute(small.getNode(2), createRequest(0, true, "1", "2"));
+    small.runSeconds(10);
+
+    assertThat(small.listUpNodes().stream().flatMap(node -> node.member.listReplicas().stream()))
+        .filteredOn(r -> r.groupId() == 0 && r.role() == ReplicaStatus.Role.LEADER)
+        .hasSize(1);
   }
 
   @Test
