@@ -34,7 +34,13 @@ Settings enter the cluster map at state machine version 2. The manifest of a ver
 so `RestoreCommand.raiseSettings` finds nothing to raise. From reading, the same holds for the quota, and
 for a backup that a later release takes while a 0.1.0 node remains.
 
-## Proposed fix
+## Why it is open
 
-The file does not hold the values. Let `restore` refuse a manifest without settings until the operator
-confirms the target's, and state the exception in docs/backup.md.
+The file does not hold the values, and its runs give only a lower bound, so no restore can apply them. Two
+alternatives were rejected without an implementation. Refusing the file until the operator confirms the settings
+breaks every documented restore of such a backup. Raising the retention to its maximum keeps payloads for longer than
+either cluster allows. `restore` now prints the limit, and docs/backup.md states it. That is no fix.
+
+## Test
+
+`CompatibilityTest.restoreOfTheFirstReleaseKeepsItsRetention` is expected to fail.

@@ -51,6 +51,11 @@ public final class RestoreCommand extends ClientCommand {
     if (!beginRestore(client, manifest)) {
       raiseSettings(client, cluster.path("settings"), manifest.path("settings"));
     }
+    if (manifest.path("settings").isEmpty()) {
+      printNotice(
+          "A backup of state machine version 1 has no settings. This cluster's retention and quota"
+              + " apply; compare them with the source's in 'mailrun cluster settings'.");
+    }
     printNotice(
         "Loading "
             + manifest.path("runCount")

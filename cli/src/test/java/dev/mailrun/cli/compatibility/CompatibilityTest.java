@@ -23,9 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** This release must open, answer for and continue whatever an earlier one has stored. */
 final class CompatibilityTest {
@@ -77,6 +79,20 @@ final class CompatibilityTest {
       assertThat(restore.exitCode()).as(restore.error()).isZero();
       assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
       checkStoredRuns(cluster, directory);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup of 0.1.0 does not hold the retention of its cluster",
+      withExceptions = AssertionError.class)
+  void restoreOfTheFirstReleaseKeepsItsRetention(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
+      cluster.runCommand("restore", new Fixture("0.1.0").getBackup().toString());
+
+      JsonNode settings = cluster.getHttp(0).get("/v1/cluster").json().required("settings");
+      assertThat(settings.required("runRetentionMs").asLong())
+          .isEqualTo(Fixture.CENTURY.toMillis());
     }
   }
 
