@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 30cd3c5.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -33,7 +33,12 @@ Since cc0ab03, `Ballot.isWon` refuses a unanimous vote with a quorum of lost vot
 losses into `UNVERIFIED` (`IncarnationLedger.recordFork`). An empty node has no such mark, so its members are `LOST`.
 In a larger cluster, two nodes without a copy would stop the partitions that they share.
 
-## Proposed fix
+## Fix
 
-Let a node that joins a fork before it has resumed create its members as unverified, since `ForkDecision` already
-admits only the newest copy as a candidate. Otherwise document the limit and the recovery, and log it.
+A fork elects no leader before every node has answered its poll for log positions. That poll now marks a disk
+that started empty as forked (`acceptMissingCopy`), so its members are unverified. A peer's evidence that the
+node had synced data in the fork still makes them lost.
+
+## Test
+
+All three cases of `ForkTest.forkResumesIfTwoReplicasOfAGroupHaveNoCopy` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 30cd3c5.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -38,8 +38,17 @@ From reading, the same check ignores any snapshot from before the setting was ad
 detected loss, since each starts a new log ID. Those become unverified instead of lost, so case 1 of the
 undetectable faults applies to them although a witness directory exists.
 
-## Proposed fix
+## Fix
 
-Treat a valid witness of another log as evidence of a rollback if the WAL is not empty. The docs already say to delete
-the witness directory when a node runs without it. A start that changes the log ID writes the WAL before the witness, so
-the node record must also keep the previous ID, or a crash between the two writes would look like a loss. A fork is exempt.
+The node record lists the last 64 IDs that the log or its witness directory had before. A witness with an ID that
+is neither current nor listed has seen a later log, so every replica is lost. One with a listed ID is merely
+outdated, by a crash during a start or by starts without the setting. A fork and an empty directory are exempt.
+
+## Test
+
+`StaleDiskTest.witnessDirectoryRevealsAVolumeFromBeforeItWasSet` failed without the fix. The script exits with 0.
+
+## Cost
+
+A witness directory of another node, or one that is kept across a return to an earlier release, makes the
+replicas lost until they are refilled or recovered.

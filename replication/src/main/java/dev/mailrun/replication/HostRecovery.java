@@ -84,6 +84,11 @@ final class HostRecovery {
 
   private void assignTrust(IncarnationLedger ledger, DataDirectory directory) {
     findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
+    LogEnd replacedEnd = directory.getWitnessedLogEnd();
+    if (replacedEnd != null) {
+      // A crash may come between the writes of the log and of the witness directory.
+      ledger.addEarlierLogId(replacedEnd.logId());
+    }
     LogEnd witnessed = findWitnessedEnd();
     if (!findings.isEmpty()) {
       ledger.recordLoss(0);
@@ -122,6 +127,15 @@ final class HostRecovery {
     return logEnd != null && nodeRecord != null && nodeRecord.getLogId() == logEnd.logId()
         ? logEnd
         : null;
+  }
+
+  /** Returns whether the log predates the start that gave the witness directory its log ID. */
+  private boolean hasWitnessOfLaterLog() {
+    LogEnd logEnd = environment.directory().getWitnessedLogEnd();
+    return logEnd != null
+        && nodeRecord != null
+        && nodeRecord.getLogId() != logEnd.logId()
+        && !nodeRecord.getEarlierLogIdsList().contains(logEnd.logId());
   }
 
   private RecoveredGroup describeGroup(DurableGroupState group) {
@@ -166,6 +180,9 @@ final class HostRecovery {
       findings.add(
           "the log ends at position %d but was synced up to %d"
               .formatted(replay.getEndPosition(), syncedPosition));
+    }
+    if (directory.getOrigin() != Origin.FORK && hasWitnessOfLaterLog()) {
+      findings.add("the witness directory has recorded a later log");
     }
     if (hasDamageFile()) {
       findings.add("the repair of a damaged log was interrupted");

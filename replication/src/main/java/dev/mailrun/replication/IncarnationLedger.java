@@ -7,8 +7,10 @@ import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.replication.proto.PeerMark;
 import dev.mailrun.replication.proto.SyncMark;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class IncarnationLedger {
 
   private final List<SyncMark> earlierIncarnations = new ArrayList<>();
   private final Map<Integer, SyncMark> peerMarks = new TreeMap<>();
+  private final SequencedSet<Long> earlierLogIds = new LinkedHashSet<>();
   private SyncMark current;
   private boolean dataLost;
   private boolean unverified;
@@ -54,6 +57,8 @@ final class IncarnationLedger {
       dataLost = stored.getDataLost();
       unverified = stored.getUnverified();
       forked = stored.getForked();
+      earlierLogIds.addAll(stored.getEarlierLogIdsList());
+      addEarlierLogId(stored.getLogId());
       List<SyncMark> marks = stored.getIncarnationsList();
       int firstRetained = Math.max(0, marks.size() - MAX_INCARNATIONS);
       earlierIncarnations.addAll(marks.subList(firstRetained, marks.size() - 1));
@@ -76,6 +81,14 @@ final class IncarnationLedger {
   /** Keeps the ID of a log that a witness directory has shown to be complete. */
   void setLogId(long logId) {
     this.logId = logId;
+  }
+
+  /** Notes that a witness directory with {@code earlierLogId} is no newer than this log. */
+  void addEarlierLogId(long earlierLogId) {
+    earlierLogIds.addLast(earlierLogId);
+    if (earlierLogIds.size() > MAX_INCARNATIONS) {
+      earlierLogIds.removeFirst();
+    }
   }
 
   SyncMark getOwnMark() {
@@ -134,6 +147,21 @@ final class IncarnationLedger {
     unverified = true;
     dataLost = false;
     allSuspected = false;
+  }
+
+  /**
+   * Treats a disk that started empty in a fork like a forked one. Returns false if it is one
+   * already, or has lost data that it had synced in the fork.
+   */
+  boolean recordMissingCopy() {
+    if (forked || dataLost) {
+      return false;
+    }
+    forked = true;
+    unverified = true;
+    allSuspected = false;
+    dirty = true;
+    return true;
   }
 
   /** Returns the trust of a bootstrapped replica. Later evidence can revoke it. */
@@ -197,6 +225,7 @@ final class IncarnationLedger {
             .setDataLost(dataLost)
             .setUnverified(unverified)
             .setForked(forked)
+            .addAllEarlierLogIds(earlierLogIds)
             .setLogId(logId);
     peerMarks.forEach(
         (nodeId, mark) -> record.addPeers(PeerMark.newBuilder().setNodeId(nodeId).setMark(mark)));

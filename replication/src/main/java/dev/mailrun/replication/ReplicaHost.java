@@ -8,6 +8,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
+import dev.mailrun.raft.Trust;
 import dev.mailrun.replication.proto.Split;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.TurnScheduler;
@@ -403,6 +404,20 @@ public final class ReplicaHost implements ReplicaManager {
   public void restrictSuspectCandidates(IntPredicate isCandidate) {
     context.isSuspectCandidate = isCandidate;
     groups.values().forEach(Group::updateElectability);
+  }
+
+  @Override
+  public void acceptMissingCopy() {
+    if (!context.peers.ledger.recordMissingCopy()) {
+      return;
+    }
+    for (Group group : groups.values()) {
+      if (group.durable.getTrust() == Trust.LOST && group.getLastIndex() == 0 && !group.busy) {
+        group.durable.acceptLoss();
+        group.restartRaft();
+      }
+    }
+    context.requestTurn();
   }
 
   @Override

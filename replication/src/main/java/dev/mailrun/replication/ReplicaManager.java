@@ -125,6 +125,12 @@ public interface ReplicaManager {
   void restrictSuspectCandidates(IntPredicate isCandidate);
 
   /**
+   * Notes that this node belongs to a fork that has not resumed. If it started without a copy, its
+   * members then count as unverified instead of lost, so that they can elect the copies of others.
+   */
+  void acceptMissingCopy();
+
+  /**
    * Empties the suspect members of {@code groupIds}, and those that are no voters in their own
    * logs, so that they vote for older copies. Repeat the call until it returns true.
    */

@@ -77,6 +77,37 @@ class StaleDiskTest {
     verifyWaitForFirstNode();
   }
 
+  @Test
+  void witnessDirectoryRevealsAVolumeFromBeforeItWasSet() {
+    stopLaggingNode();
+    second.kill();
+    TestNode.Backup image = second.copyBlocks();
+    second.witnessDisk = new MemoryDisk();
+    second.start();
+    commitAndStopOthers();
+    second.disk = image.disk();
+    second.store = image.store();
+    second.editDirectory(DataDirectory::confirmIntact);
+
+    verifyWaitForFirstNode();
+  }
+
+  /** A crash at the start leaves the same state, because the log is written first. */
+  @Test
+  void witnessDirectoryThatIsOlderThanTheLogIsNoEvidenceOfALoss() {
+    stopLaggingNode();
+    commitAndStopOthers();
+    MemoryDisk outdatedDisk = second.witnessDisk;
+    second.witnessDisk = null;
+    second.start();
+    second.kill();
+    second.witnessDisk = outdatedDisk;
+    second.start();
+    lagging.start();
+
+    assertThat(cluster.tryWrite(3_000)).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(MemoryDisk.RestoreTool.class)
   void restoredFilesWaitForTheNodeThatHasTheEntries(MemoryDisk.RestoreTool tool) {

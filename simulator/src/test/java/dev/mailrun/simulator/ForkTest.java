@@ -108,6 +108,29 @@ class ForkTest {
         .containsOnly(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void forkResumesIfTwoReplicasOfAGroupHaveNoCopy(long seed) {
+    startCluster(seed);
+    new Operator(simulation.scheduler, simulation.cluster, simulation.random)
+        .executeCommands(RUN_IDS.stream().map(ForkTest::createStart));
+    simulation.scheduler.runFor(Duration.ofSeconds(2));
+    List<Integer> emptyNodeIds =
+        new ArrayList<>(nodes.getFirst().listReplicas().getLast().voters());
+    emptyNodeIds.remove(Integer.valueOf(nodes.getFirst().getLastNodeId()));
+    List<SimulatedNode> fork = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      boolean hasCopy = !emptyNodeIds.contains(nodes.get(index).getLastNodeId());
+      fork.add(hasCopy ? copies.forkNode(index) : copies.createEmptyForkNode(index, 0));
+    }
+
+    fork.forEach(SimulatedNode::start);
+    simulation.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(RUN_IDS)
+        .allMatch(runId -> CopyScenarios.describeRun(simulation, fork.getFirst(), runId).hasRun());
+  }
+
   @Test
   @ExpectedToFail("Unforked copies of all nodes, whose names lead to each other, equal the cluster")
   void unforkedCopiesOfAllNodesAcknowledgeNothing() {

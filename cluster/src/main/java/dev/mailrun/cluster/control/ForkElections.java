@@ -78,6 +78,7 @@ final class ForkElections {
   }
 
   void answerPoll(PositionsRequest request, Consumer<Reply.Builder> onReply) {
+    replicas.acceptMissingCopy();
     store.saveForkTokens(
         request.getForkTokensMap(),
         () -> {

@@ -7,6 +7,7 @@ import dev.mailrun.server.NodeConfig;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.storage.DataDirectory;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -41,6 +42,34 @@ public final class NodeCopies {
     SimulatedNode copy = createCopy(index, createForkConfig(index));
     applyFork(copy, FORK_NAME, NodeConfigs::getNodeName, false);
     return copy;
+  }
+
+  /** Returns a stopped node of the fork that has an empty directory in place of a copy. */
+  public SimulatedNode createEmptyForkNode(int index, int seedIndex) {
+    NodeConfig config = createForkConfig(index);
+    MemberSettings member = config.member();
+    var renamedMember =
+        new MemberSettings(
+            NodeConfigs.getNodeName(index),
+            member.zone(),
+            member.peerListenAddress(),
+            member.peerAddress(),
+            member.clientAddress(),
+            member.httpAddress(),
+            List.of(createForkConfig(seedIndex).member().peerAddress()),
+            member.timeouts());
+    SimulatedNode node =
+        createCopy(
+            index,
+            new NodeConfig(
+                renamedMember,
+                config.clientListenAddress(),
+                config.policy(),
+                config.replication(),
+                config.resources(),
+                config.limits()));
+    node.replaceStorage(NodeStorage.createEmpty());
+    return node;
   }
 
   /**
