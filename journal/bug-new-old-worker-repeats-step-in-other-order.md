@@ -31,3 +31,12 @@ It also needs `OLD_HOME`, a build of ea95f00.
 `HistoryCursor.commitBeforeStep` starts a step without a commit if the buffer is empty, so the generation has no
 `CodecRecord` yet. `TaskRouter.createCompatibilityFilter` then admits a worker of protocol 2, although a build of protocol 3
 has lost a task of the run. Only the opposite order is handled, by `CodecRecords.selectRecord`.
+
+## Why it is open
+
+No fix was attempted, for lack of time. Excluding workers of protocol 2 after a lost task would stall the run when a canary
+is withdrawn. So would a commit of the `CodecRecord` before the first step, which also costs a commit for each such run.
+
+## Test
+
+`DispatcherTest.taskThatANewWorkerHasLostGoesToNoWorkerWithEarlierDecodingRules` is expected to fail.

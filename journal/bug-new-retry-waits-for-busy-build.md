@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -31,3 +31,12 @@ Since 9d495a53, `AssignmentTable.recordDecline` excludes a build after any excep
 returns the other builds as long as one has an attached worker, whether or not that has a free handler.
 `WorkflowQueue.findWorkerOrRequeue` then defers the run, or sends it to that worker's queue, without a time limit and
 without a fallback to the first build.
+
+## Fix
+
+After a mere exception, a retry that has been due for 2 s goes to any compatible worker. Such a retry is thus still up
+to 2 s late. A build that always throws can now park the run while the other one stays busy.
+
+## Test
+
+`DispatcherTest.retryAfterAnExceptionReturnsToItsBuildIfTheOtherStaysBusy` failed without the fix. The script exits with 0.

@@ -21,6 +21,9 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** Higher, because a worker of protocol 1 executes its suspects one after another. */
   private static final int PROTOCOL_1_SUSPECT_LOSS_COUNT = 4;
 
+  /** After a mere exception, a due retry waits this long for a credit of another build. */
+  private static final long OTHER_BUILD_TIMEOUT_MILLIS = 2_000;
+
   /** Returns false for a worker whose commits the partition's version cannot apply. */
   boolean supportsWorker(WorkerSession worker) {
     return worker.usesProtocol1()
@@ -55,6 +58,14 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
     Predicate<WorkerSession> untried =
         createCompatibilityFilter(run, pool).and(declines::isUntriedWorker);
     return pool.hasWorker(untried) || mayDiscoverBuild(run, pool) ? untried : null;
+  }
+
+  /** Returns whether {@code run} may return to a build that has only thrown an exception on it. */
+  boolean mayRetryOnSameBuild(RunHandle run, long dueTime) {
+    RunHints.Declines declines = hints.getDeclines(run.getRunId());
+    return declines != null
+        && declines.cause() == RunHints.DeclineCause.EXCEPTION
+        && leadership.getTime() - dueTime >= OTHER_BUILD_TIMEOUT_MILLIS;
   }
 
   /** Returns null if no node is known to have a build that has not declined {@code run}. */

@@ -263,6 +263,11 @@ final class WorkflowQueue {
                 : compatible
                     .and(sweepFilter)
                     .and(next -> !assignments.mayHaveKilledBuild(run, next)));
+    if (worker == null
+        && sweepFilter == null
+        && router.mayRetryOnSameBuild(run, run.getDueTime(index))) {
+      worker = router.findWorker(run, pool, compatible);
+    }
     if (worker != null) {
       return worker;
     }

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -572,6 +573,35 @@ class DispatcherTest {
     assertThat(failing.takeTasksAfter(1_000)).isEmpty();
     busy.addCredits(1);
     assertThat(busy.takeTasksAfter(500)).hasSize(1);
+  }
+
+  @Test
+  void retryAfterAnExceptionReturnsToItsBuildIfTheOtherStaysBusy() {
+    harness.submit(createStart("run"));
+    var failing = new TestWorker(harness, "failing", 10);
+    Request.Builder failure =
+        createParking(failing.takeTasksAfter(50).getFirst(), false).toBuilder();
+    failure.getCommandBuilder().getFailTaskBuilder().setPark(false);
+    var busy = new TestWorker(harness, "busy", 0);
+
+    failing.commit(failure.build());
+
+    assertThat(failing.takeTasksAfter(3_000)).hasSize(1);
+    assertThat(busy.takeTasksAfter(0)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a step starts before the run records the rules that decoded its input")
+  void taskThatANewWorkerHasLostGoesToNoWorkerWithEarlierDecodingRules() {
+    harness.submit(createStart("run"));
+    var dying = new TestWorker(harness, "new", 1);
+    dying.takeTasksAfter(50);
+    var old = new TestWorker(harness, TestWorker.createHello("old").setProtocolVersion(2), 1);
+    old.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+
+    harness.dispatcher.detach(dying.session);
+
+    assertThat(old.takeTasksAfter(2_000)).isEmpty();
   }
 
   @ParameterizedTest
