@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -32,3 +32,12 @@ It needs `faketime`.
 has gained beyond 0.1% for transit time. Both baselines use the worker's clock, so their minimum does not help. From
 reading, the error shrinks by only 3.6 s an hour once the rate is right again. The baseline needs an expiry, or the bound
 that the round trip of `acknowledged_nanos` gives.
+
+## Fix
+
+A frame's delay is at most the time since the worker sent the frame that it acknowledges. A larger one moves the
+baseline. The remaining error is the gain of the clock since the last prompt acknowledgement, and at most one such round trip.
+
+## Test
+
+`ArrivalClockTest.gainOfAFastClockIsNoTransitTime` failed without the fix. The script exits with 0.

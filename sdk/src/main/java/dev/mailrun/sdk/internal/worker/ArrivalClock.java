@@ -21,13 +21,18 @@ final class ArrivalClock {
 
   void recordFrame(NodeFrame frame, long nowNanos) {
     long sendTime = frame.getEarliestMillis();
+    // The node built the frame after it had received the one that it acknowledges.
+    long maxDelayMillis =
+        frame.hasAcknowledgedNanos()
+            ? Math.max(0, NANOSECONDS.toMillis(nowNanos - frame.getAcknowledgedNanos()))
+            : Long.MAX_VALUE;
     lastArrivalTime =
         sendTime == 0 || !frame.hasNodeMillis()
             ? 0
             : sendTime
                 + Math.min(
-                    nodeClock.measureDelayMillis(frame.getNodeMillis(), nowNanos),
-                    clusterTime.measureDelayMillis(sendTime, nowNanos));
+                    nodeClock.measureDelayMillis(frame.getNodeMillis(), nowNanos, maxDelayMillis),
+                    clusterTime.measureDelayMillis(sendTime, nowNanos, maxDelayMillis));
   }
 
   /** Returns 0 if the last frame had no cluster time. */
@@ -41,12 +46,20 @@ final class ArrivalClock {
     private long readingMillis;
     private long arrivalNanos;
 
-    long measureDelayMillis(long remoteMillis, long nowNanos) {
+    /**
+     * A delay above {@code maxDelayMillis} is a gain of the local clock, and resets the baseline.
+     */
+    long measureDelayMillis(long remoteMillis, long nowNanos, long maxDelayMillis) {
       long elapsedNanos = nowNanos - arrivalNanos;
       long delayMillis =
           readingMillis
               + NANOSECONDS.toMillis(elapsedNanos - elapsedNanos / DRIFT_DIVISOR)
               - remoteMillis;
+      if (hasReading && delayMillis - 1 > maxDelayMillis) {
+        readingMillis = remoteMillis + maxDelayMillis;
+        arrivalNanos = nowNanos;
+        return maxDelayMillis;
+      }
       if (hasReading && delayMillis > 0) {
         // remoteMillis is rounded down.
         return delayMillis - 1;
