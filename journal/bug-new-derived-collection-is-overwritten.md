@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -33,3 +33,12 @@ Both classes have an unrelated `@JsonIgnore` field and a getter that derives a c
 it to the getter. Every collection getter of such a class is then filled. `isStored` takes any instance that the getter
 returns twice for the property's own storage, so `replaceElements` clears a view, another property's list or a static
 list. A view from `Map.values()` never equals the decoded list, so it always fails.
+
+## Fix
+
+An ignored field no longer counts as the storage of a getter. From reading, a class that has another unmapped field,
+neither ignored nor transient, still has all its collection getters filled.
+
+## Test
+
+`AnnotatedClassTest.derivedCollectionDoesNotOverwriteItsSource` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -29,3 +29,11 @@ is read and never written. A handler returns an instance, and `GET /v1/runs/card
 
 `FieldIntrospector.findNameForSerialization` makes such a field an explicit property. It looks for `@JsonIgnore` on the
 field only, and Jackson does not link the getter, which it names "cvv", to that field.
+
+## Fix
+
+The field is not made a property if an accessor with its name, in any case, has `@JsonIgnore`.
+
+## Test
+
+`AnnotatedClassTest.creatorPropertyWithAnIgnoredGetterIsNotWritten` failed without the fix. The script exits with 0.

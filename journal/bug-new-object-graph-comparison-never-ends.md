@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -29,3 +29,12 @@ graph, and one whose step returns it, do not finish. The runs show `running` and
 `ValueComparison.compareFields` remembers only the pairs on the current path (`ancestors`), so it walks every simple path of
 the graph, here about 13! of them. The second release stopped at `equals` and did not check results. It needs a set of all
 pairs that have been compared.
+
+## Fix
+
+The comparison remembers every pair that it has visited. A difference discards the pairs that were visited since the
+differing one, because a set goes on to try other matches. The set takes memory for each object during the comparison.
+
+## Test
+
+`AnnotatedClassTest.completeObjectGraphIsComparedOncePerObject` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -31,3 +31,12 @@ Both base classes have `@JsonTypeInfo(property = "type")` and a Java field `type
 
 `FieldIntrospector.findTypeResolver` overrides `visible = false` whenever the base class has a field with the Java name of
 the ID's key. It checks neither the field's JSON name nor whether its type can hold the ID.
+
+## Fix
+
+The ID reaches no field that `@JsonProperty` renames, and no enum that lacks a constant for a subtype's name. From
+reading, a field of another type that cannot hold the ID, such as a number, still receives it.
+
+## Test
+
+Both `AnnotatedClassTest.typeIdDoesNotReach*` tests failed without the fix. The script exits with 0.

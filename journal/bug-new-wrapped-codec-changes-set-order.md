@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -30,3 +30,12 @@ It also needs `OLD_HOME`, a build of ea95f00.
 `VersionedCodec.toFirstStrict` returns any codec other than a `JacksonCodec` unchanged, although the rules of
 `JacksonCodec.DEFAULT` and `createMapperBuilder` behind it have changed. The run's `CodecRecord` is correct, but the version
 does not reach the inner codec. From reading, the other differences of version 2 change in the same way.
+
+## Fix
+
+The version is set for the thread while a value is decoded, and every `JacksonCodec` selects its rules by it. A codec that
+calls a mapper of `createMapperBuilder` directly, or decodes on another thread, still gets the current rules.
+
+## Test
+
+`CodecVersionTest.codecThatDelegatesToJacksonKeepsTheRulesOfEarlierWorkers` failed without the fix. The script exits with 0.

@@ -63,12 +63,15 @@ public final class JacksonCodec extends VersionedCodec {
 
   @Override
   public @Nullable Object decode(EncodedValue value, Type type) throws IOException {
-    return readJson(readers.computeIfAbsent(type, this::createReader), value);
+    JacksonCodec rules = selectRules();
+    return readJson(rules.readers.computeIfAbsent(type, rules::createReader), value);
   }
 
   @Override
   public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
-    return readJson(recordedValueReaders.computeIfAbsent(type, this::createRecordedReader), value);
+    JacksonCodec rules = selectRules();
+    return readJson(
+        rules.recordedValueReaders.computeIfAbsent(type, rules::createRecordedReader), value);
   }
 
   private ObjectReader createRecordedReader(Type type) {

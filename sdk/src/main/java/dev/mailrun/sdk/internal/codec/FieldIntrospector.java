@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
@@ -17,8 +18,10 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -73,6 +76,7 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
         || field.isTransient()
         || field.hasAnnotation(JsonProperty.class)
         || field.hasAnnotation(JsonIgnore.class)
+        || hasIgnoredGetter(field)
         || field.getDeclaringClass().isRecord()
         || field.getName().chars().limit(2).noneMatch(Character::isUpperCase)) {
       return null;
@@ -88,6 +92,20 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
         : null;
   }
 
+  private static boolean hasIgnoredGetter(AnnotatedField field) {
+    return Stream.of(
+            field.getDeclaringClass().getMethods(), field.getDeclaringClass().getDeclaredMethods())
+        .flatMap(Arrays::stream)
+        .filter(method -> method.getParameterCount() == 0)
+        .filter(
+            method ->
+                Stream.of("", "get", "is")
+                    .anyMatch(
+                        prefix -> method.getName().equalsIgnoreCase(prefix + field.getName())))
+        .map(method -> method.getAnnotation(JsonIgnore.class))
+        .anyMatch(ignore -> ignore != null && ignore.value());
+  }
+
   /**
    * Passes a type ID on to a field that has its name. {@link TypeIds} writes the two as one key.
    */
@@ -99,11 +117,45 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
             && typeInfo.include() == JsonTypeInfo.As.PROPERTY
             && !CodecVersion.isFirstStrict(config)
             && InstanceFields.list(type.getRawType()).stream()
-                .anyMatch(field -> field.getName().equals(typeInfo.property()))
+                .filter(field -> field.getName().equals(typeInfo.property()))
+                .anyMatch(field -> !isRenamed(field) && canHoldTypeIds(config, type, field))
         ? new JacksonAnnotationIntrospector()
             .findTypeResolver(config, type, baseType)
             .typeIdVisibility(true)
         : null;
+  }
+
+  private static boolean isRenamed(Field field) {
+    JsonProperty property = field.getAnnotation(JsonProperty.class);
+    return property != null
+        && !property.value().isEmpty()
+        && !property.value().equals(field.getName());
+  }
+
+  /** Returns false for an enum that lacks a constant for the name of some subtype. */
+  private static boolean canHoldTypeIds(MapperConfig<?> config, AnnotatedClass type, Field field) {
+    Class<?> fieldType = field.getType();
+    if (!fieldType.isEnum()
+        || Arrays.stream(fieldType.getDeclaredMethods())
+            .anyMatch(
+                method ->
+                    method.isAnnotationPresent(JsonCreator.class)
+                        || method.isAnnotationPresent(JsonValue.class))
+        || Arrays.stream(fieldType.getDeclaredFields())
+            .anyMatch(member -> member.isAnnotationPresent(JsonValue.class))) {
+      return true;
+    }
+    List<String> names =
+        Arrays.stream(fieldType.getFields())
+            .map(
+                constant ->
+                    isRenamed(constant)
+                        ? constant.getAnnotation(JsonProperty.class).value()
+                        : constant.getName())
+            .toList();
+    return config.getSubtypeResolver().collectAndResolveSubtypesByTypeId(config, type).stream()
+        .filter(NamedType::hasName)
+        .allMatch(subtype -> names.contains(subtype.getName()));
   }
 
   private static boolean isKotlinClass(Class<?> type) {

@@ -54,7 +54,7 @@ final class InstanceFields {
     return !matches.isEmpty() && matches.stream().allMatch(InstanceFields::isExcluded);
   }
 
-  private static boolean isExcluded(Field field) {
+  static boolean isExcluded(Field field) {
     JsonIgnore ignore = field.getAnnotation(JsonIgnore.class);
     return Modifier.isTransient(field.getModifiers()) || (ignore != null && ignore.value());
   }

@@ -72,6 +72,7 @@ final class SetterlessCollections {
 
   private static boolean hasUnmappedField(BeanDescription description) {
     return InstanceFields.listDeclared(description.getBeanClass()).stream()
+        .filter(field -> !InstanceFields.isExcluded(field))
         .anyMatch(
             field ->
                 description.findProperties().stream()

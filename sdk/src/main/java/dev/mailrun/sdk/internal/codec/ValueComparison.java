@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Locale;
@@ -52,8 +53,8 @@ public final class ValueComparison {
     }
   }
 
-  /** The objects whose comparison is in progress, so that a back reference ends the recursion. */
-  private final List<IdentityPair> ancestors = new ArrayList<>();
+  /** The pairs that are equal, unless a comparison that is in progress finds a difference. */
+  private final SequencedSet<IdentityPair> visitedPairs = new LinkedHashSet<>();
 
   private enum Mode {
     /** The copy was decoded as the declared type of the value. */
@@ -338,11 +339,10 @@ public final class ValueComparison {
   }
 
   private @Nullable String compareFields(Object expected, Object actual) {
-    var pair = new IdentityPair(expected, actual);
-    if (ancestors.contains(pair)) {
+    int visitedCount = visitedPairs.size();
+    if (!visitedPairs.add(new IdentityPair(expected, actual))) {
       return null;
     }
-    ancestors.add(pair);
     try {
       for (Field field : listComparedFields(expected.getClass())) {
         if (isHashCodeCache(field, expected) && expected.equals(actual)) {
@@ -350,14 +350,16 @@ public final class ValueComparison {
         }
         String difference = compare(field.get(expected), field.get(actual));
         if (difference != null) {
+          // Later pairs may have assumed that this one is equal, and a set tries other matches.
+          while (visitedPairs.size() > visitedCount) {
+            visitedPairs.removeLast();
+          }
           return "." + field.getName() + difference;
         }
       }
       return null;
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
-    } finally {
-      ancestors.removeLast();
     }
   }
 

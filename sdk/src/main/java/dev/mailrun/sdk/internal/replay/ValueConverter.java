@@ -205,7 +205,7 @@ record ValueConverter(
   private <T> T decode(
       int version, Payload payload, TypeToken<T> type, Function<PayloadCodec, T> decoder) {
     if (version == CodecVersion.FIRST_STRICT) {
-      return decoder.apply(VersionedCodec.toFirstStrict(codec));
+      return VersionedCodec.decodeAsFirstStrict(codec, decoder);
     }
     // Lenient rules alone would hide a type that a deploy has changed.
     T value = decoder.apply(codec);

@@ -16,6 +16,7 @@ import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.protocol.WaitResolution;
+import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
@@ -24,6 +25,8 @@ import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.io.IOException;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,6 +97,10 @@ final class CodecVersionTest implements TaskOwner {
 
   @Test
   void onlyEntriesOfEarlierWorkersKeepTheirRules() {
+    verifyRulesOfEachEntry();
+  }
+
+  private void verifyRulesOfEachEntry() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addEvent(ROUTE_JSON);
     addStep();
@@ -119,6 +126,24 @@ final class CodecVersionTest implements TaskOwner {
 
     assertThat(getResult(Void.class, (context, input) -> readEvent(context, Route.class)))
         .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
+  }
+
+  @Test
+  void codecThatDelegatesToJacksonKeepsTheRulesOfEarlierWorkers() {
+    codec =
+        new PayloadCodec() {
+          @Override
+          public EncodedValue encode(Object value, Type type) throws IOException {
+            return JacksonCodec.DEFAULT.encode(value, type);
+          }
+
+          @Override
+          public Object decode(EncodedValue value, Type type) throws IOException {
+            return JacksonCodec.DEFAULT.decode(value, type);
+          }
+        };
+
+    verifyRulesOfEachEntry();
   }
 
   @Test

@@ -1,0 +1,150 @@
+package dev.mailrun.values;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import dev.mailrun.sdk.EncodedValue;
+import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.internal.codec.ValueComparison;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Jackson's annotations keep their meaning beside the rules that the default codec adds. */
+final class AnnotatedClassTest {
+  private static final JacksonCodec CODEC = JacksonCodec.DEFAULT;
+
+  static final class Pickup {
+    public List<String> parcels = new ArrayList<>();
+    public Map<String, Integer> gramsByParcel = new LinkedHashMap<>();
+    @JsonIgnore public List<String> notes = new ArrayList<>();
+
+    public List<String> getShippable() {
+      return parcels;
+    }
+
+    public Collection<Integer> getWeights() {
+      return gramsByParcel.values();
+    }
+  }
+
+  static final class Card {
+    private final String holder;
+    private final String xToken;
+
+    @JsonCreator
+    Card(@JsonProperty("holder") String holder, @JsonProperty("xToken") String xToken) {
+      this.holder = holder;
+      this.xToken = xToken;
+    }
+
+    public String getHolder() {
+      return holder;
+    }
+
+    @JsonIgnore
+    public String getXToken() {
+      return xToken;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes(@JsonSubTypes.Type(value = Transfer.class, name = "transfer"))
+  abstract static class Method {
+    @JsonProperty("scheme")
+    public String type = "sepa";
+  }
+
+  static final class Transfer extends Method {}
+
+  enum Kind {
+    PAYMENT_SUCCEEDED
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes(@JsonSubTypes.Type(value = Payment.class, name = "payment.succeeded"))
+  abstract static class Webhook {
+    protected @Nullable Kind type;
+  }
+
+  static final class Payment extends Webhook {
+    public long cents;
+
+    Payment() {
+      type = Kind.PAYMENT_SUCCEEDED;
+    }
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  static final class Depot {
+    public List<Depot> neighbours = new ArrayList<>();
+    public int capacity;
+  }
+
+  @Test
+  void derivedCollectionDoesNotOverwriteItsSource() throws IOException {
+    Pickup pickup =
+        decodeJson(
+            """
+            {"parcels": ["a", "b"], "shippable": ["a"], "gramsByParcel": {"a": 5}, "weights": [5]}
+            """,
+            Pickup.class);
+
+    assertThat(pickup.parcels).containsExactly("a", "b");
+    assertThat(pickup.gramsByParcel).containsEntry("a", 5);
+  }
+
+  @Test
+  void creatorPropertyWithAnIgnoredGetterIsNotWritten() throws IOException {
+    EncodedValue encoded = CODEC.encode(new Card("h", "secret"), Card.class);
+
+    assertThat(CODEC.decode(encoded, Map.class)).isEqualTo(Map.of("holder", "h"));
+  }
+
+  @Test
+  void typeIdDoesNotReachARenamedField() throws IOException {
+    EncodedValue encoded = CODEC.encode(new Transfer(), Method.class);
+
+    assertThat(((Method) CODEC.decodeRecorded(encoded, Method.class)).type).isEqualTo("sepa");
+  }
+
+  @Test
+  void typeIdDoesNotReachAnEnumWithOtherConstants() throws IOException {
+    Webhook webhook = decodeJson("{\"type\": \"payment.succeeded\", \"cents\": 5}", Webhook.class);
+
+    assertThat(webhook.type).isEqualTo(Kind.PAYMENT_SUCCEEDED);
+  }
+
+  /** A comparison of every simple path would take hours. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void completeObjectGraphIsComparedOncePerObject() throws IOException {
+    List<Depot> depots = Stream.generate(Depot::new).limit(16).toList();
+    depots.forEach(depot -> depot.neighbours.addAll(depots));
+    Depot root = depots.getFirst();
+    Object copy = CODEC.decode(CODEC.encode(root, Depot.class), Depot.class);
+    assertThat(ValueComparison.findDifference(CODEC, root, copy)).isNull();
+
+    depots.getLast().capacity++;
+    assertThat(ValueComparison.findDifference(CODEC, root, copy)).contains(".capacity");
+  }
+
+  private static <T> T decodeJson(String json, Class<T> type) throws IOException {
+    var value = EncodedValue.ofBytes(json.getBytes(UTF_8), EncodedValue.JSON_CONTENT_TYPE);
+    return type.cast(CODEC.decode(value, type));
+  }
+}
