@@ -122,8 +122,8 @@ final class SteadyClock {
   }
 
   /**
-   * Steps to the wall clock, and returns true, if another machine's monotonic clock has counted
-   * what the wall clock gained. That was then a suspension, which needs no quarantine.
+   * Steps forward, and returns true, if another machine's monotonic clock has counted what the wall
+   * clock gained. That was then a suspension, which needs no quarantine.
    *
    * @param wallRange the range of a majority of wall clocks, if one is known
    */
@@ -138,8 +138,11 @@ final class SteadyClock {
             && Math.abs(wallOffset.lower() - witnessedOffset) <= tolerance
             && (wallRange == null || wallRange.widen(maxSkew).overlaps(wallOffset));
     if (witnessed) {
-      offset = wallOffset.lower();
-      wallGain = 0;
+      // A wall clock beyond the witness's own error may be fast, and would make timeouts early.
+      long excessNanos = wallOffset.lower() - witnessedOffset;
+      boolean wallMayBeFast = isStep(Math.max(0, excessNanos - (tolerance - maxSkew)));
+      offset = wallMayBeFast ? witnessedOffset : wallOffset.lower();
+      wallGain = getWallError();
       unexplainedWallGain = 0;
       // Two clocks support this one, so it outranks a peer whose clocks may both have stopped.
       status = CLOCK_STATUS_SYNCHRONIZED;

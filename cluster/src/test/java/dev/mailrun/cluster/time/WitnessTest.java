@@ -38,6 +38,20 @@ class WitnessTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void witnessDoesNotMakeAFastWallClockTheClustersTime(int witnessedCount) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(0).stepWallClock(ofMillis(200));
+    cluster.advance(ofSeconds(2));
+    cluster.getNode(2).kill();
+    cluster.suspend(cluster.nodes.subList(0, 2), ofSeconds(20));
+
+    cluster.nodes.subList(0, witnessedCount).forEach(node -> node.receiveWitnessedTime(ZERO));
+
+    cluster.assertLagCoveredFor(ofSeconds(5));
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1_501, 2_100, 3_600_000})
   void witnessDoesNotEndTheQuarantineOfAWrongStep(long stepMillis) {
     var cluster = new ClockSimulation(3, 1).startAll();
