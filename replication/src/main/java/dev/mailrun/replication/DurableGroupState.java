@@ -28,6 +28,7 @@ final class DurableGroupState {
   private boolean confirmable;
 
   private @Nullable SlotRange intactSlots;
+  private boolean intactSlotsUnsynced;
   private boolean dirty;
 
   DurableGroupState(int groupId, Trust trust) {
@@ -126,8 +127,18 @@ final class DurableGroupState {
   void onStateDiscarded(SlotRange slots, long appliedIndex) {
     if (intactSlots == null && getChildTrust(appliedIndex + 1) != Trust.LOST) {
       intactSlots = slots;
+      intactSlotsUnsynced = true;
       dirty = true;
     }
+  }
+
+  /** Returns whether a power loss could undo {@link #onStateDiscarded}. */
+  boolean hasUnsyncedIntactSlots() {
+    return intactSlotsUnsynced;
+  }
+
+  void onIntactSlotsSynced() {
+    intactSlotsUnsynced = false;
   }
 
   /** Returns whether a group that the node has no record of has never run on this disk. */

@@ -147,6 +147,18 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     context.markStatusChanged();
   }
 
+  /**
+   * Returns whether a snapshot of {@code snapshotSlots} may replace the state. After a missed
+   * split, the log must first record that the new groups never ran here, or they would count as
+   * lost.
+   */
+  boolean prepareForSnapshot(SlotRange snapshotSlots) {
+    if (applier != null && !applier.getSlots().equals(snapshotSlots)) {
+      durable.onStateDiscarded(applier.getSlots(), applier.getAppliedIndex());
+    }
+    return !durable.hasUnsyncedIntactSlots();
+  }
+
   /** Makes the member stateless. The caller deletes the keys. */
   void detachState() {
     if (applier != null) {
@@ -266,7 +278,11 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     durable.writeTo(batch);
     RaftNode writer = raft;
     long sequence = writer == null ? 0 : writer.beginSync();
+    boolean syncsIntactSlots = durable.hasUnsyncedIntactSlots();
     return () -> {
+      if (syncsIntactSlots) {
+        durable.onIntactSlotsSynced();
+      }
       if (writer != null && writer.equals(raft)) {
         writer.onSynced(sequence);
       } else if (restartPending && !durable.isDirty()) {

@@ -106,7 +106,8 @@ final class SnapshotReceiver {
     }
     return group.getApplier() == null
         || (raft.offerSnapshot(senderId, message.getTerm(), state.getIndex(), state.getTerm())
-            && !lifecycle.tryPreserveMissedChildren(group));
+            && !lifecycle.tryPreserveMissedChildren(group)
+            && group.prepareForSnapshot(Records.decodeSlots(state.getSlots())));
   }
 
   /** An installation keeps its whole reservation: written rows reach the disk only with a flush. */

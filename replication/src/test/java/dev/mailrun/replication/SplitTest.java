@@ -8,6 +8,7 @@ import dev.mailrun.raft.Trust;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitTest {
   private static final int PARENT_ID = TestCluster.FIRST_GROUP_ID;
@@ -135,6 +136,51 @@ class SplitTest {
     assertThat(tryWriteToChild(8_000)).isTrue();
     cluster.waitForConvergence();
     assertThat(lagging.host.getStatistics().installedSnapshotCount()).isEqualTo(2);
+  }
+
+  /** The follower has lost nothing, so only one of the three voters has. */
+  @Test
+  void powerLossDuringTheSnapshotAfterAMissedSplitIsNoLossOfData() {
+    lagging.kill();
+    startSplit();
+    cluster.write(3_000);
+    lagging.start();
+    lagging.walDelayMicros = 2_000_000;
+    cluster.waitUntil(() -> lagging.host.listReplicas().isEmpty());
+
+    verifyChildSurvivesPowerLossAndOneEmptyDisk();
+  }
+
+  @Test
+  @ExpectedToFail("the deletion of a replica can be durable before the log's record of its slots")
+  void powerLossDuringTheRemovalAfterAMissedSplitIsNoLossOfData() {
+    lagging.kill();
+    startSplit();
+    cluster.writeToSlot(SPLIT_SLOT, 5);
+    cluster.requestOnLeader(PARENT_ID, host -> host.removeMember(PARENT_ID, lagging.id));
+    cluster.runFor(500);
+    cluster.isolate(lagging.id);
+    lagging.start();
+    cluster.runFor(500);
+    lagging.walDelayMicros = 100_000_000;
+    long version = leader.host.getStatus(PARENT_ID).configurationVersion();
+    lagging.host.destroyReplica(PARENT_ID, version);
+
+    verifyChildSurvivesPowerLossAndOneEmptyDisk();
+  }
+
+  private void verifyChildSurvivesPowerLossAndOneEmptyDisk() {
+    lagging.flushDelayMicros = 1_000;
+    cluster.runFor(1_000);
+    lagging.losePower();
+    lagging.walDelayMicros = 1_000;
+    follower.kill();
+    follower.emptyDisk();
+    cluster.heal();
+    follower.start();
+    lagging.start();
+
+    assertThat(tryWriteToChild(20_000)).isTrue();
   }
 
   /** The restored node recovers the parent first, and must not take the child for a new group. */
