@@ -40,3 +40,7 @@ their commit index stays, so the real leader's entries contradict it at every st
 Let an unverified only voter ask its seeds, and wait one reconnection interval of its possible peers, before it campaigns.
 Let a lost replica that a leader contradicts discard its state instead of stopping. List what remains, a restored founder
 that is cut off, among the undetectable faults.
+
+## Test
+
+`StaleDiskTest.restoredVolumeOfAFormerOnlyVoterCatchesUp` is expected to fail. No fix was attempted.

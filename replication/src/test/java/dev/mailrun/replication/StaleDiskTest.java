@@ -299,6 +299,30 @@ class StaleDiskTest {
     single.waitForConvergence();
   }
 
+  @Test
+  @ExpectedToFail("an unverified only voter elects itself before its later peers reach it")
+  void restoredVolumeOfAFormerOnlyVoterCatchesUp() {
+    TestCluster grown = new TestCluster(1, 3);
+    TestNode founder = grown.getNode(1);
+    grown.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    grown.write(10);
+    TestNode.Backup image = founder.copyBlocks();
+    for (int nodeId : List.of(2, 3)) {
+      grown.requestOnLeader(GROUP_ID, host -> host.addLearner(GROUP_ID, nodeId));
+      grown.requestOnLeader(GROUP_ID, host -> host.promoteLearner(GROUP_ID, nodeId));
+    }
+    grown.write(10);
+    grown.waitForConvergence();
+    founder.kill();
+    grown.write(10);
+
+    founder.restore(image);
+    founder.start();
+    grown.runFor(1_000);
+
+    grown.waitForConvergence();
+  }
+
   private void rebootWithoutWitnessDirectory(TestNode node) {
     node.losePower();
     node.witnessDisk = null;
