@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -32,11 +32,24 @@ It also needs `OLD_HOME`, a build of ea95f00.
 `CodecRecord` yet. `TaskRouter.createCompatibilityFilter` then admits a worker of protocol 2, although a build of protocol 3
 has lost a task of the run. Only the opposite order is handled, by `CodecRecords.selectRecord`.
 
-## Why it is open
+## Fix
 
-No fix was attempted, for lack of time. Excluding workers of protocol 2 after a lost task would stall the run when a canary
-is withdrawn. So would a commit of the `CodecRecord` before the first step, which also costs a commit for each such run.
+A worker commits the `CodecRecord` before a step if the generation has none, and either the input or a scope's value decodes
+differently by the second release's rules, or an earlier worker has written the history. The run then goes to no earlier SDK.
+
+## Cost
+
+Such a generation takes one more commit, and after the loss of its worker waits for another of this release. Until the
+record is committed, the input and each scope's value are decoded once more and encoded twice. The time was not measured.
 
 ## Test
 
-`DispatcherTest.taskThatANewWorkerHasLostGoesToNoWorkerWithEarlierDecodingRules` is expected to fail.
+`CodecVersionTest.rulesAreCommittedBeforeAStepThatFollowsASet` and `rulesAreCommittedBeforeTheFirstStepAfterAnEarlierWorker`
+failed without the fix. The script as first written is undecided with the fix, because it leaves only the old worker. It now
+starts a new one if the run has not completed after 20 s, and exits with 1 without the fix and with 0 with it.
+These tests replace a `DispatcherTest` case that was expected to fail. It required the node to exclude the old worker without any commit.
+
+## Limits
+
+From reading: there is no such commit before a parallel round in which a lost task of an earlier SDK has announced an
+at-most-once step, since that step would then be repeated. The input is not compared with its value by the rules of 0.1.0.

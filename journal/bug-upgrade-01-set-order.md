@@ -27,7 +27,6 @@ task's own commits, so a second execution took them for commits of the second re
 The node now supplies the evidence (`CodecRecordsTest`, `commitsOfTheTaskItselfDoNotChangeTheRules`).
 
 **Limits.** From reading: if workers of both earlier releases served one generation at the same time, its
-history may not show which one decoded a value. And if a new worker is lost in a step before the generation
-has a record, a worker of an earlier SDK can repeat that step with its own order.
+history may not show which one decoded a value.
 The second release also forgets a 0.1.0 build that ends without a lost task, so that build's commits after the
 nodes' upgrade count as its own.

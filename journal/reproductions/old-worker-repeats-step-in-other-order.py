@@ -145,13 +145,20 @@ def check_promise():
     first_worker = start_worker("first", "first")
     start_run("order", "order", {"items": ["z", "b", "a"]})
     wait_until(lambda: "SHIP" in read_log("first"), 30, "first step")
+    new_class_path = CLASS_PATH
     if not IS_CONTROL:
         CLASS_PATH = f"{DIRECTORY}:{Path(os.environ['OLD_HOME']).resolve()}/lib/*"
     start_worker("second", "second")
     first_worker.kill()
+    names = ["first", "second"]
+    if describe_run("order", 20_000)["status"] != "completed":
+        # A run whose decoding rules are recorded waits for a worker of this release.
+        CLASS_PATH = new_class_path
+        start_worker("third", "third")
+        names.append("third")
     if describe_run("order", 20_000)["status"] != "completed":
         raise RuntimeError("the run has not completed")
-    calls = [line.split()[1:] for line in (read_log("first") + read_log("second")).splitlines()
+    calls = [line.split()[1:] for line in "".join(map(read_log, names)).splitlines()
              if line.startswith("SHIP")]
     items_by_key = {}
     for key, item in calls:

@@ -39,7 +39,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -588,20 +587,6 @@ class DispatcherTest {
 
     assertThat(failing.takeTasksAfter(3_000)).hasSize(1);
     assertThat(busy.takeTasksAfter(0)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("a step starts before the run records the rules that decoded its input")
-  void taskThatANewWorkerHasLostGoesToNoWorkerWithEarlierDecodingRules() {
-    harness.submit(createStart("run"));
-    var dying = new TestWorker(harness, "new", 1);
-    dying.takeTasksAfter(50);
-    var old = new TestWorker(harness, TestWorker.createHello("old").setProtocolVersion(2), 1);
-    old.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-
-    harness.dispatcher.detach(dying.session);
-
-    assertThat(old.takeTasksAfter(2_000)).isEmpty();
   }
 
   @ParameterizedTest

@@ -42,6 +42,7 @@ final class HistoryCursor implements ScopedState {
   private int position;
   private int historyLength;
   private boolean reachedStep;
+  private boolean hasVersionDependentValue;
   private long replayCost;
   private SkippedRanges skippedRanges;
   private long passedBytes;
@@ -186,11 +187,33 @@ final class HistoryCursor implements ScopedState {
     return recorded;
   }
 
-  /** Commits what must be durable before a step starts, or returns false if there is nothing. */
-  boolean commitBeforeStep(boolean isParallel) {
+  /** Returns whether a worker of an earlier SDK may still get this generation. */
+  boolean lacksCodecRecord() {
+    Task task = getTask();
+    return task.getStateMachineVersion() >= 3
+        && !task.hasCodec()
+        && historyLength == task.getHistoryLength()
+        && !reachedStep;
+  }
+
+  /** Notes that an earlier SDK would decode an uncommitted value or the input differently. */
+  void markVersionDependentValue() {
+    hasVersionDependentValue = true;
+  }
+
+  /**
+   * Commits what must be durable before a step starts, or returns false if there is nothing.
+   *
+   * @param hasAnnouncement whether a step is announced. An empty commit would make the announcement
+   *     of a lost task count as this task's, and repeat its at-most-once step.
+   */
+  boolean commitBeforeStep(boolean isParallel, boolean hasAnnouncement) {
+    // The events of an earlier worker's history are not compared, because steps may decode them.
+    boolean needsCodecRecord =
+        (hasVersionDependentValue || historyLength > 0) && !hasAnnouncement && lacksCodecRecord();
     boolean needsKeyScheme =
         isParallel && historyLength == 0 && !reachedStep && StepKeys.isSelectingScheme(getTask());
-    if (!buffer.needsCommitBeforeStep() && !needsKeyScheme) {
+    if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord) {
       return false;
     }
     awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= BLOCKING_REPLAY_COST);

@@ -60,7 +60,7 @@ record StepRunner(
           announceAtMostOnceSteps(remaining, announcedIndexes);
         }
         // While this handler waits for a commit, another worker may record the steps.
-        if (!cursor.commitBeforeStep(remaining.size() > 1)) {
+        if (!cursor.commitBeforeStep(remaining.size() > 1, !announcedIndexes.isEmpty())) {
           return record(remaining, announcedIndexes, outcomes);
         }
       } else if (announcesStep(recorded)) {

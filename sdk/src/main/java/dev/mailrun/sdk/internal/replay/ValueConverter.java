@@ -76,7 +76,7 @@ record ValueConverter(
   <T> T decodeScopeValue(Supplier<String> subject, Payload value, TypeToken<T> type) {
     boolean isEarlier = cursor.getPosition() <= versions.getFirstPosition();
     try {
-      return decodeRecorded(
+      return decodeAndCompare(
           isEarlier ? CodecVersion.FIRST_STRICT : CodecVersion.CURRENT, value, type);
     } catch (PayloadDecodeException e) {
       throw parkRun(subject.get(), e);
@@ -136,9 +136,33 @@ record ValueConverter(
 
   <T> T decodeInput(Payload input, TypeToken<T> type) {
     try {
-      return decodeRecorded(getCodecVersion(), input, type);
+      return decodeAndCompare(getCodecVersion(), input, type);
     } catch (PayloadDecodeException e) {
       throw parkRun("the input", e);
+    }
+  }
+
+  /** Decodes a value that a step may depend on before the generation has a {@link CodecRecord}. */
+  private <T> T decodeAndCompare(int version, Payload payload, TypeToken<T> type) {
+    T value = decodeRecorded(version, payload, type);
+    if (value != null
+        && version != CodecVersion.FIRST_STRICT
+        && cursor.lacksCodecRecord()
+        && !matchesFirstStrict(value, payload, type)) {
+      cursor.markVersionDependentValue();
+    }
+    return value;
+  }
+
+  /** The encodings show the order of sets, and the comparison the fields that are not encoded. */
+  private boolean matchesFirstStrict(Object value, Payload payload, TypeToken<?> type) {
+    try {
+      Object earlier = decodeRecorded(CodecVersion.FIRST_STRICT, payload, type);
+      return ValueComparison.findDifference(codec, value, earlier) == null
+          && Payloads.encode(codec, value, type.getType())
+              .equals(Payloads.encode(codec, earlier, type.getType()));
+    } catch (RuntimeException e) {
+      return false;
     }
   }
 

@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
@@ -22,6 +24,7 @@ import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -161,6 +165,59 @@ final class CodecVersionTest implements TaskOwner {
     addEvent(ROUTE_JSON);
     assertThat(getResult(Void.class, (context, input) -> readEvent(context, Route.class)))
         .isEqualTo(storedOrder);
+  }
+
+  @Test
+  void rulesAreCommittedBeforeAStepThatFollowsASet() {
+    task.setInput(createPayload(ROUTE_JSON));
+    assertRulesAreCommittedFirst(Route.class, CodecVersionTest::failInStep);
+  }
+
+  @Test
+  void rulesAreCommittedBeforeTheFirstStepAfterAnEarlierWorker() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addEvent(ROUTE_JSON);
+    assertRulesAreCommittedFirst(
+        Void.class, (context, input) -> failInStep(context, readEvent(context, Route.class)));
+  }
+
+  @Test
+  void inputThatAllRulesDecodeAlikeNeedsNoCommit() {
+    task.setInput(createPayload("{\"id\":\"i-1\"}"));
+    Command command = runUntilDecision(Invoice.class, CodecVersionTest::runStep, false);
+    assertThat(command.getCommit().hasComplete()).isTrue();
+  }
+
+  @Test
+  void stepThatAnEarlierWorkerAnnouncedIsNotExecuted() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    history.add(MarkerRecorder.createEntry(MarkerKind.MARKER_KIND_STEP_START, "act", 0));
+    var callCount = new AtomicInteger();
+    StepOptions options = StepOptions.DEFAULT.atMostOnce();
+
+    var unused =
+        runHandler(
+            Void.class,
+            (context, input) ->
+                context.step(
+                    "act", String.class, options, step -> "" + callCount.incrementAndGet()));
+
+    assertThat(callCount).hasValue(0);
+  }
+
+  private <I> void assertRulesAreCommittedFirst(Class<I> inputType, Workflow<I, String> handler) {
+    CommitTask commit = runUntilDecision(inputType, handler, false).getCommit();
+    assertThat(commit.getEntriesList()).isEmpty();
+    assertThat(commit.hasCodec()).isTrue();
+  }
+
+  private static String failInStep(WorkflowContext context, Object value) {
+    return context.step(
+        "act",
+        String.class,
+        step -> {
+          throw new IllegalStateException("the step has started with " + value);
+        });
   }
 
   @Test
@@ -306,7 +363,17 @@ final class CodecVersionTest implements TaskOwner {
     return command.getCommit().getComplete().getData().toStringUtf8().replace("\"", "");
   }
 
+  /** Continues, as a worker does, after a commit that only records the rules. */
   private <I> Command runHandler(Class<I> inputType, Workflow<I, String> handler) {
+    Command command = runUntilDecision(inputType, handler, false);
+    CommitTask commit = command.getCommit();
+    return commit.hasCodec() && commit.getEntriesCount() == 0 && !commit.hasComplete()
+        ? runUntilDecision(inputType, handler, true)
+        : command;
+  }
+
+  private <I> Command runUntilDecision(
+      Class<I> inputType, Workflow<I, String> handler, boolean reachedStep) {
     task.setHistoryLength(history.size());
     List<HistoryEntry> entries = new ArrayList<>(history);
     entries.addAll(ownEntries);
@@ -314,7 +381,7 @@ final class CodecVersionTest implements TaskOwner {
             WorkflowDefinition.of("test", inputType, handler).withCodec(codec),
             HandlerEnvironment.createInline(() -> 0, new Random(1)),
             getTask(),
-            new HistorySlice(entries, entries.size(), false),
+            new HistorySlice(entries, entries.size(), reachedStep),
             this)
         .run();
     return decision.commands().getLast();
