@@ -3,8 +3,6 @@ package dev.mailrun.transport.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.OptionalLong;
-
 /**
  * Carries the nodes' lower bound on true time forward on this process's monotonic clock. A node
  * whose machine was suspended learns from it that time has passed. No wall clock is involved.
@@ -16,23 +14,26 @@ public final class TimeWitness {
   /** Nodes that stay behind the bound for this long have had their time corrected. */
   private static final long CORRECTION_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
+  /** A longer interval between two frames may be a suspension, so the excess does not count. */
+  private static final long MAX_FRAME_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   private long earliestMillis;
   private long receiveNanos;
-  private OptionalLong contradictionStartNanos = OptionalLong.empty();
+  private long lastFrameNanos;
+  private long contradictionNanos;
 
   /** Ignores a {@code nodeEarliestMillis} of 0. */
   void recordBound(long nodeEarliestMillis, long nowNanos) {
     if (nodeEarliestMillis == 0) {
       return;
     }
-    long startNanos = contradictionStartNanos.orElse(nowNanos);
+    contradictionNanos += Math.min(nowNanos - lastFrameNanos, MAX_FRAME_INTERVAL_NANOS);
+    lastFrameNanos = nowNanos;
     if (nodeEarliestMillis > getEarliestMillis(nowNanos)
-        || nowNanos - startNanos > CORRECTION_TIMEOUT_NANOS) {
+        || contradictionNanos > CORRECTION_TIMEOUT_NANOS) {
       earliestMillis = nodeEarliestMillis;
       receiveNanos = nowNanos;
-      contradictionStartNanos = OptionalLong.empty();
-    } else {
-      contradictionStartNanos = OptionalLong.of(startNanos);
+      contradictionNanos = 0;
     }
   }
 

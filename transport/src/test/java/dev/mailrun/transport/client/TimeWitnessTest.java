@@ -1,0 +1,49 @@
+package dev.mailrun.transport.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class TimeWitnessTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  private final TimeWitness witness = new TimeWitness();
+  private long elapsedMillis;
+
+  @Test
+  void boundSurvivesALongSuspensionThatFollowsADelayedFrame() {
+    receiveFrame(500, 0);
+    receiveFrame(500, 3);
+    receiveFrame(600_000, 600_000);
+    receiveFrame(500, 600_000);
+
+    assertThat(getLagMillis()).isBetween(0L, 310L);
+  }
+
+  @Test
+  void boundFollowsNodesThatStayBehindItForAMinute() {
+    receiveFrame(500, 0);
+    while (elapsedMillis < 60_000) {
+      receiveFrame(500, 600_000);
+    }
+    assertThat(getLagMillis()).isBetween(0L, 31L);
+
+    while (elapsedMillis < 62_000) {
+      receiveFrame(500, 600_000);
+    }
+    assertThat(getLagMillis()).isEqualTo(600_000);
+  }
+
+  private void receiveFrame(long intervalMillis, long lagMillis) {
+    elapsedMillis += intervalMillis;
+    witness.recordBound(
+        START_MILLIS + elapsedMillis - lagMillis, MILLISECONDS.toNanos(elapsedMillis));
+  }
+
+  private long getLagMillis() {
+    return START_MILLIS
+        + elapsedMillis
+        - witness.getEarliestMillis(MILLISECONDS.toNanos(elapsedMillis));
+  }
+}
