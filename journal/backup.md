@@ -59,7 +59,7 @@ the snapshots of local nodes are only milliseconds apart.
 | 500 ms apart, by a temporary edit | Off | Failed: a consumer had 69 events, its producer 44 sends |
 | 500 ms apart | On | Passed |
 
-I added a test that steps through a session by hand and sees the delivery arrive after 20 later
+I added a test that steps through a `BackupSession` and sees the delivery arrive after 20 later
 client sends. It fails without the block.
 
 ## Measurements

@@ -2,6 +2,8 @@
 
 Found by an independent tester, a model, on ea95f00.
 
+**Symptom.** `cluster status --wait` exited with 0, 0.6 s after a node had exited.
+
 **Cause.** The controller judged reports of up to 5 s ago, from before the node had stopped.
 
 **Fix.** The status has `reportAgeMs`, the age of the oldest report of a node that is not dead. `--wait` needs one from after its own start.

@@ -4,6 +4,9 @@ Found by an independent tester, a model, on ea95f00.
 
 Status: fixed; open if fewer than two reachable wall clocks are free of steps.
 
+**Symptom.** Three of five nodes were killed, and all clocks were advanced by 4 hours. A timeout of 1 s was then 14.4 s
+late.
+
 **Cause.** Without a majority, the held interval widened by the largest drift for ever.
 
 **Fix.** It ends 1 s beyond the wall clocks within reach that have not stepped and lie inside it, if those are at least two and most

@@ -28,7 +28,7 @@ The second and third were derived from profiles and the code; their gains were n
 ## Measurements
 
 Three nodes of two cores, each with all of 5M live runs, under 10,000 sends/s. That is one node's
-share of Zefra's load. The disk and the workers' cores were shared with builds. One run each.
+share of the target load. The disk and the workers' cores were shared with builds. One run each.
 
 | Time until ready | e84a1d4 | 9d445a8 | Ack p99 of the median second meanwhile, 9d445a8 |
 |---|---|---|---|

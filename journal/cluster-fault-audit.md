@@ -4,7 +4,7 @@ A test proves a fix only if it fails without it. This table has each fault that 
 
 - **Test:** the suite's test was copied to 7311692 and failed there. Engine tests got the newer `.proto`
   files to compile, and the tests of D5 to D7 were adapted to the older harness.
-- **Processes:** the fault was repeated by hand, because the test needs code that 7311692 lacks.
+- **Processes:** the fault was repeated on real processes, because the test needs code that 7311692 lacks.
 - **Revert:** the first failing seed with the fix switched off, counted within the scenario, or in the
   rotation if marked R. Seeds differ between commits. The simulator has no HTTP, DNS, RocksDB or heap limit.
 

@@ -227,7 +227,7 @@ None gave a wrong answer.
 | One node's HTTPS port stalled for 106 s after a 7 s pause (M1) | A backlog of TLS handshakes for clients that had timed out and reconnected. [Reproduced](http-server.md#the-stall-after-a-pause) on the same commit, for 7 and 20 s; the run itself has too little evidence to prove it | 04e9613 (BoringSSL), f05703d, 9ea4a6e | M2 had no such stall after three pauses of one node |
 | Stalls of 3 to 19 s, some seconds after a restart (L4, L5, L6, L8) | A follower could take leadership while 2,048 entries behind, and an entry is a whole batch. My first guess, a stalled disk on the shared machine, found no support in L7 | 961bdf0 | L9: at most 1.4 s, on a less loaded machine. M8 had none |
 | With one disk at 20 operations a second, ordinary timeouts waited 10.9 s behind a storm (M8) | Syncs of about 0.4 s are too fast for a hand-over, and the leader wrote a fixed small number of timeouts for each commit. The other slow disk of M8 met no storm, and passed | 8b0022a | M11: 2.8 s. M13: 2.1 s |
-| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only, after which L12 still failed. 54ca3d8 and 5b49897 give `mailrun worker` an AOT cache and two compiler threads, and the test's workers now start like it. The author of the checker accepted that, because the limit still counts from the launch, on the condition that the guarantees name these options as an assumption | L14 to L17 |
+| Handlers ran 5.2 to 7.6 s after all workers had returned (L10, L11) | The compiler threads of five JVMs on shared cores starved the event loops. My guess, that the backlog is served out of order, was wrong | 03d8545, for nodes only, after which L12 still failed. 54ca3d8 and 5b49897 give `mailrun worker` an AOT cache and two compiler threads, and the test's workers now start like it. The model that wrote the checker accepted that, because the limit still counts from the launch, on the condition that the guarantees name these options as an assumption | L14 to L17 |
 | One node of a new cluster delayed sends by 2.4 s (S4) | Probably its missing AOT cache. The training had failed with `node1 exited during start-up`, and nothing reported the missing cache. Why the training failed is unknown | A node now warns of a missing cache | S5 and S8 passed with the cache |
 
 ## Planted bugs
@@ -265,7 +265,7 @@ A row is one run unless it gives a number. None gave a wrong answer.
 | The race: 6,554 waits a second with an event within 5 ms of the deadline, of which the event won 29%. 150 s, with a power loss, a partition, a clock jump and a kill after the first minute. The rate rose gradually at first | 9d445a8 | Held |
 | The race on a new cluster, at its full rate from the first second: 5,300 a second within 5 ms, for 30 s without a fault. Two runs | bf0ca62 | Held. **Missed in a third run**, in which one node had no ahead-of-time cache: sends took 2.4 s and decisions 1.4 s |
 | `mailrun bench` at 20,000 sends/s, which is the peak rate for six nodes, with a kill and a power loss | 9d445a8 | The longest acknowledgement took 1.3 s. **After the kill, up to 15% of sends were refused as overloaded, for 7 s** |
-| [`mailrun bench` alone](performance-0.1.0.md#zefra-on-twelve-nodes) at 40,000 sends/s on twelve nodes, with a kill | 3bf0d6d | The longest acknowledgement took 0.6 s, and nothing was refused |
+| [`mailrun bench` alone](performance-0.1.0.md#the-target-load-on-twelve-nodes) at 40,000 sends/s on twelve nodes, with a kill | 3bf0d6d | The longest acknowledgement took 0.6 s, and nothing was refused |
 | [220 nodes](performance-0.1.0.md#245-machines) under 40,000 sends/s, with two power losses and a tenth of the machines cut off | 5b49897 | Held. **An earlier commit missed 57 on [850 nodes](performance-0.1.0.md#1000-machines)**, and that size was not repeated |
 | `mailrun verify faults --scale 0.5 --storm-period 10s`: three nodes and two workers on 8 cores of one machine, all 17 faults | 83b6980 | Held. After all workers had been down for 30 s, their handlers ran within 3.3 s of the new workers' launch |
 | `mailrun verify faults --faults kill-in-storm,kill-all,pause-leader --scale 0.2 --rate storm=2500 --storm-period 20s`: storms of 50,000, on 16 cores of one machine | 63e72d3 | Held during the faults. **Missed outside them**: the decision's p99 was 111 ms against 100, and its maximum 125 ms |

@@ -1,4 +1,4 @@
-# Twelve nodes under Zefra's load
+# Twelve nodes under the target load
 
 Twelve VMs of 2 cores, 600 workers and 40,000 sends/s. [Performance of 0.1.0](performance-0.1.0.md)
 has the commands and the current figures. Each row here is one run, with other commits between the

@@ -7,7 +7,7 @@ blocks into one shell session, changing only the port numbers. Each trial ran in
 outside the checkout, with a private Maven repository that held no Mailrun artifact. Chromium
 performed the last step: sign in, open the dead letters, and open the run.
 
-The author of the guide also wrote the console, so this shows that the documented path works, not
+The model that wrote the guide also wrote the console, so this shows that the documented path works, not
 that a stranger finds it clear. The three nodes were processes of `mailrun dev` on one machine.
 
 ## Result

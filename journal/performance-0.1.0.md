@@ -81,7 +81,7 @@ nothing about its capacity.
 With 5M runs on a node, a record is merged twice more. The store's part of the roofline is then 65 µs
 instead of 47, and a store benchmark measured 124. [Security](../docs/security.md) gives the cost of TLS.
 
-## Zefra on twelve nodes
+## The target load on twelve nodes
 
 This section and the next come from one run of commit 3bf0d6d on AMD EPYC VMs. A node has 2 cores,
 8 GiB of memory and an 8 GiB disk, and default settings except for the retention. Traffic between VMs
@@ -346,13 +346,13 @@ to 36 flushes, so a benchmark of under two minutes on a new cluster leaves out m
 | Disk for an idle run, per replica | 300 bytes | 92 bytes, with 3M runs on a node (0c05853) |
 | Heap | Independent of the run count | 16 to 18 MiB after a full collection, on idle nodes with 5M runs (3bf0d6d) |
 
-After [the run on twelve nodes](#zefra-on-twelve-nodes), a node's process had 1.6 to 1.8 GiB resident,
+After [the run on twelve nodes](#the-target-load-on-twelve-nodes), a node's process had 1.6 to 1.8 GiB resident,
 and its disk held 4.0 to 4.6 GiB, with payloads and histories. Of that, the log is about 350 MiB. It
 grows to 1 GiB while a peer is down.
 
 ## Restart and catch-up
 
-Three nodes of two cores each held all of 5M runs, which is about one node's share of Zefra's load. The
+Three nodes of two cores each held all of 5M runs, which is about one node's share of the target load. The
 AMD EPYC machine was busy with other jobs, and the data was in tmpfs.
 
 ```sh
@@ -434,7 +434,7 @@ runs), with 64 requests at a time.
 ## Scaling
 
 Each run was made once, on separate virtual machines with 4 GiB of memory a core, with the default workload.
-All but the twelve nodes of Zefra were in three zones. The machines are joined by tunnels that use their own cores, and differ in speed by
+All but the twelve nodes of the target load were in three zones. The machines are joined by tunnels that use their own cores, and differ in speed by
 a factor of 2 or more. Their clocks were kept within 7 ms of the history checker's.
 
 The table covers the seconds before the first fault or change of each run. The first three rows have the
@@ -443,7 +443,7 @@ same load per node.
 | Nodes | Live runs | Acked/s | Ack p99 of a second: median, worst (ms) | Server CPU a send, µs | Peer connections: median, max | Commit |
 |---|---|---|---|---|---|---|
 | 3 × 2 cores, 10 s | 0.5M | 10,029 | 39, 57 | | 2, 2 | `3bf0d6d` |
-| [12 × 2 cores](#zefra-on-twelve-nodes), 600 s | 20M | 39,993 | 68, 451 | 275 | 6 to 11 | `3bf0d6d` |
+| [12 × 2 cores](#the-target-load-on-twelve-nodes), 600 s | 20M | 39,993 | 68, 451 | 275 | 6 to 11 | `3bf0d6d` |
 | 120 × 2 cores, 70 s | 224M | 399,963 | 96, 244 | 215 | 11, 42 | `8b0022a` |
 | [220 × 1 core](#245-machines), 38 s | 20M | 40,018 | 77, 96 | About 2,400 | 11, 44 | `5b49897` |
 | 850 × 1 core, 37 s | 20M | 39,986 | 25, 29 | About 5,000 | 13, 69 | `2c60b72` |

@@ -99,7 +99,7 @@ that takes 97 s, so this is no comparison.
 **A node with 5M runs**, under 10,000 sends/s, was ready after 5.2 and 5.7 s but led only after 10.3 and
 12.3 s. It waited for three stable seconds, and then executed a group's log for two more before it
 asked for that group. The two waits now overlap (a3a0ed1). On 9d445a8, which has other changes too,
-it led after 6.5 to 8.0 s. That load was lighter than Zefra's, under which the target was missed until
+it led after 6.5 to 8.0 s. That load was lighter than the target, under which the target was missed until
 [checkpoint-history.md](checkpoint-history.md).
 
 ## What went wrong

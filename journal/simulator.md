@@ -212,5 +212,5 @@ checks of P6 and P7, all of 400 seeds passed, so no other promise was seen to br
 A second review covered the restored suspensions. It accepted the tolerance for seeds in which
 cluster time may lag, and the exclusion of a suspension that a backward step cancels. It rejected
 that tolerance for one machine with both a suspension and a wrong wall clock, which had passed without
-it. That case now gets the tolerance only if a peer has restarted. The same reviewer accepted each
+it. That case now gets the tolerance only if a peer has restarted. The same model accepted each
 later change to a check or the budget, after asking for a lower bound on the storm's command count.

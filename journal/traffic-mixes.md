@@ -1,6 +1,6 @@
 # Traffic that the product was not tuned to
 
-A reviewer wrote two mixes from the brief and the user documents, before reading the server or the
+An independent model wrote two mixes from the requirements and the user documents, before reading the server or the
 benchmark. Two others were written during the fixes, tried only at 300 sends/s, and run afterwards.
 Each should sustain 10,000 sends/s, half of the target for `long-plain`.
 
