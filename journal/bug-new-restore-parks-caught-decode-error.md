@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -33,3 +33,17 @@ build may have acted". It stays parked after `resume`, and the valid payment is 
 also set when the ledger evicts an inactive build.
 
 The restart is needed only because of `bug-new-restored-run-executes-both-branches.md`; any new leader should do.
+
+## Fix
+
+A backup stores, in each runnable run, the builds that may have its task. The ledger records that its unknown builds are
+only those of a backup's cluster, until it evicts a build. If neither the run nor the ledger names another build, the task
+has `only_after_backup`, and the `catch` sees the error. `getVersion` ignores that flag, because version 0 blocks no run.
+The script now completes.
+
+A backup of state machine version 1 or 2 names no builds, so its runs enter the `catch`, as they did in those releases.
+Parking them would leave no build that can resume them. The cost is up to two build IDs in each runnable run of a backup.
+
+## Test
+
+`RestoredBuildsTest`, and `CodecVersionTest.catchSeesAMalformedEventOfARestoredRunThatNoOtherBuildHad`.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -32,3 +32,14 @@ restore and the first task, the run gets 0.
 has loaded the runs never sees the mark. From reading, the same holds for `setBackupVersion`.
 
 A fix makes `bug-new-restore-parks-caught-decode-error.md` show after every restore, so the two belong together.
+
+## Fix
+
+`BuildTracker` copies the ledger again before the first task after a restore. The script now gives road, road.
+
+The cost is that every run that is runnable in a backup gets version 0 of a change that it reaches before it next waits. A
+backup cannot know which branch a run that it holds as waiting took later.
+
+## Test
+
+`RestoredBuildsTest.leaderThatLoadedTheBackupReportsEarlierBuilds`.

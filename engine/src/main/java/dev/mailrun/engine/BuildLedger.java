@@ -1,6 +1,8 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.BackupBuilds;
 import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.EarlierBuilds;
 import java.util.ArrayList;
@@ -8,6 +10,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The builds that have received tasks of one partition, and when each last lost one. */
@@ -18,6 +22,9 @@ public final class BuildLedger {
 
   /** A run that was runnable at this index time may have lost a task on any build. */
   private long unknownUntil;
+
+  /** From version 3: {@link #unknownUntil} stands only for the builds of a backup's cluster. */
+  private boolean isUnknownOnlyByRestore;
 
   private long updateCount;
 
@@ -33,6 +40,7 @@ public final class BuildLedger {
     stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
     unknownUntil = version >= 2 ? stored.getBuildsUnknownUntil() : stored.getLogTime();
     isVersion3 = version >= 3;
+    isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
     unknownBuildsUseOccurrenceKeys = isVersion3 || stored.getUnknownBuildsUseOccurrenceKeys();
     protocol1ActiveAt = stored.getProtocol1ActiveAt();
     hasActiveProtocol1Build = listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
@@ -52,6 +60,7 @@ public final class BuildLedger {
         .setBuildsUnknownUntil(
             metadata.getPolicy().getStateMachineVersion() >= 2 ? unknownUntil : 0)
         .setUnknownBuildsUseOccurrenceKeys(!isVersion3 && unknownBuildsUseOccurrenceKeys)
+        .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
         .setProtocol1ActiveAt(protocol1ActiveAt);
   }
 
@@ -75,6 +84,7 @@ public final class BuildLedger {
   void setBackupVersion(int stateMachineVersion, long indexTime) {
     if (isVersion3) {
       protocol1ActiveAt = stateMachineVersion >= 2 ? 0 : indexTime;
+      isUnknownOnlyByRestore = true;
     } else {
       unknownBuildsUseOccurrenceKeys = stateMachineVersion >= 2;
     }
@@ -128,6 +138,7 @@ public final class BuildLedger {
           .forEach(
               oldest -> {
                 markUnknownUntil(oldest.getTaskLostAt());
+                isUnknownOnlyByRestore = false;
                 unknownBuildsUseOccurrenceKeys &= isVersion3 || oldest.getProtocolVersion() >= 2;
                 remove(oldest);
               });
@@ -162,6 +173,58 @@ public final class BuildLedger {
             .setPositionKeys(minProtocolVersion < 2)
             .setMinProtocolVersion(minProtocolVersion)
             .build();
+  }
+
+  /** Describes the builds other than {@code current} that may have lost a task of {@code run}. */
+  public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, RunHandle run) {
+    RunRecord.Builder record = Objects.requireNonNull(run.getRun()).record;
+    long runnableSince = Tasks.getRunnableSince(record);
+    EarlierBuilds earlierBuilds = findEarlierBuilds(current, runnableSince);
+    if (earlierBuilds == null || !isUnknownOnlyByRestore) {
+      return earlierBuilds;
+    }
+    Stream<BuildRecord> laterBuilds =
+        streamRecords(current.getWorkflow())
+            .filter(build -> build.getTaskLostAt() >= runnableSince);
+    return earlierBuilds.toBuilder()
+        .setOnlyAfterBackup(
+            Stream.concat(record.getBackupBuilds().getBuildsList().stream(), laterBuilds)
+                .allMatch(build -> isSameBuild(build, current)))
+        .build();
+  }
+
+  /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
+  void exportRecord(RunRecord.Builder record) {
+    if (!isVersion3
+        || record.getFinalStatusValue() != 0
+        || record.hasOpenWait()
+        || record.hasOpenDelivery()) {
+      return;
+    }
+    long runnableSince = Tasks.getRunnableSince(record);
+    if (runnableSince <= unknownUntil && !isUnknownOnlyByRestore) {
+      record.setBackupBuilds(BackupBuilds.newBuilder().addBuilds(BuildRecord.getDefaultInstance()));
+      return;
+    }
+    BackupBuilds.Builder exported = BackupBuilds.newBuilder();
+    Stream.concat(
+            record.getBackupBuilds().getBuildsList().stream(),
+            streamRecords(record.getWorkflow())
+                .filter(build -> build.getActive() || build.getTaskLostAt() >= runnableSince))
+        .map(
+            build ->
+                BuildRecord.newBuilder()
+                    .setBuildId(build.getBuildId())
+                    .setProtocolVersion(build.getProtocolVersion())
+                    .build())
+        .distinct()
+        .limit(2)
+        .forEach(exported::addBuilds);
+    record.setBackupBuilds(exported);
+  }
+
+  private Stream<BuildRecord> streamRecords(String workflow) {
+    return recordsByWorkflow.getOrDefault(workflow, List.of()).stream();
   }
 
   private void recordProtocol1Loss(BuildRecord record) {

@@ -61,7 +61,7 @@ final class Parking {
     }
     if (run.record.getParked()) {
       if (context.isVersionAtLeast(3) && run.hasHandlerWork()) {
-        run.record.setRunnableSince(Tasks.getRunnableSince(run));
+        run.record.setRunnableSince(Tasks.getRunnableSince(run.record));
       }
       clearFailures(run);
       run.record.setDispatchAt(context.now());

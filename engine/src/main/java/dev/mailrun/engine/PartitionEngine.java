@@ -172,7 +172,7 @@ public final class PartitionEngine {
 
   /** Returns a log time that is not after any dispatch since the run last suspended. */
   public long getRunnableSince(RunHandle handle) {
-    return Tasks.getRunnableSince(Objects.requireNonNull(handle.getRun()));
+    return Tasks.getRunnableSince(Objects.requireNonNull(handle.getRun()).record);
   }
 
   /** Returns whether log time may lag, so that an interval without entries delays timeouts. */
@@ -192,7 +192,7 @@ public final class PartitionEngine {
 
   /** Returns the adjustment for records that are read from the store off the engine's thread. */
   public TimeAdjustment getTimeAdjustment() {
-    return new TimeAdjustment(context, catchUp.getState().getGapMs());
+    return new TimeAdjustment(context, catchUp.getState().getGapMs(), builds.createCopy());
   }
 
   public long getLogTime() {

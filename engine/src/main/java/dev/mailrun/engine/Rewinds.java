@@ -38,7 +38,11 @@ final class Rewinds {
 
   /** Converts a log time of {@code run} to index time. */
   static long toIndexTime(Run run, long logTime) {
-    long totalMillis = run.record.getTotalRewindMs();
+    return toIndexTime(run.record, logTime);
+  }
+
+  static long toIndexTime(RunRecord.Builder record, long logTime) {
+    long totalMillis = record.getTotalRewindMs();
     return totalMillis == 0 ? logTime : LogContext.addSaturated(Math.max(logTime, 0), totalMillis);
   }
 

@@ -91,28 +91,26 @@ final class Tasks {
 
   static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
     if (context.isVersionAtLeast(2) && run.hasHandlerWork()) {
-      run.record.setRunnableSince(getRecordedRunnableSince(run));
+      run.record.setRunnableSince(getRecordedRunnableSince(run.record));
     }
     Parking.recordFailure(run, cause, parkAtOnce, context);
   }
 
   /** Returns a log time that is not after any dispatch since the run last suspended. */
-  static long getRunnableSince(Run run) {
-    long recorded = getRecordedRunnableSince(run);
-    if (run.record.getTaskFailureCount() == 0
-        || run.record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
+  static long getRunnableSince(RunRecord.Builder record) {
+    long recorded = getRecordedRunnableSince(record);
+    if (record.getTaskFailureCount() == 0
+        || record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
       return recorded;
     }
     // A failure at version 1 leaves only its retry time, which a later version records instead.
-    long startedAt = Rewinds.toIndexTime(run, run.record.getStartedAt());
+    long startedAt = Rewinds.toIndexTime(record, record.getStartedAt());
     return Math.min(recorded, Math.max(startedAt, recorded - Parking.MAX_RETRY_DELAY_MILLIS));
   }
 
-  private static long getRecordedRunnableSince(Run run) {
-    long runnableSince = run.record.getRunnableSince();
-    return runnableSince == 0
-        ? Rewinds.toIndexTime(run, run.record.getDispatchAt())
-        : runnableSince;
+  private static long getRecordedRunnableSince(RunRecord.Builder record) {
+    long runnableSince = record.getRunnableSince();
+    return runnableSince == 0 ? Rewinds.toIndexTime(record, record.getDispatchAt()) : runnableSince;
   }
 
   static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
@@ -138,7 +136,7 @@ final class Tasks {
     run.mailbox.clearPreloadedPayloads();
     endGeneration(run, commit, context);
     if (!run.hasHandlerWork() || run.record.getGeneration() != commit.getGeneration()) {
-      run.record.clearRunnableSince();
+      run.record.clearRunnableSince().clearBackupBuilds();
     }
     HistoryEntry resolved =
         lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;

@@ -16,7 +16,11 @@ public final class TimeAdjustment {
   /** How far log time may still catch up. */
   private final long remainingLagMillis;
 
-  TimeAdjustment(LogContext context, long remainingLagMillis) {
+  /** A copy that nothing changes. */
+  private final BuildLedger builds;
+
+  TimeAdjustment(LogContext context, long remainingLagMillis, BuildLedger builds) {
+    this.builds = builds;
     this.context = context;
     this.remainingLagMillis = remainingLagMillis;
   }
@@ -47,6 +51,7 @@ public final class TimeAdjustment {
     for (RunRow.Builder row : exported.getRowsBuilderList()) {
       if (row.getItemKind() == 0) {
         RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
+        builds.exportRecord(record);
         exportRecord(record);
         KeySchemes.exportRecord(record, context);
         row.setValue(UnsafeByteOperations.unsafeWrap(RecordCodec.encodeRecord(record)));

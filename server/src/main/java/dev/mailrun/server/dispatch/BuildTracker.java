@@ -58,7 +58,10 @@ final class BuildTracker {
   private final AttachedWorkers attachedWorkers;
 
   /** The engine's ledger, plus the losses that are not in the log. */
-  private final BuildLedger ledger;
+  private BuildLedger ledger;
+
+  /** A restore has changed the engine's ledger. No task precedes a restore, and so no loss. */
+  private boolean isLedgerStale;
 
   private final Map<Key, Build> builds = new LinkedHashMap<>();
 
@@ -74,6 +77,7 @@ final class BuildTracker {
     this.attachedWorkers = attachedWorkers;
     BuildLedger logged = engine.getBuilds();
     this.ledger = logged.createCopy();
+    this.isLedgerStale = engine.isRestoring();
     this.proposedUpdateCount = logged.getUpdateCount();
     this.lastDeactivationNanos = leadership.getContext().loop().getNanoTime();
     for (BuildRecord record : logged.listRecords()) {
@@ -109,6 +113,10 @@ final class BuildTracker {
   }
 
   private BuildRecord getRecord(Key key) {
+    if (isLedgerStale) {
+      ledger = engine.getBuilds().createCopy();
+      isLedgerStale = false;
+    }
     return ledger.getRecord(
         BuildRecord.newBuilder()
             .setWorkflow(key.workflow())
@@ -118,6 +126,7 @@ final class BuildTracker {
   }
 
   void onEntryApplied() {
+    isLedgerStale |= engine.isRestoring();
     while (!deferredSends.isEmpty() && isApplied(deferredSends.getFirst().updateCount())) {
       deferredSends.removeFirst().action().run();
     }
@@ -155,7 +164,7 @@ final class BuildTracker {
     }
 
     @Nullable EarlierBuilds findEarlierBuilds(RunHandle run) {
-      return ledger.findEarlierBuilds(record, engine.getRunnableSince(run));
+      return ledger.findEarlierBuilds(record, run);
     }
 
     private void addHolder(long instanceId) {

@@ -2,10 +2,12 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.RunRowReader;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -13,6 +15,10 @@ import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RestoreAction;
+import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
@@ -112,6 +118,39 @@ public final class LeaderHarness implements Replica {
 
   void setPossibleLagMillis(long millis) {
     possibleLagMillis = millis;
+  }
+
+  public void setStateMachineVersion(int version) {
+    policy = policy.toBuilder().setStateMachineVersion(version).build();
+  }
+
+  /** Returns the rows of a backup, which must fit into one chunk. */
+  public List<RunRow> exportRows() {
+    advanceMillis(2 * NANOSECONDS.toMillis(CHECKPOINT_PERIOD_NANOS));
+    var chunk = new RunRowReader(store, List.of(SlotRange.ALL)).readChunk();
+    return getLeadership().getEngine().getTimeAdjustment().exportChunk(chunk).getRowsList();
+  }
+
+  /** Restores {@code rows} a minute later, within the current leadership. */
+  public void restoreRows(List<RunRow> rows) {
+    catchUpClusterTime(60_000);
+    policy = policy.toBuilder().setTimeoutsHeld(true).build();
+    var step =
+        RestoreStep.newBuilder()
+            .setBackupId("backup")
+            .setStateMachineVersion(policy.getStateMachineVersion());
+    applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_BEGIN));
+    for (RunRow row : rows) {
+      applyRestoreStep(
+          row.getRunId(), step.setAction(RestoreAction.RESTORE_ACTION_LOAD_ROW).setRow(row));
+    }
+    applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_FINISH).clearRow());
+  }
+
+  private void applyRestoreStep(String runId, RestoreStep.Builder step) {
+    var result = submit(Command.newBuilder().setRunId(runId).setRestore(step).build());
+    advanceMillis(50);
+    assertThat(result.get().getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
   }
 
   public void catchUpClusterTime(long millis) {

@@ -156,7 +156,9 @@ final class EventDecoder implements ScopedState {
 
   private boolean mayFollowLostTask() {
     Task task = cursor.getTask();
-    return task.hasEarlierBuilds() && cursor.hasOnlyMarkersFrom(task.getHistoryLength());
+    return task.hasEarlierBuilds()
+        && !task.getEarlierBuilds().getOnlyAfterBackup()
+        && cursor.hasOnlyMarkersFrom(task.getHistoryLength());
   }
 
   private <T> T decodeInStep(Source source, TypeToken<T> type, boolean allowsNull) {

@@ -286,6 +286,16 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
+  void catchSeesAMalformedEventOfARestoredRunThatNoOtherBuildHad() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE).getEarlierBuildsBuilder().setOnlyAfterBackup(true);
+    addEvent("{\"amount\":950}");
+
+    Command command = runHandler(Void.class, CodecVersionTest::readPayment);
+
+    assertThat(command.getCommit().getEntriesList()).anyMatch(EventDecoder::isHandlerError);
+  }
+
+  @Test
   void catchDoesNotSeeAnEventThatThisReleaseDecodedInAGenerationOfTheFirst() {
     addStep();
     var unused = getResult(Void.class, (context, input) -> runStep(context, ""));

@@ -1,0 +1,96 @@
+package dev.mailrun.server.dispatch;
+
+import static dev.mailrun.server.partition.TestCommands.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Task;
+import dev.mailrun.server.partition.LeaderHarness;
+import dev.mailrun.server.partition.TestWorker;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A backup is taken while the build "old" holds the task of a run. */
+class RestoredBuildsTest {
+  private LeaderHarness harness = new LeaderHarness();
+
+  @Test
+  void leaderThatLoadedTheBackupReportsEarlierBuilds() {
+    startRunAndRestore();
+
+    assertThat(takeTask("new").hasEarlierBuilds()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, true", "new, false"})
+  void backupTellsWhetherAnotherBuildHadTheRun(String buildId, boolean expected) {
+    startRunAndRestore();
+    harness.reelect();
+
+    assertThat(takeTask(buildId).getEarlierBuilds().getOnlyAfterBackup()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, true", "new, false"})
+  void backupOfARestoredClusterKeepsTheBuilds(String buildId, boolean expected) {
+    startRunAndRestore();
+    restoreIntoNewCluster();
+
+    assertThat(takeTask(buildId).getEarlierBuilds().getOnlyAfterBackup()).isEqualTo(expected);
+  }
+
+  @Test
+  void lossAfterTheRestoreCounts() {
+    startRunAndRestore();
+    takeTask("new");
+
+    Task task = takeTask("old");
+
+    assertThat(task.hasEarlierBuilds()).isTrue();
+    assertThat(task.getEarlierBuilds().getOnlyAfterBackup()).isFalse();
+  }
+
+  /** Otherwise no build could catch the decoding error of an event in such a backup. */
+  @Test
+  void backupOfVersion2NamesNoOtherBuild() {
+    harness.setStateMachineVersion(2);
+    harness.submit(createStart("run"));
+    restoreIntoNewCluster();
+
+    assertThat(takeTask("old").getEarlierBuilds().getOnlyAfterBackup()).isTrue();
+  }
+
+  @Test
+  void buildsThatTheSourceDidNotKnowStayUnknown() {
+    harness.setStateMachineVersion(1);
+    harness.submit(createStart("run"));
+    harness.advanceMillis(50);
+    harness.setStateMachineVersion(3);
+    restoreIntoNewCluster();
+
+    Task task = takeTask("old");
+
+    assertThat(task.hasEarlierBuilds()).isTrue();
+    assertThat(task.getEarlierBuilds().getOnlyAfterBackup()).isFalse();
+  }
+
+  private void startRunAndRestore() {
+    harness.submit(createStart("run"));
+    assertThat(new TestWorker(harness, "old", 1).takeTasksAfter(50)).hasSize(1);
+    restoreIntoNewCluster();
+  }
+
+  private void restoreIntoNewCluster() {
+    var rows = harness.exportRows();
+    harness = new LeaderHarness();
+    harness.restoreRows(rows);
+  }
+
+  /** Attaches a worker, which receives the task and is then lost. */
+  private Task takeTask(String buildId) {
+    var worker = new TestWorker(harness, buildId, 1);
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    harness.dispatcher.detach(worker.session);
+    return task;
+  }
+}
