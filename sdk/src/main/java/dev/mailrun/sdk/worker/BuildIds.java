@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.worker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -8,10 +9,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -19,8 +25,10 @@ import java.util.zip.CRC32C;
 /**
  * Derives a build ID from the class files of the handlers, and of the classes that they refer to.
  * It follows the references of the classes in a handler's package tree, of those that use a {@link
- * WorkflowContext} and so may call {@code getVersion}, and of records, which may be payloads. It is
- * the same for every process that runs that code.
+ * WorkflowContext} and so may call {@code getVersion}, and of records, which may be payloads. No
+ * reference leads to the implementations of an interface, so it also starts from every class of the
+ * class path that uses a {@link WorkflowContext}. It is the same for every process that runs that
+ * code.
  */
 final class BuildIds {
   private static final String RECORD_PATH = toPath(Record.class.getName());
@@ -34,30 +42,40 @@ final class BuildIds {
   /** The type of a field, a parameter or a result, such as Lshop/Order; or Lshop/Box&lt;. */
   private static final Pattern DESCRIPTOR = Pattern.compile("L([\\w/$]+)[;<]");
 
+  private static final Map<ClassLoader, List<String>> CONTEXT_USERS_BY_LOADER =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   private final CRC32C checksum = new CRC32C();
 
   private BuildIds() {}
 
   static String compute(List<WorkflowDefinition<?>> workflows) {
     var buildId = new BuildIds();
-    // The nest host of a lambda is the class that contains it.
-    workflows.stream()
-        .map(workflow -> workflow.handler().getClass().getNestHost())
-        .distinct()
-        .forEach(buildId::addClasses);
+    Map<ClassLoader, List<Class<?>>> rootsByLoader = new LinkedHashMap<>();
+    for (WorkflowDefinition<?> workflow : workflows) {
+      // The nest host of a lambda is the class that contains it.
+      Class<?> root = workflow.handler().getClass().getNestHost();
+      ClassLoader loader =
+          requireNonNullElse(root.getClassLoader(), ClassLoader.getSystemClassLoader());
+      rootsByLoader.computeIfAbsent(loader, unused -> new ArrayList<>()).add(root);
+    }
+    rootsByLoader.forEach(buildId::addClasses);
     return Long.toHexString(buildId.checksum.getValue());
   }
 
-  private void addClasses(Class<?> root) {
-    String packagePath = toPath(root.getPackageName());
-    Set<String> visitedNames = new HashSet<>(List.of(toPath(root.getName())));
+  private void addClasses(ClassLoader loader, List<Class<?>> roots) {
+    List<String> packagePaths =
+        roots.stream().map(root -> toPath(root.getPackageName())).distinct().toList();
+    Set<String> visitedNames =
+        new TreeSet<>(CONTEXT_USERS_BY_LOADER.computeIfAbsent(loader, BuildIds::findContextUsers));
+    roots.forEach(root -> visitedNames.add(toPath(root.getName())));
     Queue<String> names = new ArrayDeque<>(visitedNames);
     while (!names.isEmpty()) {
       String name = names.remove();
-      byte[] classFile = readClassFile(root, name);
+      byte[] classFile = readClassFile(loader, name);
       checksum.update(classFile);
       String text = new String(classFile, ISO_8859_1);
-      if (name.startsWith(packagePath)
+      if (packagePaths.stream().anyMatch(name::startsWith)
           || text.contains(CONTEXT_PATH)
           || text.contains(RECORD_PATH)) {
         Stream.of(CLASS_NAME, DESCRIPTOR)
@@ -70,8 +88,16 @@ final class BuildIds {
     }
   }
 
-  private static byte[] readClassFile(Class<?> root, String name) {
-    try (InputStream stream = root.getResourceAsStream("/" + name + ".class")) {
+  private static List<String> findContextUsers(ClassLoader loader) {
+    try {
+      return ClassPathScanner.findClasses(loader, CONTEXT_PATH);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list the class path; set buildId instead", e);
+    }
+  }
+
+  private static byte[] readClassFile(ClassLoader loader, String name) {
+    try (InputStream stream = loader.getResourceAsStream(name + ".class")) {
       return stream == null ? new byte[0] : stream.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read class " + name + "; set buildId instead", e);

@@ -139,7 +139,8 @@ public final class Worker implements AutoCloseable {
 
     /**
      * Identifies the deployed code; a new value retries parked runs. The default is a checksum of
-     * the handlers' classes and of the classes that they reach within their package tree.
+     * the handlers' classes, of all classes that use a {@code WorkflowContext}, and of the classes
+     * that they reach within the handlers' package tree.
      */
     public Builder buildId(String buildId) {
       this.buildId = Names.requireValid("buildId", buildId);

@@ -10,9 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BuildIdsTest {
   @TempDir private Path directory;
@@ -33,6 +37,46 @@ final class BuildIdsTest {
   @Test
   void changesWithAPayloadClassOfAnotherPackage() throws Exception {
     assertThat(computeBuildIdOfPayload("cents")).isNotEqualTo(computeBuildIdOfPayload("euros"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesWithCodeThatOnlyAnInterfaceReaches(boolean usesJar) throws Exception {
+    String buildId = computeBuildIdOfImplementation(1, usesJar);
+    assertThat(computeBuildIdOfImplementation(1, usesJar)).isEqualTo(buildId);
+    assertThat(computeBuildIdOfImplementation(2, usesJar)).isNotEqualTo(buildId);
+  }
+
+  private String computeBuildIdOfImplementation(int version, boolean usesJar) throws Exception {
+    compileSources(
+        """
+        package shop;
+        import dev.mailrun.sdk.workflow.*;
+        public class Orders {
+          public interface Carrier { int ship(WorkflowContext context); }
+          public static Carrier carrier;
+          public static final Object DEFINITION =
+              WorkflowDefinition.of("order", Void.class, (context, input) -> carrier.ship(context));
+        }
+        """,
+        """
+        package customs;
+        public class Rules implements shop.Orders.Carrier {
+          public int ship(dev.mailrun.sdk.workflow.WorkflowContext context) {
+            return context.getVersion("rules", %d);
+          }
+        }
+        """
+            .formatted(version));
+    Path jar = directory.resolve("rules.jar");
+    if (usesJar) {
+      try (var output = new ZipOutputStream(Files.newOutputStream(jar))) {
+        output.putNextEntry(new ZipEntry("customs/Rules.class"));
+        Files.copy(directory.resolve("customs/Rules.class"), output);
+      }
+      Files.delete(directory.resolve("customs/Rules.class"));
+    }
+    return loadBuildId(directory.toUri().toURL(), jar.toUri().toURL());
   }
 
   private String computeBuildIdOfChain(int version) throws Exception {
@@ -103,6 +147,11 @@ final class BuildIdsTest {
   }
 
   private String compileBuildId(String source, String otherPackageSource) throws Exception {
+    compileSources(source, otherPackageSource);
+    return loadBuildId(directory.toUri().toURL());
+  }
+
+  private void compileSources(String source, String otherPackageSource) throws Exception {
     Path file = Files.writeString(directory.resolve("Orders.java"), source);
     Path otherFile = Files.writeString(directory.resolve("Rules.java"), otherPackageSource);
     int exitCode =
@@ -116,7 +165,10 @@ final class BuildIdsTest {
                 file.toString(),
                 otherFile.toString());
     assertThat(exitCode).isZero();
-    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+  }
+
+  private static String loadBuildId(URL... classPath) throws Exception {
+    try (var loader = new URLClassLoader(classPath)) {
       Object definition = loader.loadClass("shop.Orders").getField("DEFINITION").get(null);
       return BuildIds.compute(List.of((WorkflowDefinition<?>) definition));
     }
