@@ -69,6 +69,9 @@ class StoreCostTest {
     assertThat(measureSendOfRepeatedBytes()).isLessThan(600);
     startRunOfVersion1();
     assertThat(measureSendOfRepeatedBytes()).isGreaterThan(2000);
+    partition = new TestPartition(InlineLimits.DEFAULT, 2);
+    run = partition.startRun(run.runId());
+    assertThat(measureSendOfRepeatedBytes()).isGreaterThan(2000);
   }
 
   private long measureSendOfRepeatedBytes() {

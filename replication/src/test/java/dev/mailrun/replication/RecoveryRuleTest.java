@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.raft.DivergenceException;
+import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.MemoryStateStore;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -153,6 +155,23 @@ class RecoveryRuleTest {
     cluster.isolate(leader.id);
 
     assertThat(cluster.runUntil(380, () -> !cluster.listLeaders().isEmpty())).isFalse();
+  }
+
+  @Test
+  void wronglyConfirmedRollbackHaltsTheNodeThatDiverged() {
+    cluster.isolate(lagging.id);
+    cluster.write(5);
+    cluster.runFor(300);
+    leader.kill();
+    faultyNode.kill();
+    cluster.heal();
+    faultyNode.restore(blocks);
+    faultyNode.editDirectory(DataDirectory::confirmIntact);
+    faultyNode.start();
+    cluster.waitUntil(() -> !cluster.listLeaders().isEmpty());
+    leader.start();
+
+    assertThatThrownBy(() -> cluster.runFor(5_000)).isInstanceOf(DivergenceException.class);
   }
 
   @Test

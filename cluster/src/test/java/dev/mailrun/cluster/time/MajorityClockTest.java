@@ -160,12 +160,22 @@ class MajorityClockTest {
 
   @Test
   void suspendedSurvivorTakesTheTimeOfRestartedNode() {
+    verifySuspendedSurvivorTakesTheTime(Node::startProcess);
+  }
+
+  @Test
+  @ExpectedToFail("A rebooted node cannot tell its peer's suspension from a step of both clocks")
+  void suspendedSurvivorTakesTheTimeOfRebootedNode() {
+    verifySuspendedSurvivorTakesTheTime(Node::start);
+  }
+
+  private static void verifySuspendedSurvivorTakesTheTime(Consumer<Node> restart) {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.getNode(1).kill();
     cluster.getNode(2).kill();
 
     cluster.getNode(0).suspend(ofMinutes(10));
-    cluster.getNode(1).startProcess();
+    restart.accept(cluster.getNode(1));
 
     cluster.assertSafeFor(ofMillis(1_200));
     cluster.assertAccurateFor(ofMinutes(1), TIGHT_MILLIS);

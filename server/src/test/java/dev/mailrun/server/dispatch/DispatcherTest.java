@@ -589,6 +589,24 @@ class DispatcherTest {
     assertThat(busy.takeTasksAfter(0)).isEmpty();
   }
 
+  @Test
+  void runWithRecordedDecodingRulesGoesToNoEarlierWorker() {
+    harness.submit(createStart("run"));
+    var dying = new TestWorker(harness, "new", 1);
+    CommitTask.Builder commit = CommitTask.newBuilder();
+    commit.getCodecBuilder().setVersion(3);
+    var result = dying.commit(createCommit(dying.takeTasksAfter(50).getFirst(), commit));
+    harness.advanceMillis(50);
+    assertThat(result.get().getCode()).isEqualTo(RESULT_CODE_OK);
+    var old = new TestWorker(harness, TestWorker.createHello("old").setProtocolVersion(2), 1);
+    old.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+
+    harness.dispatcher.detach(dying.session);
+
+    assertThat(old.takeTasksAfter(2_000)).isEmpty();
+    assertThat(new TestWorker(harness, "new", 1).takeTasksAfter(2_000)).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"old, RESULT_CODE_TASK_LOST", "new, RESULT_CODE_OK"})
   void reclaimedTaskRecordsNoVersionAfterAnotherBuildLostTheRun(

@@ -52,11 +52,14 @@ class OverloadTest {
   void repeatedRefusalsRaiseTheRetryAfterHeader() throws Exception {
     try (var harness = new HttpHarness()) {
       int requestCount = 3_000;
-      RawClient client =
-          harness.connect().write(RawClient.formatRequest(REFUSED_SEND, "").repeat(requestCount));
+      RawClient client = harness.connect();
       var headers = new ArrayList<String>();
-      for (int count = 0; count < requestCount; count++) {
-        headers.add(client.readReply().headers().get("Retry-After"));
+      // The header rises only above 500 refusals a second, which a cold or busy JVM may not reach.
+      for (int round = 0; round < 10 && !headers.contains("2"); round++) {
+        client.write(RawClient.formatRequest(REFUSED_SEND, "").repeat(requestCount));
+        for (int count = 0; count < requestCount; count++) {
+          headers.add(client.readReply().headers().get("Retry-After"));
+        }
       }
 
       assertThat(headers).startsWith("1").contains("2");
