@@ -39,7 +39,6 @@ public final class Worker implements AutoCloseable {
 
   private Worker(Builder builder, WorkerSettings settings) {
     shutdownTimeout = builder.shutdownTimeout;
-    // Separate pools, so that a parallel step never sees the ThreadLocal of a handler.
     var stepPool = new HandlerThreadPool("mailrun-step");
     core =
         new WorkerCore(

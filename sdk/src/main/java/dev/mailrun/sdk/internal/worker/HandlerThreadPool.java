@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>At most one thread, the searcher, is being woken at a time, and it wakes the next if jobs
  * remain. So a batch of short jobs is finished by the threads that are running already.
+ *
+ * <p>No job sees a {@link ThreadLocal} value of another. A thread removes its values after each
+ * job, and ends if it cannot.
  */
 public final class HandlerThreadPool {
   /** Further threads are virtual. */
@@ -161,7 +164,7 @@ public final class HandlerThreadPool {
       }
     }
 
-    /** Runs one job, or waits. Returns false if the thread has been idle until its timeout. */
+    /** Runs one job, or waits. Returns false if the thread must end. */
     private boolean runNextJob() {
       Runnable job;
       PoolThread appointed = null;
@@ -189,10 +192,11 @@ public final class HandlerThreadPool {
       }
       if (job == null) {
         awaitWakeUp(parkNanos);
-      } else {
-        job.run();
+        return true;
       }
-      return true;
+      job.run();
+      // A thread that ends here is no searcher, and canStartJob removes it from computingThreads.
+      return ThreadLocalCleaner.removeValues();
     }
 
     private void awaitWakeUp(long timeoutNanos) {

@@ -4,23 +4,61 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 final class HandlerThreadPoolTest {
-  private static final ThreadLocal<AtomicInteger> JOB_COUNT =
-      ThreadLocal.withInitial(AtomicInteger::new);
+  static Stream<Named<ThreadLocal<Integer>>> createThreadLocals() {
+    return Stream.of(
+        Named.of("plain", new ThreadLocal<Integer>()),
+        Named.of("inheritable", new InheritableThreadLocal<Integer>()),
+        Named.of(
+            "remove has no effect",
+            new ThreadLocal<Integer>() {
+              @Override
+              public void remove() {}
+            }),
+        Named.of(
+            "remove throws",
+            new ThreadLocal<Integer>() {
+              @Override
+              public void remove() {
+                throw new UnsupportedOperationException();
+              }
+            }));
+  }
 
-  /** There are more jobs than the pool has platform threads, so some thread runs two. */
-  @Test
-  @ExpectedToFail("threads are reused, because one for each job makes timeouts late")
-  void jobDoesNotSeeTheThreadLocalOfAnother() {
+  /** There are more jobs than the pool has platform threads, so some thread runs two, or ends. */
+  @ParameterizedTest
+  @MethodSource("createThreadLocals")
+  void jobDoesNotSeeTheThreadLocalOfAnother(ThreadLocal<Integer> threadLocal) {
     Executor queue = new HandlerThreadPool("test-handler").createQueue();
     for (int index = 0; index < 5_000; index++) {
-      int jobCount =
-          CompletableFuture.supplyAsync(() -> JOB_COUNT.get().incrementAndGet(), queue).join();
-      assertThat(jobCount).isEqualTo(1);
+      CompletableFuture.runAsync(
+              () -> {
+                assertThat(threadLocal.get()).isNull();
+                threadLocal.set(1);
+              },
+              queue)
+          .join();
     }
+  }
+
+  /** Fails on a JDK on which the pool would start a thread for each job. */
+  @Test
+  void threadWithAValueIsReusable() {
+    var isReusable =
+        CompletableFuture.supplyAsync(
+            () -> {
+              var threadLocal = new ThreadLocal<Integer>();
+              threadLocal.set(1);
+              return ThreadLocalCleaner.removeValues() && threadLocal.get() == null;
+            },
+            new HandlerThreadPool("test-handler").createQueue());
+
+    assertThat(isReusable.join()).isTrue();
   }
 }
