@@ -17,6 +17,9 @@ final class WorkBudget {
 
   static final double INITIAL_RATE = 16_000;
 
+  /** Tokens are spent once per turn, so this keeps the minimum rate for turns of up to 250 ms. */
+  private static final double MIN_CAPACITY = MIN_RATE / 4;
+
   /** Raises the minimum rate, so that timeouts and purges keep up under any overload. */
   private static final double TOKENS_PER_LIVE_COMMAND = 0.5;
 
@@ -50,7 +53,7 @@ final class WorkBudget {
   }
 
   private double getCapacity() {
-    return rate * PERIOD_NANOS / 2e9;
+    return Math.max(rate * PERIOD_NANOS / 2e9, MIN_CAPACITY);
   }
 
   void refillTokens(long nowNanos) {

@@ -33,6 +33,23 @@ class WorkBudgetTest {
     assertThat(budget.getRate()).isEqualTo(WorkBudget.INITIAL_RATE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 50, 250})
+  void minimumRateHoldsWhileTurnsAreSlow(int turnMillis) {
+    int tokenCount = 0;
+    while (nowNanos < MILLISECONDS.toNanos(10_000)) {
+      nowNanos += MILLISECONDS.toNanos(turnMillis);
+      budget.refillTokens(nowNanos);
+      for (; budget.hasTokens(); tokenCount++) {
+        budget.takeTokens(1);
+      }
+      budget.recordCheckpointInFlight(Long.MAX_VALUE);
+      budget.recordEntry(0, nowNanos, nowNanos);
+    }
+
+    assertThat(tokenCount / 10.0).isBetween(WorkBudget.MIN_RATE, 1.1 * WorkBudget.MIN_RATE);
+  }
+
   @Test
   void overloadLeavesAShareOfTheLiveRate() {
     liveCommandsPerTurn = 80;
