@@ -1,0 +1,31 @@
+# Valid events of two common Jackson types fail as "the field is missing"
+
+Found by an independent tester, a model, at d1b5407.
+
+Status: open
+
+## Promise broken
+
+Records and beans are mapped as Jackson maps them, with its annotations (VALUE-2).
+
+## How it showed
+
+`{"type": "card", "cents": 4200}` throws `PayloadDecodeException` and becomes a dead letter with each of these types:
+
+- `record Card(String type, long cents)` of a sealed interface with `@JsonTypeInfo(property = "type")`. The error says that
+  `/type` is missing.
+- A bean whose `@JsonAnyGetter` map also has a plain setter, as Lombok's `@Data` generates. The error names the map's field.
+
+## Runs
+
+`journal/reproductions/valid-event-lacks-field.py` takes `MAILRUN_HOME`, `BASE_PORT` and `CONTROL=1`. Both types failed in 2 of 2
+runs, and in one at ea95f00. Both decoded with a plain `ObjectMapper` (control, 1 run).
+
+## Cause
+
+`FieldIntrospector.findTypeResolver` passes the type ID on only if the declared base type has the field, which an interface never
+does. `RequiredFields` requires the property of the map's setter, which no writer emits.
+
+## Proposed fix
+
+Look for the field in the subtypes too. Do not require a property whose getter or field is the any-getter.
