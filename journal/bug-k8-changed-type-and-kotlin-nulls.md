@@ -2,19 +2,26 @@
 
 Found by a developer, a model. Promise: VALUE-1, VALUE-7.
 
-Status: open
+Status: open for 0.1.0, fixed for Kotlin
 
 **How it showed.** In a generation that 0.1.0 began, a deploy that changed an event's type made the handler's
-`catch` run in a replay. The default codec puts a JSON null into a Kotlin property that is not nullable.
+`catch` run in a replay. The default codec put a JSON null into a Kotlin property that is not nullable.
 
 **Cause.** 0.1.0 records neither decoding errors nor types, so a replay cannot tell a changed type from an
 error that the handler saw. Kotlin's nullability is not visible to Java reflection.
 
 **Fix.** Partial. With the [codec version](bug-upgrade-01-set-order.md), the first case remains only for
 events that 0.1.0 itself read, and whose new type its rules cannot decode. Parking there would park every run
-that caught an error under 0.1.0. For Kotlin, docs/values.md shows a codec with Jackson's Kotlin module;
-nothing else was tried. A missing default argument is an error that names the field.
+that caught an error under 0.1.0.
+
+For Kotlin, `KotlinNullability` reads the types of properties from the annotation `kotlin.Metadata`. A null in a property or
+element that is not nullable is an error that names the field. Values of the second release replay as before. Type
+parameters, `lateinit` properties and properties of a value class are not checked.
+
+Default arguments are still not applied, and a missing field is an error that names it. Under `@JsonInclude` a missing field
+must stay null or 0, because the writer has omitted exactly that value.
 
 **Test.** `CodecVersionTest.catchDoesNotSeeAnEventThatThisReleaseDecodedInAGenerationOfTheFirst` failed
-without the fix. `catchDoesNotSeeAnEventThatTheFirstReleaseDecodedAsAnotherType` and
-`CustomCodecTest.defaultCodecRefusesNullForAKotlinPropertyThatIsNotNullable` are expected to fail.
+without the fix. `catchDoesNotSeeAnEventThatTheFirstReleaseDecodedAsAnotherType` is expected to fail.
+`CustomCodecTest.defaultCodecRefusesNullForAKotlinPropertyThatIsNotNullable` and `KotlinNullabilityTest` failed without the
+fix.

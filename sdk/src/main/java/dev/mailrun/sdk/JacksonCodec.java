@@ -90,7 +90,8 @@ public final class JacksonCodec extends VersionedCodec {
       JavaType declared = mapper.constructType(type);
       if (declared.hasRawClass(value.getClass())
           || (declared.isContainerType() && declared.getRawClass().isInstance(value))) {
-        return mapper.writerFor(declared).writeValueAsBytes(value);
+        // ObjectMapper.writerFor would write only the fields of the declared element type.
+        return mapper.writer().forType(declared).writeValueAsBytes(value);
       }
     }
     return mapper.writeValueAsBytes(value);

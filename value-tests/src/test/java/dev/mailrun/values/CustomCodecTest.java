@@ -17,7 +17,6 @@ import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CustomCodecTest {
   private static final class TextCodec implements PayloadCodec {
@@ -63,7 +62,6 @@ final class CustomCodecTest {
   }
 
   @Test
-  @ExpectedToFail("Kotlin's nullability is not visible to Java reflection")
   void defaultCodecRefusesNullForAKotlinPropertyThatIsNotNullable() {
     EncodedValue json = wrapJson("{\"reason\":null,\"cents\":1,\"isWaived\":true}");
     assertThatThrownBy(() -> json.decode(Surcharge.class)).hasMessageContaining("reason");

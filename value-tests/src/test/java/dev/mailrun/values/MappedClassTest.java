@@ -8,17 +8,22 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.JsonIdentityReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
+import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -415,6 +420,164 @@ final class MappedClassTest {
     var value =
         new Holder(Map.of(1, 5L, 2, Set.of(Instant.EPOCH), 3, DayOfWeek.MONDAY, 4, new Invoice()));
     assertThat(runWorkflow((context, input) -> value).state()).isEqualTo(RunState.COMPLETED);
+  }
+
+  static final class Labels {
+    private final transient List<String> tags = new ArrayList<>();
+    private final transient Map<String, Object> attributes = new LinkedHashMap<>();
+    private transient String note = "initial";
+    private transient long count;
+    @JsonIgnore private final List<String> mMarks = new ArrayList<>();
+
+    @JsonProperty
+    public List<String> getTags() {
+      return List.copyOf(tags);
+    }
+
+    @JsonProperty
+    public Map<String, Object> getAttributes() {
+      return attributes;
+    }
+
+    @JsonProperty
+    public Optional<String> getNote() {
+      return Optional.ofNullable(note);
+    }
+
+    @JsonProperty("total")
+    public long getCount() {
+      return count;
+    }
+
+    @JsonProperty
+    public List<String> getMarks() {
+      return mMarks;
+    }
+  }
+
+  @Test
+  void excludedFieldWithAnAnnotatedGetterNeedsNoSetter() {
+    var labels = new Labels();
+    labels.tags.add("fragile");
+    labels.note = null;
+    labels.count = 5;
+    labels.mMarks.add("up");
+
+    assertThat(passThroughStep(labels)).usingRecursiveComparison().isEqualTo(labels);
+  }
+
+  @Test
+  void transientFieldWithAnAnnotatedGetterIsCompared() {
+    var labels = new Labels();
+    labels.attributes.put("grams", 5L);
+
+    assertParks((context, input) -> runStep(context, Labels.class, labels), "attributes");
+  }
+
+  interface Named {
+    String name();
+  }
+
+  record Harbour(String name) implements Named {}
+
+  static final class Itinerary {
+    public List<Harbour> harbours = new ArrayList<>();
+    private transient List<Harbour> reversed;
+    private transient List<Named> calls;
+
+    @JsonProperty
+    public List<Harbour> getOpen() {
+      return harbours;
+    }
+
+    @JsonProperty
+    public List<Harbour> getReversed() {
+      return reversed == null ? reversed = List.copyOf(harbours.reversed()) : reversed;
+    }
+
+    @JsonProperty
+    public List<Named> getCalls() {
+      return calls == null ? calls = List.copyOf(harbours) : calls;
+    }
+  }
+
+  @Test
+  void annotatedGetterMayReturnADerivedValue() {
+    var itinerary = new Itinerary();
+    itinerary.harbours.add(new Harbour("Oslo"));
+
+    var copy = (Itinerary) passThroughStep(itinerary);
+    Itinerary sent =
+        wrapJson("{\"harbours\":[{\"name\":\"Oslo\"}],\"open\":[]}").decode(Itinerary.class);
+
+    assertThat(copy.getReversed().getFirst()).isSameAs(copy.harbours.getFirst());
+    assertThat(copy.getCalls()).isEqualTo(itinerary.harbours);
+    assertThat(sent.harbours).isEqualTo(itinerary.harbours);
+  }
+
+  @Test
+  void elementOfAGenericEventKeepsTheFieldsOfItsSubclass() {
+    var key = EventKey.of("invoices", new TypeToken<List<Invoice>>() {});
+    var workflow =
+        WorkflowDefinition.of(
+            "test", Void.class, (context, input) -> context.waitFor(key).payload());
+    MailrunClient client = new TestEnvironment().register(workflow).getClient();
+    client.start("run", "test", null);
+
+    client.send("run", key, List.of(new DiscountedInvoice()));
+
+    assertThat(client.getEvent("run", 1).payload().orElseThrow().decode(Object.class))
+        .isEqualTo(List.of(Map.of("id", "a", "discountCents", 300)));
+  }
+
+  static final class Tour {
+    public List<String> stops;
+
+    public String getNextStop() {
+      return stops.removeFirst();
+    }
+  }
+
+  @Test
+  void noGetterOfAnInputIsCalledBeforeTheHandler() throws Exception {
+    var workflow = WorkflowDefinition.of("test", Tour.class, (context, tour) -> tour.stops);
+    MailrunClient client = new TestEnvironment().register(workflow).getClient();
+
+    client.start("run", "test", Map.of("stops", PORTS));
+
+    assertThat(client.awaitResult("run", Object.class, Duration.ZERO)).isEqualTo(PORTS);
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "id")
+  static final class LinkedStop {
+    public int id;
+    public Object load;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @JsonIdentityReference(alwaysAsId = true)
+    public LinkedStop next;
+  }
+
+  @Test
+  void longChainOfReferencesIsComparedToItsEnd() throws Exception {
+    var stops = new LinkedStop[10_000];
+    for (int index = stops.length - 1; index >= 0; index--) {
+      stops[index] = new LinkedStop();
+      stops[index].id = index;
+      stops[index].next = index + 1 < stops.length ? stops[index + 1] : null;
+    }
+    var workflow =
+        WorkflowDefinition.of(
+            "test",
+            LinkedStop[].class,
+            (context, input) -> runStep(context, LinkedStop[].class, input).length);
+    MailrunClient client = new TestEnvironment().register(workflow).getClient();
+
+    client.start("run", "test", stops);
+    assertThat(client.awaitResult("run", Integer.class, Duration.ZERO)).isEqualTo(stops.length);
+
+    stops[stops.length - 1].load = 5L;
+    assertParks((context, input) -> runStep(context, LinkedStop[].class, stops), ".load changes");
   }
 
   private Object passThroughStep(Object value) {

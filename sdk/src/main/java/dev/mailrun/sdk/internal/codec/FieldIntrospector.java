@@ -159,8 +159,7 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
   }
 
   private static boolean isKotlinClass(Class<?> type) {
-    return Arrays.stream(type.getAnnotations())
-        .anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
+    return KotlinNullability.findMetadata(type) != null;
   }
 
   private static @Nullable PropertyName findJavaBeanName(AnnotatedField field) {

@@ -3,9 +3,9 @@ package dev.mailrun.sdk.internal.codec;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
-import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
@@ -15,6 +15,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a required field or setter that an object did not assign. Jackson itself notices only
@@ -29,14 +31,17 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
   private record Assignments(BitSet indexes, Map<Property, TokenBuffer> setterlessValues) {}
 
   private final transient List<Property> properties;
+  private final transient List<KotlinNullability> nullChecks;
 
-  FieldTrackingDeserializer(BeanDeserializerBase delegate) {
-    this(delegate, listTrackedProperties(delegate));
+  FieldTrackingDeserializer(BeanDeserializerBase delegate, List<KotlinNullability> nullChecks) {
+    this(delegate, listTrackedProperties(delegate), nullChecks);
   }
 
-  private FieldTrackingDeserializer(JsonDeserializer<?> delegate, List<Property> properties) {
+  private FieldTrackingDeserializer(
+      JsonDeserializer<?> delegate, List<Property> properties, List<KotlinNullability> nullChecks) {
     super(delegate);
     this.properties = properties;
+    this.nullChecks = nullChecks;
   }
 
   static List<Property> listTrackedProperties(BeanDeserializerBase deserializer) {
@@ -51,7 +56,7 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
 
   @Override
   protected JsonDeserializer<Object> newDelegatingInstance(JsonDeserializer<?> delegate) {
-    return new FieldTrackingDeserializer(delegate, properties);
+    return new FieldTrackingDeserializer(delegate, properties, nullChecks);
   }
 
   @Override
@@ -80,7 +85,12 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
       }
     }
     for (Map.Entry<Property, TokenBuffer> entry : assignments.setterlessValues().entrySet()) {
-      SetterlessCollections.fillCollection(context, entry.getKey(), bean, entry.getValue());
+      entry.getKey().assignBufferedValue(context, bean, entry.getValue());
+    }
+    if (_delegatee instanceof BeanDeserializerBase deserializer) {
+      for (KotlinNullability nullCheck : nullChecks) {
+        nullCheck.checkValue(context, deserializer, bean);
+      }
     }
     return bean;
   }
@@ -92,32 +102,59 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
     private final int index;
     private final boolean required;
 
+    /** Null unless the property has only a getter. */
+    private final transient SetterlessProperties.@Nullable Mutator mutator;
+
     Property(SettableBeanProperty delegate, int index, boolean required) {
+      this(delegate, index, required, null);
+    }
+
+    Property(
+        SettableBeanProperty delegate,
+        int index,
+        boolean required,
+        SetterlessProperties.@Nullable Mutator mutator) {
       super(delegate);
       this.index = index;
       this.required = required;
+      this.mutator = mutator;
     }
 
     @Override
     protected SettableBeanProperty withDelegate(SettableBeanProperty newDelegate) {
-      return new Property(newDelegate, index, required);
+      return new Property(newDelegate, index, required, mutator);
     }
 
     /** Receives a value that preceded the parameters of a creator. */
     @Override
     public void set(Object bean, Object value) throws IOException {
       markAssigned();
-      if (!(delegate instanceof SetterlessProperty)) {
+      if (mutator == null) {
         super.set(bean, value);
-      } else if (value instanceof TokenBuffer json) {
-        ASSIGNMENTS.get().setterlessValues().put(this, json);
+      } else {
+        ASSIGNMENTS.get().setterlessValues().put(this, (TokenBuffer) value);
+      }
+    }
+
+    /** Jackson buffers JSON's null as a null {@code json}. */
+    private void assignBufferedValue(
+        DeserializationContext context, Object bean, @Nullable TokenBuffer json)
+        throws IOException {
+      if (json == null) {
+        json = context.bufferForInputBuffering();
+        json.writeNull();
+      }
+      try {
+        Objects.requireNonNull(mutator).assignValue(context, this, bean, json);
+      } catch (IOException | IllegalArgumentException e) {
+        throw JsonMappingException.wrapWithPath(e, bean, getName());
       }
     }
 
     @Override
     public void deserializeAndSet(JsonParser parser, DeserializationContext context, Object bean)
         throws IOException {
-      if (delegate instanceof SetterlessProperty) {
+      if (mutator != null) {
         set(bean, delegate.deserialize(parser, context));
       } else {
         markAssigned();

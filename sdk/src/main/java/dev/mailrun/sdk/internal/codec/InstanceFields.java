@@ -6,6 +6,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The fields that hold the state of a class, including inherited ones but no transient ones. */
 final class InstanceFields {
@@ -42,15 +43,26 @@ final class InstanceFields {
     return LAYOUTS.get(type).fields();
   }
 
+  static Stream<Field> listWithTransient(Class<?> type) {
+    Layout layout = LAYOUTS.get(type);
+    return Stream.concat(layout.transientFields().stream(), layout.fields().stream());
+  }
+
+  /** Reads a {@code field} that this class has listed. */
+  static @Nullable Object getValue(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   /**
    * Returns whether only transient or ignored fields of {@code type} match {@code propertyName}.
    */
   static boolean hasExcludedField(Class<?> type, String propertyName) {
-    Layout layout = LAYOUTS.get(type);
     List<Field> matches =
-        Stream.concat(layout.transientFields().stream(), layout.fields().stream())
-            .filter(field -> hasName(field, propertyName))
-            .toList();
+        listWithTransient(type).filter(field -> hasName(field, propertyName)).toList();
     return !matches.isEmpty() && matches.stream().allMatch(InstanceFields::isExcluded);
   }
 

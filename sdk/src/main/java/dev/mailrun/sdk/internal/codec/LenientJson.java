@@ -84,7 +84,7 @@ public final class LenientJson {
     @Override
     public JsonDeserializer<?> modifyDeserializer(
         DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
-      return new RequiredFields().modifyDeserializer(config, description, standard);
+      return RequiredFields.addChecks(standard, List.of());
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Tells, from a mapper's description of a class, which fields a round trip must preserve. */
 final class MappedFields {
@@ -42,7 +43,9 @@ final class MappedFields {
         InstanceFields.listDeclared(type).stream()
             .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
             .toList();
-    if (fields.isEmpty()) {
+    if (fields.isEmpty()
+        && InstanceFields.listWithTransient(type)
+            .allMatch(field -> field.isAnnotationPresent(JsonIgnore.class))) {
       return new Layout(fields, false);
     }
     try {
@@ -52,7 +55,7 @@ final class MappedFields {
       }
       Set<String> ignoredNames = findIgnoredNames(mapper.constructType(type));
       return new Layout(
-          fields.stream()
+          Stream.concat(fields.stream(), listStoredTransientFields(type))
               .filter(
                   field ->
                       ignoredNames.stream().noneMatch(name -> InstanceFields.hasName(field, name)))
@@ -62,6 +65,16 @@ final class MappedFields {
       // Jackson cannot map the class, so the serializer of an enclosing object has written it.
       return new Layout(fields, true);
     }
+  }
+
+  private Stream<Field> listStoredTransientFields(Class<?> type) {
+    return mapper
+        .getSerializationConfig()
+        .introspect(mapper.constructType(type))
+        .findProperties()
+        .stream()
+        .flatMap(
+            property -> Stream.ofNullable(TransientProperties.findStoredField(type, property)));
   }
 
   /** Returns the internal names of the properties that annotations exclude from the JSON. */

@@ -64,17 +64,22 @@ final class RequiredFields extends BeanDeserializerModifier {
       SettableBeanProperty property = builder.findProperty(definition.getFullName());
       int index = findTrackingIndex(definitions, definition);
       if (property == null) {
-        SettableBeanProperty setterless =
+        SetterlessProperties.Mutator mutator =
             builder.getBuildMethod() != null
                     || builder.hasIgnorable(definition.getName())
                     || TransientProperties.isTransient(description.getBeanClass(), definition)
                 ? null
-                : SetterlessCollections.createProperty(config, description, definition);
-        if (setterless == null) {
+                : SetterlessProperties.findMutator(config, description, definition);
+        if (mutator == null) {
           // A getter without a field writes a derived value, whose loss changes nothing.
           builder.addIgnorable(definition.getName());
         } else {
-          builder.addProperty(new FieldTrackingDeserializer.Property(setterless, index, false));
+          builder.addProperty(
+              new FieldTrackingDeserializer.Property(
+                  SetterlessProperties.createProperty(config, description, definition),
+                  index,
+                  false,
+                  mutator));
         }
       } else if (listAnnotationNames(definition).noneMatch(INDIRECT_ANNOTATIONS::contains)) {
         boolean required =
@@ -106,11 +111,17 @@ final class RequiredFields extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+    return addChecks(standard, KotlinNullability.listChecks(config, description));
+  }
+
+  static JsonDeserializer<?> addChecks(
+      JsonDeserializer<?> standard, List<KotlinNullability> nullChecks) {
     return standard instanceof BeanDeserializerBase bean
             && !bean.getValueInstantiator().canCreateUsingDelegate()
             && !bean.getValueInstantiator().canCreateUsingArrayDelegate()
-            && !FieldTrackingDeserializer.listTrackedProperties(bean).isEmpty()
-        ? new FieldTrackingDeserializer(bean)
+            && !(FieldTrackingDeserializer.listTrackedProperties(bean).isEmpty()
+                && nullChecks.isEmpty())
+        ? new FieldTrackingDeserializer(bean, nullChecks)
         : standard;
   }
 

@@ -1,14 +1,22 @@
 package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonGetter;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Omits a transient field that has a getter, unless an annotation names it as a property. Jackson's
@@ -30,10 +38,51 @@ final class TransientProperties extends BeanSerializerModifier {
   }
 
   static boolean isTransient(Class<?> type, BeanPropertyDefinition property) {
-    AnnotatedMember getter = property.getGetter();
-    return (getter == null
-            || !(getter.hasAnnotation(JsonProperty.class)
-                || getter.hasAnnotation(JsonGetter.class)))
+    return !hasAnnotatedGetter(property)
         && InstanceFields.hasExcludedField(type, property.getInternalName());
+  }
+
+  static boolean hasAnnotatedGetter(BeanPropertyDefinition property) {
+    AnnotatedMember getter = property.getGetter();
+    return getter != null
+        && (getter.hasAnnotation(JsonProperty.class) || getter.hasAnnotation(JsonGetter.class));
+  }
+
+  /** Returns the transient field whose value the annotated getter of {@code property} writes. */
+  static @Nullable Field findStoredField(Class<?> type, BeanPropertyDefinition property) {
+    if (!hasAnnotatedGetter(property)
+        || !InstanceFields.hasExcludedField(type, property.getInternalName())) {
+      return null;
+    }
+    AnnotatedMember getter = property.getGetter();
+    JsonProperty annotation = getter.getAnnotation(JsonProperty.class);
+    if ((annotation != null
+            && annotation.access() != JsonProperty.Access.AUTO
+            && annotation.access() != JsonProperty.Access.READ_WRITE)
+        || getter.hasAnnotation(JsonSerialize.class)
+        || getter.hasAnnotation(JsonRawValue.class)) {
+      return null;
+    }
+    JavaType written =
+        getter.getType().isReferenceType()
+            ? getter.getType().getReferencedType()
+            : getter.getType();
+    return InstanceFields.listWithTransient(type)
+        .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
+        .filter(field -> InstanceFields.hasName(field, property.getInternalName()))
+        .filter(
+            field ->
+                field.getType() == getter.getRawType()
+                    || generalizeClass(written.getRawClass())
+                        .isAssignableFrom(generalizeClass(field.getType())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Maps classes that have the same JSON to one class. */
+  private static Class<?> generalizeClass(Class<?> type) {
+    return Collection.class.isAssignableFrom(type)
+        ? Collection.class
+        : MethodType.methodType(type).wrap().returnType();
   }
 }

@@ -8,6 +8,7 @@ import dev.mailrun.sdk.PayloadCodec;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * omit fields or compare identities, so it decides only where the mapped fields are unknown.
  */
 public final class ValueComparison {
+  /** Object IDs let flat JSON describe a chain of references that is longer than the stack. */
+  private static final int MAX_DEPTH = 128;
+
   private record IdentityPair(Object expected, Object actual) {
     @Override
     @SuppressWarnings("ReferenceEquality")
@@ -55,6 +59,11 @@ public final class ValueComparison {
 
   /** The pairs that are equal, unless a comparison that is in progress finds a difference. */
   private final SequencedSet<IdentityPair> visitedPairs = new LinkedHashSet<>();
+
+  /** The pairs at {@link #MAX_DEPTH}, which count as equal until the recursion has ended. */
+  private final List<IdentityPair> deferredPairs = new ArrayList<>();
+
+  private int depth;
 
   private enum Mode {
     /** The copy was decoded as the declared type of the value. */
@@ -91,11 +100,11 @@ public final class ValueComparison {
    */
   public static @Nullable String findTransferDifference(
       PayloadCodec codec, @Nullable Object value) {
-    String difference =
-        codec instanceof VersionedCodec
-            ? new ValueComparison(Mode.TRANSFERRED, codec).compareWithOwnCopy(value)
-            : null;
-    return difference == null ? null : "value" + difference;
+    if (!(codec instanceof VersionedCodec)) {
+      return null;
+    }
+    var comparison = new ValueComparison(Mode.TRANSFERRED, codec);
+    return comparison.finishComparison(comparison.compareWithOwnCopy(value));
   }
 
   /**
@@ -108,8 +117,17 @@ public final class ValueComparison {
   }
 
   private @Nullable String describeDifference(@Nullable Object expected, @Nullable Object actual) {
-    String difference = compare(expected, actual);
-    return difference == null ? null : "value" + difference;
+    return finishComparison(compare(expected, actual));
+  }
+
+  private @Nullable String finishComparison(@Nullable String difference) {
+    String path = "value";
+    while (difference == null && !deferredPairs.isEmpty()) {
+      IdentityPair pair = deferredPairs.removeLast();
+      path = "a nested " + describeClass(pair.expected());
+      difference = compareFields(pair.expected(), pair.actual());
+    }
+    return difference == null ? null : path + difference;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -199,7 +217,7 @@ public final class ValueComparison {
   }
 
   /** Returns null unless {@code value} is one of the JDK's kinds of container. */
-  private static @Nullable Collection<?> listContents(Object value) {
+  static @Nullable Collection<?> listContents(Object value) {
     return switch (value) {
       case Collection<?> collection -> collection;
       case Map<?, ?> map -> map.values();
@@ -339,13 +357,20 @@ public final class ValueComparison {
   }
 
   private @Nullable String compareFields(Object expected, Object actual) {
+    if (depth == MAX_DEPTH) {
+      deferredPairs.add(new IdentityPair(expected, actual));
+      return null;
+    }
     int visitedCount = visitedPairs.size();
+    int deferredCount = deferredPairs.size();
     if (!visitedPairs.add(new IdentityPair(expected, actual))) {
       return null;
     }
+    depth++;
     try {
       for (Field field : listComparedFields(expected.getClass())) {
-        if (isHashCodeCache(field, expected) && expected.equals(actual)) {
+        if ((isHashCodeCache(field, expected) && expected.equals(actual))
+            || isEmptyCache(field, actual)) {
           continue;
         }
         String difference = compare(field.get(expected), field.get(actual));
@@ -354,13 +379,21 @@ public final class ValueComparison {
           while (visitedPairs.size() > visitedCount) {
             visitedPairs.removeLast();
           }
+          deferredPairs.subList(deferredCount, deferredPairs.size()).clear();
           return "." + field.getName() + difference;
         }
       }
       return null;
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
+    } finally {
+      depth--;
     }
+  }
+
+  /** A builder or creator may leave a stored transient field for its getter to compute. */
+  private static boolean isEmptyCache(Field field, Object owner) throws IllegalAccessException {
+    return Modifier.isTransient(field.getModifiers()) && field.get(owner) == null;
   }
 
   private List<Field> listComparedFields(Class<?> type) {

@@ -9,6 +9,7 @@ import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.LenientJson;
+import dev.mailrun.sdk.internal.codec.ObjectGraphs;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
@@ -154,14 +155,12 @@ record ValueConverter(
     return value;
   }
 
-  /** The encodings show the order of sets, and the comparison the fields that are not encoded. */
   private boolean matchesFirstStrict(Object value, Payload payload, TypeToken<?> type) {
     try {
-      Object earlier = decodeRecorded(CodecVersion.FIRST_STRICT, payload, type);
-      return ValueComparison.findDifference(codec, value, earlier) == null
-          && Payloads.encode(codec, value, type.getType())
-              .equals(Payloads.encode(codec, earlier, type.getType()));
-    } catch (RuntimeException e) {
+      return ObjectGraphs.areIdentical(
+          value, decodeRecorded(CodecVersion.FIRST_STRICT, payload, type));
+    } catch (RuntimeException | LinkageError e) {
+      // Reflection fails on a class with a field whose type is not on the class path.
       return false;
     }
   }
