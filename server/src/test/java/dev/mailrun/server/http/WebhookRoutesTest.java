@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,17 +48,23 @@ class WebhookRoutesTest {
   @Test
   @ExpectedToFail("journal/bug-k10-unsigned-reference-header.md")
   void capturedRequestWithAnotherReferenceHeaderIsADuplicate() throws Exception {
+    assertThat(sendEqualBodies().stream().distinct()).hasSize(1);
+  }
+
+  /** These requests are those of the previous test, so no node can pass both. */
+  @Test
+  void distinctEventsWithEqualBodiesAreBothStored() throws Exception {
+    assertThat(sendEqualBodies()).containsExactly("1", "2");
+  }
+
+  /** Returns the reference IDs that the node has submitted. */
+  private List<String> sendEqualBodies() throws Exception {
     String settings = SETTINGS.replace("reference-pointer = /id", "reference-header = X-Delivery");
     NodeSecurity security = NodeSecurity.NONE.withWebhooks(load(settings));
     try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
       harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 1");
       harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 2");
-
-      assertThat(
-              harness.commands.stream()
-                  .map(command -> command.getSend().getReferenceId())
-                  .distinct())
-          .hasSize(1);
+      return harness.commands.stream().map(command -> command.getSend().getReferenceId()).toList();
     }
   }
 
