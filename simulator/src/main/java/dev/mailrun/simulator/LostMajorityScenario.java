@@ -75,12 +75,7 @@ final class LostMajorityScenario {
     workloads.planDuplicates(4);
     List<SimulatedNode> damagedNodes = drawTwoVoters(simulation);
     List<NodeStorage> backups = damagedNodes.stream().map(n -> n.getStorage().copyFiles()).toList();
-    List<Integer> nodeIds = damagedNodes.stream().map(SimulatedNode::getLastNodeId).toList();
-    simulation.scheduler.runFor(Latency.ofMillis(500, 4_000).draw(simulation.random));
-    simulation.cluster.waitUntil(
-        "the survivors have every committed entry",
-        () -> SurvivingCopies.exist(simulation.cluster, nodeIds),
-        Simulation.PROGRESS_TIMEOUT);
+    List<Integer> nodeIds = waitForSurvivingCopies(simulation, damagedNodes);
     // A move may have replaced one of the two nodes since they were drawn.
     List<Integer> lostGroupIds =
         requireNonNull(simulation.cluster.findLeadersOfAllGroups()).values().stream()
@@ -109,6 +104,48 @@ final class LostMajorityScenario {
     new LostMajorityScenario(simulation, List.of()).recoverGroups();
     simulation.waitUntilReplicasConverge();
     simulation.heal();
+  }
+
+  /** Two voters lose data in any way, which they may not notice, while further faults strike. */
+  static void runWithDamagedDisksAndFaults(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(8);
+    workloads.planFamilies(2);
+    workloads.planDuplicates(4);
+    List<SimulatedNode> damagedNodes = drawTwoVoters(simulation);
+    List<NodeStorage> images = damagedNodes.stream().map(n -> n.getStorage().copyBlocks()).toList();
+    waitForSurvivingCopies(simulation, damagedNodes);
+    for (SimulatedNode node : damagedNodes) {
+      node.kill();
+      node.replaceStorage(
+          switch (simulation.random.nextInt(4)) {
+            case 0 -> NodeStorage.createEmpty();
+            case 1 -> node.getStorage().withEmptyStore();
+            case 2 -> images.get(damagedNodes.indexOf(node));
+            default -> {
+              simulation.scheduler.trace(node.getStorage().corruptFile(simulation.random));
+              yield node.getStorage();
+            }
+          });
+      node.start();
+    }
+    simulation.faults.planFaults(Duration.ofSeconds(1), FAULT_KINDS, MAX_FAULT_DURATION);
+    simulation.scheduler.runFor(Latency.ofMillis(0, 4_000).draw(simulation.random));
+    simulation.faults.planFaults(Duration.ofSeconds(3), FAULT_KINDS, MAX_FAULT_DURATION);
+    new LostMajorityScenario(simulation, List.of()).recoverGroups();
+    simulation.heal();
+  }
+
+  /** Runs the load for a random time first, and returns the IDs of {@code damagedNodes}. */
+  private static List<Integer> waitForSurvivingCopies(
+      Simulation simulation, List<SimulatedNode> damagedNodes) {
+    List<Integer> nodeIds = damagedNodes.stream().map(SimulatedNode::getLastNodeId).toList();
+    simulation.scheduler.runFor(Latency.ofMillis(500, 4_000).draw(simulation.random));
+    simulation.cluster.waitUntil(
+        "the survivors have every committed entry",
+        () -> SurvivingCopies.exist(simulation.cluster, nodeIds),
+        Simulation.PROGRESS_TIMEOUT);
+    return nodeIds;
   }
 
   /**

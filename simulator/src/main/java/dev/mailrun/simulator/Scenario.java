@@ -39,6 +39,8 @@ enum Scenario {
   PARTIAL_REPAIR(RecoveryScenarios::recoverAfterPartialRepair, ClusterShape::drawMedium),
   CUT_OFF_NODES(RecoveryScenarios::recoverWhileCutOff, ClusterShape::drawMedium),
   DAMAGED_MAJORITY(LostMajorityScenario::runWithDamagedDisks, ClusterShape::drawMedium),
+  DAMAGED_MAJORITY_WITH_FAULTS(
+      LostMajorityScenario::runWithDamagedDisksAndFaults, ClusterShape::drawMedium),
   MISSING_VOLUMES(LostMajorityScenario::runWithMissingVolumes, ClusterShape::drawMedium),
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
@@ -82,7 +84,8 @@ enum Scenario {
                   .flatMap(List::stream),
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
-                  .filter(scenario -> scenario != PARTIAL_REPAIR))
+                  .filter(scenario -> scenario != PARTIAL_REPAIR)
+                  .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.

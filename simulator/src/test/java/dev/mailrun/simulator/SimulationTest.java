@@ -17,7 +17,7 @@ class SimulationTest {
   @Test
   void fixedSeedsPassAndExerciseEveryFaultAndMethod() throws Exception {
     SeedCoverage.resetCoverage();
-    Map<String, Long> counters = runSeeds(Scenario::getDefault, 400);
+    Map<String, Long> counters = runSeeds(Scenario::getDefault, 450);
 
     checkReconfigurationStages();
     // Only one of these in six has a run that kills its workers.
@@ -30,6 +30,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
     runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
+    runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
 
     assertThat(SeedCoverage.listUnreachedMethods()).isEmpty();
 

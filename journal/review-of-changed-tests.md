@@ -1,0 +1,54 @@
+# Review of the tests that changed with the fixes
+
+An independent checker, a model that wrote none of the changes, read every test, checker and test script that lost or
+changed a line between e02860d and d1b5407. Files that are not named here only follow a changed signature, or gained cases.
+
+## Checks that were lost, and are restored
+
+| Lost | Now |
+|---|---|
+| The simulator's data loss on a majority beside other faults (`loseSeveralDisks`, `faults.beyond_minority`). Its replacements have no corrupt file, no volume snapshot and no overlapping random fault. | `damaged-majority-with-faults`, of which 120 seeds passed. It runs `recover`, which such a loss now needs, and has 3 replicas only. |
+| A tenth of each scenario's seeds, because the rotation grew | `SimulationTest` runs 450 seeds of it in place of 400. |
+| `RecoveryRuleTest`: a node that diverged halts | `wronglyConfirmedRollbackHaltsTheNodeThatDiverged` |
+| `DispatcherTest`: an earlier worker does not get the run. 722c6aa replaced it with tests of the SDK alone. | `runWithRecordedDecodingRulesGoesToNoEarlierWorker` |
+| `StoreCostTest.onlyVersion3CompressesRecords` did not try version 2. | It does. |
+
+## The test that 6d16258 inverted
+
+`suspendedSurvivorTakesTheTimeOfRestartedNode` was restored only in part. It restarts the process where the original
+rebooted the machine, and it allows 1.2 s, because a silent third node is awaited for 1 s. With a reboot it still fails.
+That is the open case of `bug-replication-07-late-after-suspension.md`, and now `suspendedSurvivorTakesTheTimeOfRebootedNode`,
+which is expected to fail.
+
+The simulator's allowance for clock lag has not changed since e02860d. It is narrower than that of 6d16258, and wider than
+before it by the same open case: a suspension of over 1.49 s beside a rebooted peer. It applies even if a worker could be a
+witness, so only `WitnessTest` and the reproduction scripts require that a worker ends the lag. The random faults of
+`MajorityClockTest` allow a lag beside a reboot too.
+
+## Accepted
+
+| Change | Reason |
+|---|---|
+| `scripts/test-upgrade` | Stricter. Without `--upgrade-window` the checker allows only the newer rule, and the window from version 1 has the same bounds. The longer load covers an added rollback. Read, but not run. |
+| `unreached-methods.txt` | The new lines are an empty default method, and code for nodes and workers of earlier releases. |
+| `damaged-majority` (3b9515d) | It checks each group that has both damaged voters, where one leaderless group used to suffice. If a move has left no such group, none needs a recovery. |
+| `WitnessBudget`, `CORRUPT_FILE_AFTER_KILL`, `RandomFaultTest` | Stricter. Rollbacks and corruptions no longer wait for a healthy cluster. |
+| `RecoveryTest`, `RecoveryRuleTest`: two empty disks, or copies of all, no longer resume alone | That could lose acknowledged entries (P1). `StaleDiskTest` checks the wait and the resumption. |
+| `ReconfigurationTest` | The promotion also names the voter that it replaces. Plain promotions have two new rows. |
+| `ResendTest` | The delayed attempt gets the refusal of the first one, and the target must still have no event. |
+| `CodecVersionTest` | The helper continues after a commit without entries. The expected values are unchanged, and another test forbids a needless commit. |
+| `MissedSplitTest` | It only gained cases. |
+| `DispatcherTest`: a failure after a step started no longer parks at once | The next build must be told of the earlier one. |
+| `OutboxTest`, `SealingTest`, `PartitionEngineTest` | Version 2 behaves as released, and version 3 has the former expectation. |
+| `HttpConnectionTest`: a reset in place of a close | The half-closure has its own test of the same reservation. |
+| `old-worker-repeats-step-in-other-order.py` | The old worker still has 20 s alone, and the verdict covers all calls. |
+
+## Intermittent failures
+
+Each test that was marked `@ExpectedToFail` at d1b5407 failed for the reason that it names. Two tests depended on timing,
+although neither was seen to fail:
+
+- `SecuredClusterTest`: an answer could come first. The request and `close_notify` now share one write.
+- `OverloadTest`: one batch had to exceed 500 refusals a second in a cold JVM. It now has up to ten batches.
+
+Five JVMs on two cores repeated the tests of worker threads, HTTP, sockets and RocksDB for 200 s: 7,314 executions, no failure.
