@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 9c9ce26.
 
-Status: open
+Status: fixed
 
 This is a gap in the tests, not a fault of the running system. Since cc0ab03, `MemoryDisk.copyBlocks` has a new mount ID,
 so `RESTORED_BLOCKS` leaves a replica unverified. It then elects nobody, whatever its peers know. A rollback on the same
@@ -17,8 +17,12 @@ mount, such as `zfs rollback`, still depends on the peers and on the wait of 0.4
 `peerRemembersTheMarkAcrossItsOwnRestart` and `restartsWithoutContactDoNotEraseTheEvidence` pass with either change.
 The simulator was not run with them. From reading, its restored volumes and those of `RandomFaultTest` get a new mount too.
 
-## Proposed fix
+## Fix
 
-Add a rollback that keeps the mount ID, and use it in these tests on nodes without a witness directory. Replace the
-removed `rollbackInPlaceWithoutAWitnessHaltsTheNodeThatDiverged` in the same way: no test above the `raft` module now
-checks that a diverged node stops.
+The four tests use `MemoryDisk.rollBackInPlace`, which keeps the mount ID, and assert that the node starts trusted.
+`wronglyConfirmedRollbackHaltsTheNodeThatDiverged` checks that a diverged node stops. The simulator and `RandomFaultTest` still remount.
+
+| Change | Tests that now fail |
+|---|---|
+| Ignore `isAwaitingWitness()` | All 4 cases of `slowHandshakes...`, and `memberOfAnotherGroup...` |
+| Never call `onLoss` | `memberOfAnotherGroup...`, `peerRemembersTheMark...` and `restartsWithoutContact...` |

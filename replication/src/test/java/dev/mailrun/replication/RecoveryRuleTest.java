@@ -11,6 +11,7 @@ import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.MemoryStateStore;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,10 +38,14 @@ class RecoveryRuleTest {
 
   /** Commits entries that only the leader and the faulty node hold, and then kills both. */
   private void commitWithoutThirdNode() {
+    commitWithoutThirdNode(TestNode::losePower);
+  }
+
+  private void commitWithoutThirdNode(Consumer<TestNode> stopFaultyNode) {
     cluster.block(leader.id, lagging.id);
     cluster.write(600);
     leader.losePower();
-    faultyNode.losePower();
+    stopFaultyNode.accept(faultyNode);
     cluster.heal();
   }
 
@@ -54,6 +59,12 @@ class RecoveryRuleTest {
       case RESTORED_STORE -> faultyNode.store = files.store();
     }
     faultyNode.start();
+  }
+
+  private static void restartRolledBack(TestNode node, TestNode.Backup image) {
+    node.rollBackInPlace(image);
+    node.start();
+    assertThat(node.host.listReplicas()).isNotEmpty().noneMatch(ReplicaStatus::suspect);
   }
 
   @Test
@@ -84,11 +95,11 @@ class RecoveryRuleTest {
 
   @Test
   void peerRemembersTheMarkAcrossItsOwnRestart() {
-    commitWithoutThirdNode();
+    commitWithoutThirdNode(TestNode::kill);
     cluster.runFor(300);
     lagging.losePower();
     lagging.start();
-    restartDamaged(Damage.RESTORED_BLOCKS);
+    restartRolledBack(faultyNode, blocks);
 
     assertThat(cluster.tryWrite(5_000)).isFalse();
     assertThat(faultyNode.hasSuspectReplica()).isTrue();
@@ -96,9 +107,9 @@ class RecoveryRuleTest {
 
   @Test
   void restartsWithoutContactDoNotEraseTheEvidence() {
-    commitWithoutThirdNode();
+    commitWithoutThirdNode(TestNode::kill);
     cluster.isolate(faultyNode.id);
-    restartDamaged(Damage.RESTORED_BLOCKS);
+    restartRolledBack(faultyNode, blocks);
     for (int i = 0; i < 3; i++) {
       cluster.runFor(2_000);
       faultyNode.kill();
@@ -128,12 +139,11 @@ class RecoveryRuleTest {
     wide.isolate(3);
     wide.writeToSlot(0, 100);
     wide.getNode(1).losePower();
-    wide.getNode(2).losePower();
+    wide.getNode(2).kill();
     wide.runFor(2_000);
     wide.heal();
     wide.block(4, 2);
-    wide.getNode(2).restore(image);
-    wide.getNode(2).start();
+    restartRolledBack(wide.getNode(2), image);
 
     assertThat(wide.tryWrite(1, 250, () -> wide.propose(0))).isFalse();
     wide.heal();
@@ -148,7 +158,7 @@ class RecoveryRuleTest {
     cluster.runFor(300);
     cluster.isolate(faultyNode.id);
     faultyNode.kill();
-    restartDamaged(Damage.RESTORED_BLOCKS);
+    restartRolledBack(faultyNode, blocks);
     cluster.runFor(handshakeMillis);
 
     cluster.heal();

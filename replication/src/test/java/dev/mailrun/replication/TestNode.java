@@ -137,6 +137,11 @@ final class TestNode {
     store = backup.store();
   }
 
+  /** Keeps the mount ID, so that only a peer can reveal the rollback. */
+  void rollBackInPlace(Backup backup) {
+    restore(new Backup(disk.rollBackInPlace(backup.disk()), backup.store()));
+  }
+
   /** Applies an operator's command to the directory of the stopped node. */
   void editDirectory(Consumer<DataDirectory> command) {
     try (DataDirectory directory = DataDirectory.open(disk)) {

@@ -108,12 +108,18 @@ public final class MemoryDisk implements Disk {
     return copy(file -> file.copy(file.getIdentity()));
   }
 
+  /** Returns this disk after a rollback to {@code snapshot} that keeps the mount, as in ZFS. */
+  public synchronized MemoryDisk rollBackInPlace(MemoryDisk snapshot) {
+    MemoryDisk restored = snapshot.copyBlocks();
+    restored.mountId = mountId;
+    return restored;
+  }
+
   /** Returns this disk after {@code tool} has made its files those of {@code backup}. */
   public synchronized MemoryDisk restoreFiles(MemoryDisk backup, RestoreTool tool) {
-    MemoryDisk restored = backup.copyBlocks();
+    MemoryDisk restored = rollBackInPlace(backup);
     nextInode = Math.max(nextInode, restored.nextInode);
     lastTimestamp = Math.max(lastTimestamp, restored.lastTimestamp) + RESTORE_DELAY_NANOS;
-    restored.mountId = mountId;
     for (Directory directory : restored.directories.values()) {
       directory.files.replaceAll((path, source) -> restoreFile(path, source, tool));
     }
