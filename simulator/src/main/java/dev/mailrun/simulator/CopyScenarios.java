@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
 final class CopyScenarios {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(700);
+  private static final Duration REPLAY_DURATION = Duration.ofMillis(70);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(25);
   private static final String DRILL_RUN_ID = "drill";
   private static final int DEADLINE_MILLIS = 5_000;
   private static final int FORKED_RUN_COUNT = 24;
@@ -123,7 +126,8 @@ final class CopyScenarios {
 
   /**
    * Copies of different ages are forked, and start after a deadline. The fork must have every run
-   * that was started before the first copy, with its wait still open.
+   * that was started before the first copy, with its wait still open. It may demand {@code
+   * --accept-data-loss} only if a partition's log grew between its newest copy and the last copy.
    */
   static void startFork(Simulation simulation) {
     Workloads workloads = simulation.createWorkloads();
@@ -140,11 +144,22 @@ final class CopyScenarios {
       simulation.scheduler.runFor(Latency.ofMillis(0, 200).draw(simulation.random));
       fork.add(factory.forkNode(index));
     }
+    Map<Integer, Long> originalIndexes = readLastIndexes(nodes);
     simulation.scheduler.runFor(Duration.ofSeconds(3));
     fork.forEach(SimulatedNode::start);
-    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    simulation.scheduler.runFor(REPLAY_DURATION);
+    boolean lacksEntries = !readLastIndexes(fork).equals(originalIndexes);
+    simulation.scheduler.runFor(Duration.ofSeconds(3).minus(REPLAY_DURATION));
 
-    QueryResult result = describeRun(simulation, fork.getFirst(), "run-1");
+    QueryResult result = describeRun(simulation, fork.getFirst(), "run-1", REFUSAL_TIMEOUT);
+    if (lacksEntries && result.getMessage().contains("lost deliveries")) {
+      simulation.scheduler.trace("the operator accepts the loss");
+      fork.forEach(SimulatedNode::kill);
+      fork.forEach(node -> factory.forkAgain(node, "lossy", /* acceptsDataLoss= */ true));
+      fork.forEach(SimulatedNode::start);
+      simulation.scheduler.runFor(Duration.ofSeconds(3));
+      result = describeRun(simulation, fork.getFirst(), "run-1");
+    }
     if (!result.getRun().hasOpenWait()) {
       throw new Violation("fork", "the fork has lost a run, or fired its timeout: " + result);
     }
@@ -157,6 +172,16 @@ final class CopyScenarios {
     checkConnections(fork.getFirst(), 0);
     fork.forEach(SimulatedNode::kill);
     simulation.heal();
+  }
+
+  /** Returns the highest log index on {@code nodes}, by partition ID. */
+  private static Map<Integer, Long> readLastIndexes(List<SimulatedNode> nodes) {
+    Map<Integer, Long> indexesById = new TreeMap<>();
+    nodes.stream()
+        .flatMap(node -> node.listReplicas().stream())
+        .filter(replica -> replica.groupId() != Topology.CONTROLLER_GROUP_ID)
+        .forEach(replica -> indexesById.merge(replica.groupId(), replica.lastIndex(), Math::max));
+    return indexesById;
   }
 
   static ClusterShape drawForkShape(RandomGenerator random) {
@@ -259,12 +284,17 @@ final class CopyScenarios {
   }
 
   static QueryResult describeRun(Simulation simulation, SimulatedNode node, String runId) {
+    return describeRun(simulation, node, runId, Simulation.PROGRESS_TIMEOUT);
+  }
+
+  private static QueryResult describeRun(
+      Simulation simulation, SimulatedNode node, String runId, Duration timeout) {
     Query query =
         Query.newBuilder().setRunId(runId).setDescribe(DescribeRun.getDefaultInstance()).build();
     List<QueryResult> results = new ArrayList<>();
-    Duration timeout = Simulation.PROGRESS_TIMEOUT;
     node.execute(target -> target.getClient().query(query, timeout.toNanos(), results::add));
-    simulation.cluster.waitUntil(node + " answers", () -> !results.isEmpty(), timeout);
+    simulation.cluster.waitUntil(
+        node + " answers", () -> !results.isEmpty(), Simulation.PROGRESS_TIMEOUT);
     return results.getFirst();
   }
 

@@ -23,6 +23,7 @@ public final class NodeCopies {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
+  private String lastForkName = FORK_NAME;
 
   public NodeCopies(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -77,11 +78,12 @@ public final class NodeCopies {
    */
   public void repeatFork(SimulatedNode copy, int index) {
     copy.replaceStorage(cluster.getNodes().get(index).getStorage().copyBlocks());
-    applyFork(copy, FORK_NAME, NodeConfigs::getNodeName, false);
+    applyFork(copy, lastForkName, NodeConfigs::getNodeName, false);
   }
 
   /** Forks the stopped {@code copy} in place. Nodes are given by ID, as a fork renames them. */
   public void forkAgain(SimulatedNode copy, String name, boolean acceptsDataLoss) {
+    lastForkName = name;
     applyFork(
         copy,
         name,
