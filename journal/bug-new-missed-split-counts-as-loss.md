@@ -2,7 +2,7 @@
 
 Found by a developer, a model, with `RandomFaultTest` seeds 400, 463 and 569 of 1,000. Promise: STORE-1.
 
-Status: open for the removal of the parent replica; fixed for its snapshot.
+Status: fixed.
 
 **How it showed.** One voter of a new partition lost its disk. Another had missed the split and then lost power. The partition waited for `recover`, although the third had every entry. Nothing was lost. Before [the rule for lost voters](bug-replication-03-emptied-majority.md) it resumed by itself.
 
@@ -10,8 +10,8 @@ Status: open for the removal of the parent replica; fixed for its snapshot.
 
 **Fix.** A snapshot that changes a replica's slots is declined until the record is synced. Seeds 400 and 569 pass.
 
-**Open.** The deletion of a removed replica has the same order, and seed 463 still fails. `destroyReplica` would have to wait too, while its callers expect it to act at once. That was not tried.
+A removed replica (seed 463) stops at once, but its keys are deleted only after that sync.
 
-**Cost.** Such a snapshot starts one offer later.
+**Cost.** Such a snapshot starts one offer later, and a removed replica keeps its slots for one more sync.
 
-**Test.** `SplitTest.powerLossDuringTheSnapshotAfterAMissedSplitIsNoLossOfData`. `powerLossDuringTheRemovalAfterAMissedSplitIsNoLossOfData` is expected to fail.
+**Test.** `SplitTest.powerLossDuringTheSnapshotAfterAMissedSplitIsNoLossOfData` and `powerLossDuringTheRemovalAfterAMissedSplitIsNoLossOfData`. The second now repeats the removal after the restart, as the control plane does, since the power loss brings the replica back.

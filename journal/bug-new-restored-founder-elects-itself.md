@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 30cd3c5 and 9c9ce26.
 
-Status: open
+Status: fixed, except for a node that has no trace of its peers and that none of them reaches
 
 ## Promise
 
@@ -35,12 +35,36 @@ unanimous, so it leads at once and commits an entry at an index that the real gr
 `PeerLinks.isAwaitingWitness` does not wait. The peers' evidence arrives afterwards, and marks the replicas as lost, but
 their commit index stays, so the real leader's entries contradict it at every start.
 
-## Proposed fix
+The fix found two more effects. A founder that has led the controller for a moment refuses the connections of the nodes that
+its map lacks, so it served beside the cluster for ever. And its terms can equal those of the real group, so Raft can take its
+log for a prefix of the real one.
 
-Let an unverified only voter ask its seeds, and wait one reconnection interval of its possible peers, before it campaigns.
-Let a lost replica that a leader contradicts discard its state instead of stopping. List what remains, a restored founder
-that is cut off, among the undetectable faults.
+## Fix
+
+1. An only voter on a remounted disk asks its seeds and the nodes of its map who they are (`PeerProbe`). It does not
+   campaign while one is silent, or is a member with a node ID that its map has not assigned. A fork skips its seeds,
+   which may be those of its original. The replication factor is no evidence, since a one-node cluster has 3 or 5 too.
+2. It then waits 3 s more, which covers the reconnection of a peer that it does not know.
+3. A founder that leads alone and gets the hello of an unknown member with replicas records that in `membership`, and exits.
+   The directory starts no node again and stays whole, so a fork can read what it acknowledged.
+4. An only voter that hears of a later configuration of its group discards its replica and takes a snapshot, as
+   it cannot tell whether its log is a prefix. This also covers a founder that led alone and then rebooted. What it
+   acknowledged is then deleted, with a warning. Changes that it made to its own map are not undone, so such a directory
+   should be emptied.
+
+## What no rule can fix
+
+In history A, a one-node cluster reboots. In history B, a snapshot is taken at that moment, the cluster grows, the
+snapshot is restored, and no peer reaches the node: it is cut off, they are down, or they have removed it. If its seeds
+name only itself and it has no witness directory, it has the same disk, settings and messages in both, for any time.
+P7 demands service in A, and P1 forbids it in B. Waiting would need an operator after every reboot of a one-node cluster.
+
+## Cost
+
+Without a witness directory, a one-node cluster serves 3 s later after a reboot. If its seeds or map name a node that is
+down, it waits for that node or for `mailrun confirm-disk`. One field each in `membership` and in the answer to `identify`.
 
 ## Test
 
-`StaleDiskTest.restoredVolumeOfAFormerOnlyVoterCatchesUp` is expected to fail. No fix was attempted.
+`RestoredFounderTest` and `StaleDiskTest.restoredVolumeOfAFormerOnlyVoterCatchesUp`.
+`RestoredFounderTest.isolatedFounderWaitsWithoutATraceOfItsPeers` is history B, and is expected to fail.

@@ -6,9 +6,11 @@ import dev.mailrun.cluster.control.StatusBuilder;
 import dev.mailrun.cluster.formation.Founder;
 import dev.mailrun.cluster.formation.Joiner;
 import dev.mailrun.cluster.formation.MembershipStore;
+import dev.mailrun.cluster.formation.PeerProbe;
 import dev.mailrun.cluster.formation.SeedService;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
+import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.peer.ForwarderVerifier;
 import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.peer.PeerListener;
@@ -118,6 +120,9 @@ public final class ClusterMember {
   /** Opens the peer port and, on a node that has joined before, recovers the replicas. */
   public void start() throws IOException {
     store.load();
+    if (store.getSupersedingNodeId() != 0) {
+      throw FencedException.createForSupersededDirectory(store.getSupersedingNodeId());
+    }
     checkAddress();
     scheduleTouch();
     var seedService =
@@ -286,7 +291,7 @@ public final class ClusterMember {
             storedTopology,
             replicaManagerFactory,
             partitionFactory);
-    joined.start();
+    joined.start(new PeerProbe(environment.loop(), seedClient, store, settings.seedAddresses()));
   }
 
   private void installTopology(Topology newTopology) {
@@ -377,7 +382,33 @@ public final class ClusterMember {
     /** Without a controller, a node that joined later may be all that is left of a majority. */
     @Override
     public boolean mayBeAssigned(int nodeId) {
-      return nodeId <= store.getMap().getLastNodeId() || !mapCurrent;
+      return nodeId <= store.getMap().getLastNodeId() || !(mapCurrent || canLeadAlone());
+    }
+
+    @Override
+    public boolean isLeadingAloneWithout(int nodeId) {
+      return nodeId > store.getMap().getLastNodeId() && mapCurrent && canLeadAlone();
+    }
+
+    private boolean canLeadAlone() {
+      return store.getMap().getNodesCount() == 1
+          && listReplicas().stream()
+              .filter(replica -> replica.groupId() == Topology.CONTROLLER_GROUP_ID)
+              .anyMatch(
+                  replica -> !replica.suspect() && replica.voters().equals(List.of(getNodeId())));
+    }
+
+    @Override
+    public boolean hasReplicas() {
+      return !listReplicas().isEmpty();
+    }
+
+    @Override
+    public void stopSupersededNode(int nodeId) {
+      if (store.getSupersedingNodeId() == 0) {
+        FencedException cause = FencedException.createForSupersededDirectory(nodeId);
+        store.saveSupersedingNodeId(nodeId, () -> environment.onFatalError().accept(cause));
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.mailrun.cluster.control.ControlContext;
 import dev.mailrun.cluster.control.ControlPlane;
 import dev.mailrun.cluster.control.ControllerHost;
 import dev.mailrun.cluster.formation.MembershipStore;
+import dev.mailrun.cluster.formation.PeerProbe;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
@@ -97,8 +98,9 @@ final class JoinedMember {
             controllerHost);
   }
 
-  void start() {
+  void start(PeerProbe peerProbe) {
     LOG.info("Running as node {} of cluster {}", nodeId, context.store().getMap().getClusterId());
+    replicas.setPeerProbe(peerProbe::pollPeers);
     clock.start();
     controlPlane.start();
     if (context.store().isBootstrapPending()) {

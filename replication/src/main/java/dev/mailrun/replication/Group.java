@@ -67,6 +67,7 @@ final class Group implements RaftHost, RaftLog, RaftMember {
   private @Nullable RaftNode raft;
   private @Nullable Applier applier;
   private @Nullable Runnable onRaftStarted;
+  private @Nullable Runnable onIntactSlotsSynced;
   private boolean restartPending;
   private boolean electable;
   private int reportedLeaderId;
@@ -171,6 +172,15 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     }
   }
 
+  /** Runs {@code action} once the log durably shows which slots {@link #detachState} gave up. */
+  void runAfterIntactSlotsSync(Runnable action) {
+    if (durable.hasUnsyncedIntactSlots()) {
+      onIntactSlotsSynced = action;
+    } else {
+      action.run();
+    }
+  }
+
   /** Empties the log of a member without state. */
   void clearLog() {
     durable.resetLog(0, 0);
@@ -242,8 +252,7 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     if (electable
         && !wasElectable
         && raft.getLeaderId() == 0
-        && (durable.getHardState().votedFor() == context.nodeId
-            || raft.getMembership().voters().equals(List.of(context.nodeId)))) {
+        && (durable.getHardState().votedFor() == context.nodeId || isOnlyVoter())) {
       raft.campaign();
     }
   }
@@ -252,7 +261,35 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     return applier != null
         && !context.shuttingDown
         && !context.replaying
+        && !(context.awaitingUnknownPeers && mayHaveUnknownVoters())
         && (!durable.isSuspect() || context.isSuspectCandidate.test(id));
+  }
+
+  /**
+   * An only voter needs no answer to win, so nothing else makes it wait for the evidence that its
+   * volume was restored from before the group grew.
+   */
+  boolean mayHaveUnknownVoters() {
+    return durable.isRemounted() && isOnlyVoter();
+  }
+
+  /**
+   * Returns whether {@code message} shows that the group went on with voters that this only voter
+   * does not know. Its log may then differ from theirs even at equal indexes and terms.
+   */
+  boolean isSupersededBy(GroupMessage message) {
+    boolean isForked = durable.getTrust() == Trust.UNVERIFIED && !durable.isRemounted();
+    if (applier == null || !isOnlyVoter() || isForked || applier.hasPendingChange()) {
+      return false;
+    }
+    boolean isFromLeader = message.hasHeartbeat() || message.hasAppend();
+    return (isFromLeader && message.getTerm() >= durable.getHardState().term())
+        || message.getOutline().getConfigurationVersion()
+            > applier.getOutline().getConfigurationVersion();
+  }
+
+  private boolean isOnlyVoter() {
+    return raft != null && raft.getMembership().voters().equals(List.of(context.nodeId));
   }
 
   private RestoredState createRestoredState() {
@@ -282,6 +319,11 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     return () -> {
       if (syncsIntactSlots) {
         durable.onIntactSlotsSynced();
+        Runnable action = onIntactSlotsSynced;
+        onIntactSlotsSynced = null;
+        if (action != null) {
+          action.run();
+        }
       }
       if (writer != null && writer.equals(raft)) {
         writer.onSynced(sequence);

@@ -289,7 +289,11 @@ final class GroupLifecycle {
     LOG.info("Destroying the replica of group {}", group.id);
     group.removedVersion = Math.max(configurationVersion, knownVersion);
     if (!tryPreserveMissedChildren(group)) {
-      discardState(group, null, () -> truncator.requestFlush(() -> {}));
+      // Without the log's record of the slots, the groups of a missed split would count as lost.
+      group.detachState();
+      group.busy = true;
+      group.runAfterIntactSlotsSync(
+          () -> discardState(group, null, () -> truncator.requestFlush(() -> {})));
     }
     return true;
   }

@@ -25,6 +25,9 @@ final class HostContext {
   /** Whether the {@link StartupReplay} is in progress. */
   boolean replaying;
 
+  /** Whether peers that the disk does not know may still be reconnecting after the start. */
+  boolean awaitingUnknownPeers = true;
+
   /** Whether the suspect member of a group ID may campaign. */
   IntPredicate isSuspectCandidate = _ -> true;
 

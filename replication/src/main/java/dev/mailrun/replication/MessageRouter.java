@@ -127,6 +127,8 @@ final class MessageRouter implements PeerMessenger.Receiver {
       routeToAbsentMember(senderId, message, group == null);
     } else if (requiresReset(group, message)) {
       lifecycle.resetMember(group);
+    } else if (group.isSupersededBy(message)) {
+      resetSupersededMember(group, senderId);
     } else if (message.hasSnapshotRequest()) {
       snapshotSender.start(new SnapshotSender.Target(group, senderId));
     } else if (group.getApplier() == null) {
@@ -140,6 +142,19 @@ final class MessageRouter implements PeerMessenger.Receiver {
       deferredProbes.remove(group.id);
       deliver(group, senderId, group.getApplier().isLagging() ? copyMessage(message) : message);
     }
+  }
+
+  private void resetSupersededMember(Group group, int senderId) {
+    LOG.warn(
+        "This disk is the only voter of group {}, but node {} has a later configuration. Commands"
+            + " that only this disk holds are discarded",
+        group.id,
+        senderId);
+    if (group.durable.getTrust() != Trust.LOST) {
+      group.markLost();
+      onDataLost(senderId, 0);
+    }
+    lifecycle.resetMember(group);
   }
 
   private static GroupMessage createProbeAfter(GroupMessage message) {

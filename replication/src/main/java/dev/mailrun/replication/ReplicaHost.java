@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaHost implements ReplicaManager {
 
   private static final int SIZE_REFRESH_TICKS = 30;
+
+  /** Covers a peer's unanswered connection attempt (2 s), its backoff (0.4 s) and a handshake. */
+  private static final int UNKNOWN_PEER_TIMEOUT_TICKS = 30;
 
   private final HostContext context;
   private final GroupTable groups = new GroupTable();
@@ -46,6 +50,8 @@ public final class ReplicaHost implements ReplicaManager {
   private final List<HostRecovery.RecoveredGroup> recoveredGroups;
   private final List<Runnable> changeListeners = new ArrayList<>();
   private @Nullable GracefulShutdown shutdown;
+  private BooleanSupplier peerProbe = () -> true;
+  private int unknownPeerTickCount;
   private long tickCount;
   private boolean refreshingSizes;
 
@@ -170,6 +176,7 @@ public final class ReplicaHost implements ReplicaManager {
     long tickNanos = context.settings.tickInterval().toNanos();
     context.environment.loop().schedule(tickNanos, this::tick);
 
+    advanceUnknownPeerTimeout();
     for (Group group : groups.values()) {
       group.tick();
       publishMark(group);
@@ -184,6 +191,15 @@ public final class ReplicaHost implements ReplicaManager {
       refreshSizes();
     }
     context.requestTurn();
+  }
+
+  private void advanceUnknownPeerTimeout() {
+    if (context.awaitingUnknownPeers
+        && groups.values().stream().anyMatch(Group::mayHaveUnknownVoters)
+        && peerProbe.getAsBoolean()) {
+      context.awaitingUnknownPeers = ++unknownPeerTickCount < UNKNOWN_PEER_TIMEOUT_TICKS;
+      groups.values().forEach(Group::updateElectability);
+    }
   }
 
   /** Followers exchange no Raft messages, but each must be able to reveal the other's rollback. */
@@ -404,6 +420,11 @@ public final class ReplicaHost implements ReplicaManager {
   public void restrictSuspectCandidates(IntPredicate isCandidate) {
     context.isSuspectCandidate = isCandidate;
     groups.values().forEach(Group::updateElectability);
+  }
+
+  @Override
+  public void setPeerProbe(BooleanSupplier probe) {
+    peerProbe = probe;
   }
 
   @Override

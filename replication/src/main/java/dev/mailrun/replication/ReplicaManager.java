@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,12 @@ public interface ReplicaManager {
    * when the predicate's results change.
    */
   void restrictSuspectCandidates(IntPredicate isCandidate);
+
+  /**
+   * Polls {@code probe} each tick while an only voter on a remounted disk waits to campaign. Its
+   * timeout for unknown peers runs only while the result is true.
+   */
+  void setPeerProbe(BooleanSupplier probe);
 
   /**
    * Notes that this node belongs to a fork that has not resumed. If it started without a copy, its

@@ -8,7 +8,6 @@ import dev.mailrun.raft.Trust;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitTest {
   private static final int PARENT_ID = TestCluster.FIRST_GROUP_ID;
@@ -148,11 +147,12 @@ class SplitTest {
     lagging.walDelayMicros = 2_000_000;
     cluster.waitUntil(() -> lagging.host.listReplicas().isEmpty());
 
-    verifyChildSurvivesPowerLossAndOneEmptyDisk();
+    restartAfterPowerLossAndOneEmptyDisk();
+
+    assertThat(tryWriteToChild(20_000)).isTrue();
   }
 
   @Test
-  @ExpectedToFail("the deletion of a replica can be durable before the log's record of its slots")
   void powerLossDuringTheRemovalAfterAMissedSplitIsNoLossOfData() {
     lagging.kill();
     startSplit();
@@ -164,12 +164,16 @@ class SplitTest {
     cluster.runFor(500);
     lagging.walDelayMicros = 100_000_000;
     long version = leader.host.getStatus(PARENT_ID).configurationVersion();
+    assertThat(lagging.host.destroyReplica(PARENT_ID, version)).isTrue();
+
+    restartAfterPowerLossAndOneEmptyDisk();
+    // The control plane repeats the removal of a replica that has come back.
     lagging.host.destroyReplica(PARENT_ID, version);
 
-    verifyChildSurvivesPowerLossAndOneEmptyDisk();
+    assertThat(tryWriteToChild(20_000)).isTrue();
   }
 
-  private void verifyChildSurvivesPowerLossAndOneEmptyDisk() {
+  private void restartAfterPowerLossAndOneEmptyDisk() {
     lagging.flushDelayMicros = 1_000;
     cluster.runFor(1_000);
     lagging.losePower();
@@ -179,8 +183,6 @@ class SplitTest {
     cluster.heal();
     follower.start();
     lagging.start();
-
-    assertThat(tryWriteToChild(20_000)).isTrue();
   }
 
   /** The restored node recovers the parent first, and must not take the child for a new group. */

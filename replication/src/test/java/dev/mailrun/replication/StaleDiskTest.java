@@ -299,9 +299,10 @@ class StaleDiskTest {
     single.waitForConvergence();
   }
 
-  @Test
-  @ExpectedToFail("an unverified only voter elects itself before its later peers reach it")
-  void restoredVolumeOfAFormerOnlyVoterCatchesUp() {
+  /** A peer whose connection attempt gets no answer starts the next one after 2.4 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400, 2_400})
+  void restoredVolumeOfAFormerOnlyVoterCatchesUp(int reconnectionMillis) {
     TestCluster grown = new TestCluster(1, 3);
     TestNode founder = grown.getNode(1);
     grown.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
@@ -317,10 +318,31 @@ class StaleDiskTest {
     grown.write(10);
 
     founder.restore(image);
+    grown.isolate(founder.id);
     founder.start();
-    grown.runFor(1_000);
+    grown.runFor(reconnectionMillis);
+    assertThat(grown.listLeaders()).hasSize(1);
+    grown.heal();
+    grown.runFor(5_000);
 
+    grown.write(10);
     grown.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedOnlyVoterWaitsForUnknownPeersUnlessItIsVerified(boolean hasWitnessDirectory) {
+    TestCluster single = new TestCluster(1, 1);
+    TestNode node = single.getNode(1);
+    single.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    single.write(10);
+    node.losePower();
+    node.witnessDisk = hasWitnessDirectory ? node.witnessDisk : null;
+    node.start();
+
+    assertThat(single.tryWrite(2_900)).isEqualTo(hasWitnessDirectory);
+    assertThat(single.tryWrite(300)).isTrue();
+    single.waitForConvergence();
   }
 
   private void rebootWithoutWitnessDirectory(TestNode node) {

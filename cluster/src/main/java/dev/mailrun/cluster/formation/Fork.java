@@ -144,6 +144,7 @@ public record Fork(
             .setMap(map)
             .setBootstrapPending(false)
             .clearForkTokens()
+            .clearSupersedingNodeId()
             .build()
             .toByteString());
   }

@@ -168,6 +168,17 @@ public final class MembershipStore {
     saveMembership(membership.toBuilder().addAllBannedNodeIds(addedIds).build());
   }
 
+  /** Returns the value of {@link #saveSupersedingNodeId}, or 0. */
+  public int getSupersedingNodeId() {
+    return membership.getSupersedingNodeId();
+  }
+
+  public void saveSupersedingNodeId(int nodeId, Runnable onDurable) {
+    nextWriteCallbacks.add(onDurable);
+    hasUrgentChange = true;
+    saveMembership(membership.toBuilder().setSupersedingNodeId(nodeId).build());
+  }
+
   public void markBootstrapped() {
     saveMembership(membership.toBuilder().setBootstrapPending(false).build());
   }

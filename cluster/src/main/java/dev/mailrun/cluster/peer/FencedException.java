@@ -17,6 +17,14 @@ public final class FencedException extends IllegalStateException {
     return new FencedException(describeBan(nodeId));
   }
 
+  /** Returns the exception for a directory that led alone, although {@code nodeId} had joined. */
+  public static FencedException createForSupersededDirectory(int nodeId) {
+    return new FencedException(
+        ("This data directory predates the join of node %d, and has served without the cluster."
+                + " Start the node with an empty one. `mailrun fork` makes this one readable")
+            .formatted(nodeId));
+  }
+
   static String describeBan(int nodeId) {
     return "`mailrun cluster recover` declared node %d lost; empty its data directory to join again"
         .formatted(nodeId);

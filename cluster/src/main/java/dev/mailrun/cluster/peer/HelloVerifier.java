@@ -57,10 +57,38 @@ final class HelloVerifier {
 
   /** Calls {@code onResult} once, with a refusal or null. */
   Connection dialBack(SeedClient seedClient, Consumer<@Nullable Handshake> onResult) {
+    return identifySender(seedClient, holder -> onResult.accept(checkHolder(holder)));
+  }
+
+  boolean mayBeSuperseded() {
+    return identity.clusterId().equals(hello.getClusterId())
+        && identity.nodeId() == hello.getReceiverNodeId()
+        && !areConflictingTokens(identity.forkToken(), hello.getReceiverForkToken())
+        && directory.isLeadingAloneWithout(hello.getSenderNodeId());
+  }
+
+  /**
+   * Stops this node if the sender holds a replica, which it can only have received from a process
+   * at this address. A node that an unforked copy has admitted holds none.
+   */
+  Connection checkSupersession(SeedClient seedClient, Runnable onDone) {
+    return identifySender(
+        seedClient,
+        holder -> {
+          if (holder != null
+              && holder.getHasReplicas()
+              && checkHolder(holder) == null
+              && mayBeSuperseded()) {
+            directory.stopSupersededNode(hello.getSenderNodeId());
+          }
+          onDone.run();
+        });
+  }
+
+  private Connection identifySender(
+      SeedClient seedClient, Consumer<@Nullable SeedResponse> onHolder) {
     return seedClient.send(
-        getSenderAddress(),
-        SeedRequest.newBuilder().setIdentify(true).build(),
-        holder -> onResult.accept(checkHolder(holder)));
+        getSenderAddress(), SeedRequest.newBuilder().setIdentify(true).build(), onHolder);
   }
 
   /** A node that has just joined, or has been removed, is known only by its own statement. */

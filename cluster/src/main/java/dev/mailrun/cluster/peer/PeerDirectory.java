@@ -16,6 +16,14 @@ public interface PeerDirectory {
   /** Returns false if the cluster is known not to have assigned {@code nodeId}. */
   boolean mayBeAssigned(int nodeId);
 
+  /** Returns whether this node leads a cluster of one node that never assigned {@code nodeId}. */
+  boolean isLeadingAloneWithout(int nodeId);
+
+  boolean hasReplicas();
+
+  /** Stops this node for good, because {@code nodeId} shows that its volume was restored. */
+  void stopSupersededNode(int nodeId);
+
   /** Records whether the map is one that a leading controller had seconds ago. */
   void setMapCurrent(boolean current);
 

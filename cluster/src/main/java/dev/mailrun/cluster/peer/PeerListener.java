@@ -52,6 +52,7 @@ public final class PeerListener {
               .setClusterId(identity.clusterId())
               .setNodeId(identity.nodeId())
               .setProcessId(identity.processId())
+              .setHasReplicas(messenger.getDirectory().hasReplicas())
               .build());
     } else {
       seedHandler.onSeedRequest(request, onResponse);
@@ -131,6 +132,9 @@ public final class PeerListener {
       Handshake refusal = verifier.checkHello();
       if (refusal != null && refusal.getFenced() && hello.getSenderProcessId() == 0) {
         link = FirstReleaseFence.acceptLink(connection);
+      } else if (refusal != null && verifier.mayBeSuperseded()) {
+        dialBack =
+            verifier.checkSupersession(seedClient, () -> answerHello(connection, hello, refusal));
       } else if (refusal != null) {
         connection.send(refusal);
       } else {

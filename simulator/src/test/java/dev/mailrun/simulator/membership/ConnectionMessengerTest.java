@@ -240,6 +240,21 @@ class ConnectionMessengerTest {
     }
 
     @Override
+    public boolean isLeadingAloneWithout(int nodeId) {
+      return false;
+    }
+
+    @Override
+    public boolean hasReplicas() {
+      return false;
+    }
+
+    @Override
+    public void stopSupersededNode(int nodeId) {
+      throw new AssertionError("superseded by node " + nodeId);
+    }
+
+    @Override
     public void setMapCurrent(boolean current) {}
 
     @Override

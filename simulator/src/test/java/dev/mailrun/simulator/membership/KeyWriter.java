@@ -41,9 +41,11 @@ final class KeyWriter implements StateMachine.Reloadable {
     if (leading) {
       SlotRange slots = replica.getSlots();
       short slot = (short) random.nextInt(slots.firstSlot(), slots.endSlot());
-      replica.propose(
+      ByteString key =
           ByteString.copyFrom(
-              ByteBuffer.allocate(10).putShort(slot).putLong(random.nextLong()).flip()));
+              ByteBuffer.allocate(10).putShort(slot).putLong(random.nextLong()).flip());
+      node.proposedKeys.add(key);
+      replica.propose(key);
     }
   }
 

@@ -23,8 +23,10 @@ import dev.mailrun.transport.TurnScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
@@ -32,11 +34,12 @@ import java.util.concurrent.Executor;
 final class MemberNode {
   final Machine machine;
   final Map<Integer, KeyWriter> partitions = new TreeMap<>();
+  final Set<ByteString> proposedKeys = new HashSet<>();
   String name;
   String zone;
   List<String> seedAddresses;
   int stateMachineVersion = 1;
-  private final MemoryDisk witnessDisk = new MemoryDisk();
+  private MemoryDisk witnessDisk = new MemoryDisk();
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();
   SimulatedProcess process;
@@ -119,6 +122,10 @@ final class MemberNode {
           forgetProcess();
         });
     cluster.waitUntil(name + " stops", () -> !isUp());
+  }
+
+  void emptyWitnessDirectory() {
+    witnessDisk = new MemoryDisk();
   }
 
   void emptyDisk() {

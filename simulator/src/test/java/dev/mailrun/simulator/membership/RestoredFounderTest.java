@@ -1,0 +1,207 @@
+package dev.mailrun.simulator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.cluster.peer.FencedException;
+import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.MemoryDisk;
+import dev.mailrun.storage.MemoryStateStore;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node without a witness directory returns on a volume from the time when it was alone. */
+class RestoredFounderTest {
+  private final MemberCluster cluster = MemberCluster.form(1, 1, 1);
+  private final MemberNode founder = cluster.getNode(0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void founderCatchesUpIfItsPeersReachIt(int peerCount) {
+    growAndRestore(peerCount);
+    founder.start();
+
+    verifyConvergence();
+  }
+
+  @Test
+  void isolatedFounderWaitsForItsSeeds() {
+    growAndRestore(2);
+    founder.seedAddresses = cluster.nodes.stream().map(MemberNode::getPeerAddress).toList();
+
+    verifyIsolatedFounderWaits();
+  }
+
+  @Test
+  void isolatedFounderWaitsForTheNodesOfItsMap() {
+    cluster.addNodes(2);
+    cluster.waitUntil("the nodes are listed", () -> cluster.getMap().getNodesCount() == 3);
+    Runnable endPartition = cluster.isolate(List.of(founder));
+    cluster.runSeconds(5);
+    assertThat(founder.member.listReplicas()).allMatch(replica -> replica.voters().size() == 1);
+    endPartition.run();
+    growAndRestore(0);
+
+    verifyIsolatedFounderWaits();
+  }
+
+  @Test
+  @ExpectedToFail("without a trace of its peers, the founder equals a rebooted one-node cluster")
+  void isolatedFounderWaitsWithoutATraceOfItsPeers() {
+    growAndRestore(2);
+
+    verifyIsolatedFounderWaits();
+  }
+
+  @Test
+  void founderThatNoGroupContactsLearnsOfTheGrowthFromASeed() {
+    growAndRestore(3);
+    cluster.runSeconds(15);
+    assertThat(cluster.setIntent(founder.name, NodeIntent.NODE_INTENT_REMOVE).hasStatus()).isTrue();
+    cluster.waitUntil("the founder is removed", () -> cluster.getMap().getNodesCount() == 3);
+    cluster.waitUntilSettled();
+    founder.seedAddresses = List.of(cluster.getNode(1).getPeerAddress());
+    founder.start();
+
+    assertThat(cluster.scheduler.runUntil(this::isFounderLeading, Duration.ofSeconds(20)))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true", "4, false"})
+  void founderThatElectedItselfStopsUntilItsDirectoryIsEmptied(int peerCount, boolean restarts) {
+    Runnable endPartition = electIsolatedFounder(peerCount);
+    if (restarts) {
+      founder.shutDown();
+      founder.start();
+    }
+    endPartition.run();
+    cluster.runSeconds(5);
+
+    assertThat(founder.isUp()).isFalse();
+    assertThatThrownBy(founder::start).isInstanceOf(FencedException.class);
+    founder.losePower();
+    forgetKeysOfFounder();
+    founder.emptyDisk();
+    founder.start();
+    verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void founderThatElectedItselfAndRebootsDiscardsItsLogs(int peerCount) {
+    Runnable endPartition = electIsolatedFounder(peerCount);
+    founder.losePower();
+    founder.emptyWitnessDirectory();
+    endPartition.run();
+    founder.start();
+    cluster.waitUntil("the log is replayed", () -> !founder.member.isReplaying());
+    forgetKeysOfFounder();
+
+    verifyConvergence();
+  }
+
+  @Test
+  void unknownMemberWithoutReplicasDoesNotStopTheFounder() {
+    MemoryDisk disk = founder.disk.copyBlocks();
+    MemoryStateStore store = founder.store.copyFlushed();
+    cluster.addNodes(1);
+    MemberNode peer = cluster.getNode(1);
+    assertThat(
+            cluster.scheduler.runUntil(() -> peer.member.getNodeId() != 0, Duration.ofMinutes(1)))
+        .isTrue();
+    restoreFounder(disk, store);
+    founder.start();
+    Runnable endPartition = cluster.isolate(List.of(founder));
+    cluster.runSeconds(10);
+    endPartition.run();
+    cluster.runSeconds(10);
+
+    assertThat(founder.isUp()).isTrue();
+    assertThat(isFounderLeading()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedOnlyNodeLeadsOnceItsSeedStartsOrItsDiskIsConfirmed(boolean isConfirmed) {
+    MemberNode seed = cluster.createNode();
+    founder.losePower();
+    founder.emptyWitnessDirectory();
+    founder.seedAddresses = List.of(founder.getPeerAddress(), seed.getPeerAddress());
+    founder.start();
+    cluster.runSeconds(20);
+    assertThat(isFounderLeading()).isFalse();
+
+    if (isConfirmed) {
+      founder.shutDown();
+      try (DataDirectory directory = DataDirectory.open(founder.disk)) {
+        directory.confirmIntact();
+      }
+      founder.start();
+    } else {
+      seed.start();
+    }
+    cluster.runSeconds(10);
+
+    assertThat(isFounderLeading()).isTrue();
+  }
+
+  private void growAndRestore(int peerCount) {
+    MemoryDisk disk = founder.disk.copyBlocks();
+    MemoryStateStore store = founder.store.copyFlushed();
+    cluster.addNodes(peerCount);
+    cluster.waitUntilSettled();
+    restoreFounder(disk, store);
+  }
+
+  private void restoreFounder(MemoryDisk disk, MemoryStateStore store) {
+    founder.losePower();
+    founder.emptyWitnessDirectory();
+    founder.disk = disk;
+    founder.store = store;
+  }
+
+  private Runnable electIsolatedFounder(int peerCount) {
+    growAndRestore(peerCount);
+    founder.proposedKeys.clear();
+    Runnable endPartition = cluster.isolate(List.of(founder));
+    founder.start();
+    cluster.runSeconds(25);
+    assertThat(isFounderLeading()).isTrue();
+    return endPartition;
+  }
+
+  /** They are the loss of {@link #isolatedFounderWaitsWithoutATraceOfItsPeers}. */
+  private void forgetKeysOfFounder() {
+    cluster.committedKeys.removeAll(founder.proposedKeys);
+  }
+
+  private void verifyIsolatedFounderWaits() {
+    Runnable endPartition = cluster.isolate(List.of(founder));
+    founder.start();
+    cluster.runSeconds(20);
+    assertThat(isFounderLeading()).isFalse();
+    endPartition.run();
+    verifyConvergence();
+  }
+
+  private void verifyConvergence() {
+    cluster.runSeconds(10);
+    cluster.waitUntilSettled();
+    cluster.verifyKeys();
+    assertThat(cluster.getMap().getNodesCount()).isEqualTo(cluster.nodes.size());
+    assertThat(cluster.nodes).allMatch(node -> node.member.getMap().equals(cluster.getMap()));
+  }
+
+  private boolean isFounderLeading() {
+    return founder.member.listReplicas().stream()
+        .anyMatch(replica -> replica.role() == ReplicaStatus.Role.LEADER);
+  }
+}
