@@ -61,6 +61,11 @@ class MissedSplitTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 5_300, 6_100, 20_000})
   void childSurvivesIfAnotherNodeIsTheSurvivorOfItsParent(int powerLossMillis) {
+    cluster.scheduler.runUntil(() -> getChild().getTargetNodeIdsCount() > 0, Duration.ofMinutes(2));
+    // Both repairs start together, and only that of the parent may finish.
+    MemberNode childTarget = cluster.getNodeById(getChild().getTargetNodeIdsList().getLast());
+    cluster.network.partition(
+        List.of(childTarget.machine), otherReplicas.stream().map(node -> node.machine).toList());
     cluster.scheduler.runUntil(() -> hasSpareReplica(PARENT_ID), Duration.ofMinutes(2));
     restartSurvivorAlone();
     assertThat(hasSpareReplica(PARENT_ID)).isTrue();
