@@ -1,7 +1,7 @@
 # Review of the tests that changed with the fixes
 
 An independent checker, a model that wrote none of the changes, read every test, checker and test script that lost or
-changed a line between e02860d and d1b5407. Files that are not named here only follow a changed signature, or gained cases.
+changed a line between e02860d and 58a66f2. Files that are not named here only follow a changed signature, or gained cases.
 
 ## Checks that were lost, and are restored
 

@@ -12,7 +12,9 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -28,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -136,7 +139,7 @@ class SecuredClusterTest {
     }
   }
 
-  /** An answer can overtake one close_notify, but not twenty. */
+  /** The request and close_notify share one TCP write, so no answer can come between them. */
   @Test
   @ExpectedToFail("journal/bug-new-https-half-close-gets-no-answer.md")
   void senderThatHalfClosesWithCloseNotifyGetsItsAnswer() throws Exception {
@@ -144,16 +147,49 @@ class SecuredClusterTest {
     String request =
         "POST /v1/runs/half-close/events/a?startWorkflow=idle&token=%s HTTP/1.1\r\n\r\n"
             .formatted(readToken("send"));
+    int port = cluster.getLayout().basePort();
     for (int count = 0; count < 20; count++) {
-      try (Socket socket =
-          tls.getSocketFactory()
-              .createSocket(InetAddress.getLoopbackAddress(), cluster.getLayout().basePort())) {
+      try (var connection = new BufferedSocket(port);
+          Socket socket = tls.getSocketFactory().createSocket(connection, "mailrun", port, true)) {
         socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        ((SSLSocket) socket).startHandshake();
+        connection.defersFlush = true;
         socket.getOutputStream().write(request.getBytes(US_ASCII));
         socket.shutdownOutput();
 
         assertThat(socket.getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 ");
       }
+    }
+  }
+
+  /** While {@code defersFlush} is set, the output is sent only by {@link #shutdownOutput}. */
+  private static final class BufferedSocket extends Socket {
+    private final OutputStream output;
+    private boolean defersFlush;
+
+    BufferedSocket(int port) throws IOException {
+      super(InetAddress.getLoopbackAddress(), port);
+      output =
+          new BufferedOutputStream(super.getOutputStream()) {
+            @Override
+            public synchronized void flush() throws IOException {
+              if (!defersFlush) {
+                super.flush();
+              }
+            }
+          };
+    }
+
+    @Override
+    public OutputStream getOutputStream() {
+      return output;
+    }
+
+    @Override
+    public void shutdownOutput() throws IOException {
+      defersFlush = false;
+      output.flush();
+      super.shutdownOutput();
     }
   }
 
