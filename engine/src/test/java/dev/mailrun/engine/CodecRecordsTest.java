@@ -8,6 +8,7 @@ import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.CommandBatch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CodecRecordsTest {
   private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
@@ -26,11 +27,11 @@ class CodecRecordsTest {
 
   @Test
   void commitAfterTheLastWorkerOfProtocol1IsFoundBeyondTheFirstPage() {
-    setProtocol1BuildActive(true);
+    setProtocol1BuildActive(partition, true);
     for (int index = 0; index < 1100; index++) {
       run.commit(createCommit(createStep("a", "1")));
     }
-    setProtocol1BuildActive(false);
+    setProtocol1BuildActive(partition, false);
     partition.now += 1000;
     assertThat(run.buildTask(0, 0).getHasProtocol2Commit()).isFalse();
 
@@ -38,7 +39,22 @@ class CodecRecordsTest {
     assertThat(run.buildTask(0, 0).getHasProtocol2Commit()).isTrue();
   }
 
-  private void setProtocol1BuildActive(boolean active) {
+  @Test
+  @ExpectedToFail("Version 2 forgets a build of protocol 1 that ends without a lost task")
+  void commitOfAProtocol1WorkerAtVersion2IsNoProtocol2Commit() {
+    var upgraded = new TestPartition(InlineLimits.DEFAULT, 1);
+    TestRun order = upgraded.startRun("order");
+    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
+    setProtocol1BuildActive(upgraded, true);
+    upgraded.now += 1000;
+    order.commit(createCommit(createStep("a", "1")));
+    setProtocol1BuildActive(upgraded, false);
+    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertThat(order.buildTask(0, 0).getHasProtocol2Commit()).isFalse();
+  }
+
+  private static void setProtocol1BuildActive(TestPartition partition, boolean active) {
     var build = BuildRecord.newBuilder().setWorkflow("leg").setActive(active);
     partition.engine.beginBatch(
         CommandBatch.newBuilder().setEarliest(partition.now).addBuilds(build).build());

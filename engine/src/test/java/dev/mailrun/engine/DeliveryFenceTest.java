@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResultCode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt of a delivery arrives long after the sender recorded the answer to another. */
 class DeliveryFenceTest extends EngineTestBase {
@@ -152,6 +153,59 @@ class DeliveryFenceTest extends EngineTestBase {
     earlierSender.deliverNext();
 
     assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("a"));
+  }
+
+  @Test
+  @ExpectedToFail("The start of a client has no stamp for the fence")
+  void delayedStartOfAClientDoesNotStartARunAfterThePurge() {
+    var attempt = Commands.createStart("shipment").setRequestToken(7);
+    assertThat(run.start(attempt).getCode()).isEqualTo(RESULT_CODE_ALREADY_EXISTS);
+    closeAndPurge(run);
+    run.start(attempt);
+
+    assertThat(run.exists()).as("the delayed attempt has started a run").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("Cancellations and terminations carry no instance ID")
+  void delayedTerminationDoesNotCloseALaterRunWithTheSameId() {
+    run.terminate();
+    partition.now += RETENTION_MILLIS;
+    partition.runBackgroundWork();
+    assertThat(run.exists()).isFalse();
+    TestRun laterRun = partition.startRun("order-17");
+    run.terminate();
+
+    assertThat(laterRun.describe().getClosedAt()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Times from before a rewind do not order a send and a start")
+  void receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend() {
+    run.sendToRun("receiver", "a");
+    partition.now -= RETENTION_MILLIS;
+    partition.startRun("receiver");
+
+    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail("A purged run leaves no record of the deliveries that it took")
+  void sendIsReportedAsDeliveredIfItsAnswerIsLostForTheWholeRetention() {
+    TestRun receiver = partition.startRun("receiver");
+    receiver.openWait(Commands.createWait("a"));
+    run.sendToRun("receiver", "a");
+    partition.apply(run.getNextDelivery().command());
+    receiver.complete();
+    partition.now += RETENTION_MILLIS;
+    for (int purgeCount = 0; purgeCount < 3; purgeCount++) {
+      receiver.purge();
+    }
+    assertThat(receiver.exists()).isFalse();
+    partition.runBackgroundWork();
+
+    assertThat(run.readHistory().getLast().getSendEvent().getResult())
+        .isNotEqualTo(RESULT_CODE_RUN_NOT_FOUND);
   }
 
   private ResultCode deliverAndGetResult() {

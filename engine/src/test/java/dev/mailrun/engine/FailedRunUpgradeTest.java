@@ -6,6 +6,7 @@ import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.EarlierBuilds;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker of 0.1.0 may have started a step of a run that it parked at state machine version 1. */
 class FailedRunUpgradeTest {
@@ -48,6 +49,17 @@ class FailedRunUpgradeTest {
       partition.now += Parking.MAX_RETRY_DELAY_MILLIS;
       run.failTask(true);
     }
+    switchToVersion(3);
+
+    assertReleasedBuildIsReported();
+  }
+
+  @Test
+  @ExpectedToFail("A resume at version 2 leaves no trace of the failure")
+  void resumptionAtVersion2KeepsTheEarlierBuild() {
+    switchToVersion(2);
+    partition.now += 1_000;
+    run.resume();
     switchToVersion(3);
 
     assertReleasedBuildIsReported();

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run is backed up before its first task, and executes in both the original and the restore. */
 class KeySchemeRestoreTest {
@@ -102,6 +103,24 @@ class KeySchemeRestoreTest {
       run.continueAsNew();
       assertThat(commitScheme(run)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  @ExpectedToFail("A backup of version 1 does not show that its source went on to version 2")
+  void childKeepsItsSchemeIfTheSourcePassedVersion2AfterTheBackup() {
+    source = new TestPartition(InlineLimits.DEFAULT, 1);
+    source.restart(SlotRange.ALL);
+    source.startRun("order").commit(createCommit().addEntries(Commands.createStep("quote", "1")));
+    TestPartition restored = restoreBackup();
+    source.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
+
+    for (TestPartition partition : List.of(source, restored)) {
+      partition.getRun("order").startChild("child");
+      partition.getRun("order").deliverNext();
+    }
+
+    assertThat(commitScheme(restored.getRun("child")))
+        .isEqualTo(commitScheme(source.getRun("child")));
   }
 
   private void setReleasedBuildActive(boolean active) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ListingsTest {
   private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
@@ -118,6 +119,20 @@ class ListingsTest {
     assertThat(earlierIds).hasSameSizeAs(runIds);
   }
 
+  /** Lists all runs, and applies {@code change} after the first page. */
+  private static List<String> listRunIdsAcross(TestPartition partition, Runnable change) {
+    partition.writeCheckpoint();
+    QueryResult page = listPage(partition, ListCursor.getDefaultInstance());
+    List<RunDescription> runs = new ArrayList<>(page.getRunsList());
+    change.run();
+    partition.writeCheckpoint();
+    while (page.hasNextCursor()) {
+      page = listPage(partition, page.getNextCursor());
+      runs.addAll(page.getRunsList());
+    }
+    return runs.stream().map(RunDescription::getRunId).toList();
+  }
+
   private static QueryResult listPage(TestPartition partition, ListCursor cursor) {
     var query = Query.newBuilder().setListRuns(ListRuns.newBuilder().setLimit(2).setCursor(cursor));
     return Listings.list(
@@ -163,6 +178,30 @@ class ListingsTest {
                     partition.engine.getTimeAdjustment())
                 .getCode())
         .isEqualTo(RESULT_CODE_SLOT_MOVED);
+  }
+
+  @Test
+  @ExpectedToFail("Version 1 orders the runs of a slot by status first")
+  void listingAtVersion1HasARunOnceWhoseStatusChanges() {
+    var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
+    List<String> runIds = findRunIdsOfSlot(6);
+    runIds.forEach(mixed::startRun);
+
+    assertThat(listRunIdsAcross(mixed, () -> runIds.forEach(id -> mixed.getRun(id).complete())))
+        .containsExactlyInAnyOrderElementsOf(runIds);
+  }
+
+  @Test
+  @ExpectedToFail("A cursor of version 1 cannot be told from one of version 2")
+  void listingContinuesAcrossTheSwitchFromVersion1ToVersion2() {
+    var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
+    List<String> runIds = findRunIdsOfSlot(6);
+    runIds.forEach(mixed::startRun);
+    runIds.stream().sorted().limit(3).forEach(id -> mixed.getRun(id).complete());
+    var policy = PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2);
+
+    assertThat(listRunIdsAcross(mixed, () -> mixed.setPolicy(policy)))
+        .containsExactlyInAnyOrderElementsOf(runIds);
   }
 
   private static List<String> findRunIdsOfSlot(int runCount) {

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Payloads are deleted when nothing needs them, and duplicates are still compared with them. */
 class PayloadLifetimeTest extends EngineTestBase {
@@ -102,6 +103,21 @@ class PayloadLifetimeTest extends EngineTestBase {
 
     assertThat(hasPayload(Limits.MAX_OUTCOME_EVENTS)).isFalse();
     assertThat(hasPayload(Limits.MAX_OUTCOME_EVENTS + 1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Only the CRCs remain of a purged payload that version 2 stored")
+  void purgedPayloadOfVersion2ConflictsWithOneOfEqualCrcs() {
+    partition = mode.createPartition(2);
+    run = partition.startRun("large");
+    run.send(createSend("a", "r1").setPayload(createPayload(FIRST_VALUE + " ".repeat(5_000))));
+    run.openWait(createWait("a"));
+    run.complete();
+    passHistoryRetention();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    Payload colliding = createPayload(COLLIDING_VALUE + " ".repeat(5_000));
+    assertThat(run.send(createSend("a", "r1").setPayload(colliding)).getConflict()).isTrue();
   }
 
   private boolean hasPayload(int sequence) {

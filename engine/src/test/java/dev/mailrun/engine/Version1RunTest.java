@@ -126,6 +126,22 @@ class Version1RunTest extends EngineTestBase {
     assertThat(resend(run, 1).getSequence()).isEqualTo(2);
   }
 
+  @Test
+  @ExpectedToFail("A change at version 2 hides that dead letters date from version 1")
+  void resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2() {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "delivered");
+    run.send("payment", "acknowledged");
+    run.complete();
+    target.send("payment", "delivered");
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
+    run.acknowledge(2);
+    upgradePartition();
+    resend(run, 1);
+
+    assertThat(target.listEvents()).hasSize(1);
+  }
+
   private CommandResult resend(TestRun source, long sequence) {
     var request =
         ResendDeadLetter.newBuilder()

@@ -8,6 +8,7 @@ import dev.mailrun.raft.TestReplica.DiskImage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryTest {
   private final TestGroup group = TestGroup.createWithLeader(3, 0);
@@ -165,6 +166,19 @@ class RecoveryTest {
 
     assertThat(five.getNode(4).getTerm()).isEqualTo(term);
     assertThat(five.inFlight).noneMatch(e -> e.payload() instanceof VoteReply r && r.granted());
+  }
+
+  @Test
+  @ExpectedToFail(
+      "After a resumed memory image or a rollback on one mount, a replica stays trusted")
+  void undetectedRollbackDoesNotElectLaggingReplica() {
+    DiskImage earlierDisk = TestGroup.createWithLeader(3, 0).get(2).disk;
+    commitWithout(3, "a");
+    group.get(2).restart(earlierDisk);
+    group.isolate(1);
+    group.runTicks(100);
+
+    assertThat(group.getLeaderIds()).isEmpty();
   }
 
   private void commitWithout(int nodeId, String command) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.Slots;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An emptied node receives snapshots while the log grows, or while its disk is small. */
 class RefillTest {
@@ -64,6 +65,21 @@ class RefillTest {
 
     limitFreeBytes(2 * MIN_FREE_BYTES);
     cluster.waitForConvergence();
+  }
+
+  @Test
+  @ExpectedToFail("The entries after a snapshot are released if the disk cannot hold them")
+  void nodeIsRefilledUnderTrafficAlthoughItsLeaderHasLittleSpace() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(3_000);
+    List.of(leader, cluster.getNode(2))
+        .forEach(node -> node.disk.setCapacityBytes(cluster.settings.log().spareDiskBytes()));
+    emptyNode();
+    for (int round = 0; round < 100 && !isRefilled(); round++) {
+      cluster.write(200);
+    }
+
+    assertThat(isRefilled()).isTrue();
   }
 
   private void restartWithSnapshotRate(long bytesPerSecond) {

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jackson's annotations keep their meaning beside the rules that the default codec adds. */
 final class AnnotatedClassTest {
@@ -41,6 +42,35 @@ final class AnnotatedClassTest {
       return gramsByParcel.values();
     }
   }
+
+  static final class Manifest {
+    private List<String> mParcels = new ArrayList<>();
+    private final List<String> mNotes = new ArrayList<>();
+
+    public List<String> getParcels() {
+      return mParcels;
+    }
+
+    public void setParcels(List<String> parcels) {
+      mParcels = parcels;
+    }
+
+    public List<String> getNotes() {
+      return mNotes;
+    }
+
+    public List<String> getShippable() {
+      return mParcels;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes(@JsonSubTypes.Type(value = Pallet.class, name = "pallet"))
+  abstract static class Load {
+    protected @Nullable Integer type = 7;
+  }
+
+  static final class Pallet extends Load {}
 
   static final class Card {
     private final String holder;
@@ -141,6 +171,20 @@ final class AnnotatedClassTest {
 
     depots.getLast().capacity++;
     assertThat(ValueComparison.findDifference(CODEC, root, copy)).contains(".capacity");
+  }
+
+  @Test
+  @ExpectedToFail("Any unmapped field counts as the storage of every collection getter")
+  void derivedCollectionBesideAnUnmappedFieldDoesNotOverwriteItsSource() throws IOException {
+    String json = "{\"parcels\": [\"a\", \"b\"], \"shippable\": [\"a\"], \"notes\": []}";
+
+    assertThat(decodeJson(json, Manifest.class).getParcels()).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail("The type ID is passed to a field with its name, also to a number")
+  void typeIdDoesNotReachANumericField() throws IOException {
+    assertThat(decodeJson("{\"type\": \"pallet\"}", Load.class).type).isEqualTo(7);
   }
 
   private static <T> T decodeJson(String json, Class<T> type) throws IOException {

@@ -64,6 +64,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary Jackson and Lombok classes round-trip, and a value that would change is an error. */
 final class MappedClassTest {
@@ -140,6 +141,14 @@ final class MappedClassTest {
     public int getTagCount() {
       return tags.size();
     }
+  }
+
+  @Value
+  @Builder
+  @Jacksonized
+  static class Arrival {
+    @JsonFormat(pattern = "dd.MM.yyyy")
+    LocalDate ETA;
   }
 
   @Data
@@ -578,6 +587,14 @@ final class MappedClassTest {
 
     stops[stops.length - 1].load = 5L;
     assertParks((context, input) -> runStep(context, LinkedStop[].class, stops), ".load changes");
+  }
+
+  @Test
+  @ExpectedToFail("The format does not reach a builder property whose name is in capitals")
+  void formattedBuilderPropertyInCapitalsRoundTrips() {
+    Arrival arrival = Arrival.builder().ETA(LocalDate.of(2030, 1, 2)).build();
+
+    assertThat(EncodedValue.of(arrival).decode(Arrival.class)).isEqualTo(arrival);
   }
 
   private Object passThroughStep(Object value) {

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -709,6 +710,23 @@ class DispatcherTest {
   @Test
   void tasksOfSlowHandlersSpreadOverAllWorkers() {
     assertThat(dispatchOneTaskEvery5Millis(12, false)).hasSize(12).contains(0, 1, 2, 3);
+  }
+
+  @Test
+  @ExpectedToFail("A backlog counts toward admission whenever commits take over 50 ms")
+  void backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow() {
+    var worker = new TestWorker(harness, "build", 4);
+    IntStream.range(0, 500).forEach(index -> harness.submit(createStart("run-" + index)));
+    harness.advanceMillis(50);
+    harness.setCommitDelayMillis(80);
+
+    for (int round = 0; round < 20; round++) {
+      worker.takeTasksAfter(1).forEach(task -> worker.commit(createCompletion(task)));
+      runTurns(70);
+      assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+      runTurns(12);
+      worker.addCredits(4);
+    }
   }
 
   /** Returns, for each task, the index of the one of four workers that received it. */

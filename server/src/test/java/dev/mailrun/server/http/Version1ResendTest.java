@@ -9,8 +9,10 @@ import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class Version1ResendTest {
   @ParameterizedTest
@@ -25,27 +27,14 @@ class Version1ResendTest {
       ResultCode sendCode, boolean isConflict, ResultCode acknowledgeCode, int expectedStatus)
       throws Exception {
     try (var harness = new HttpHarness()) {
-      var letter =
-          MailboxEvent.newBuilder()
-              .setName("payment")
-              .setReferenceId("r1")
-              .setPayload(Payload.getDefaultInstance())
-              .setState(EventState.EVENT_STATE_DEAD_LETTER);
-      harness.isAtVersion1 = true;
-      harness.queryResults =
-          _ ->
-              QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK).addEvents(letter).build();
+      serveDeadLetter(harness);
       harness.nextResults.add(
           CommandResult.newBuilder().setCode(sendCode).setConflict(isConflict).build());
       if (acknowledgeCode != null) {
         harness.nextResults.add(CommandResult.newBuilder().setCode(acknowledgeCode).build());
       }
 
-      RawClient.Reply reply =
-          harness.request(
-              "POST /v1/dead-letters/source/4/resend",
-              "{\"runId\": \"target\"}",
-              "Content-Type: application/json");
+      RawClient.Reply reply = requestResend(harness, "target");
 
       Command send = harness.commands.getFirst();
       assertThat(send.getRunId()).isEqualTo("target");
@@ -54,5 +43,44 @@ class Version1ResendTest {
           .isEqualTo(acknowledgeCode == null ? 0 : 4);
       assertThat(reply.status()).isEqualTo(expectedStatus);
     }
+  }
+
+  @Test
+  @ExpectedToFail("At version 1 the source records nothing before the send")
+  void letterWhoseAcknowledgementFailedGoesToNoSecondRun() throws Exception {
+    try (var harness = new HttpHarness()) {
+      serveDeadLetter(harness);
+      harness.nextResults.add(
+          CommandResult.newBuilder().setCode(ResultCode.RESULT_CODE_ACCEPTED).build());
+      harness.nextResults.add(
+          CommandResult.newBuilder().setCode(ResultCode.RESULT_CODE_OVERLOADED).build());
+
+      requestResend(harness, "first");
+      requestResend(harness, "second");
+
+      assertThat(harness.commands)
+          .filteredOn(Command::hasSend)
+          .map(Command::getRunId)
+          .containsExactly("first");
+    }
+  }
+
+  private static void serveDeadLetter(HttpHarness harness) {
+    var letter =
+        MailboxEvent.newBuilder()
+            .setName("payment")
+            .setReferenceId("r1")
+            .setPayload(Payload.getDefaultInstance())
+            .setState(EventState.EVENT_STATE_DEAD_LETTER);
+    harness.isAtVersion1 = true;
+    harness.queryResults =
+        _ -> QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK).addEvents(letter).build();
+  }
+
+  private static RawClient.Reply requestResend(HttpHarness harness, String runId) throws Exception {
+    return harness.request(
+        "POST /v1/dead-letters/source/4/resend",
+        "{\"runId\": \"%s\"}".formatted(runId),
+        "Content-Type: application/json");
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxServiceTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -99,6 +100,20 @@ class OutboxServiceTest {
     harness.router.unavailablePartitions.clear();
     harness.advanceMillis(10_000);
     assertThat(harness.router.deliveredRunIds).hasSize(1 + 12 * 256).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail("Each destination may hold one delivery, however many are unavailable")
+  void manyUnavailablePartitionsLeaveRoomInTheReadBudget() {
+    ReadBudget.Share share = harness.readBudget.getShare(ReadBudget.Purpose.DELIVERY);
+    var budget = new DestinationBudget(share);
+    long heldBytes = 0;
+    for (int group = 0; group < 16 && budget.hasRoom(group); group++) {
+      budget.addHeldBytes(group, 1 << 20);
+      heldBytes += 1 << 20;
+    }
+
+    assertThat(heldBytes).isLessThan(share.getCapacityBytes());
   }
 
   /** Starts {@code childCount} runs, and commits the start of one child in each. */

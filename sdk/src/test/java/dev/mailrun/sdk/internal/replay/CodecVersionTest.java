@@ -332,6 +332,26 @@ final class CodecVersionTest implements TaskOwner {
         .isEqualTo("i-1");
   }
 
+  @Test
+  @ExpectedToFail("Only a JacksonCodec selects its rules by the codec version")
+  void codecThatCallsAMapperKeepsTheRulesOfEarlierWorkers() {
+    var mapper = JacksonCodec.createMapperBuilder().build();
+    codec =
+        new PayloadCodec() {
+          @Override
+          public EncodedValue encode(Object value, Type type) throws IOException {
+            return JacksonCodec.DEFAULT.encode(value, type);
+          }
+
+          @Override
+          public Object decode(EncodedValue value, Type type) throws IOException {
+            return mapper.readValue(value.decode(byte[].class), mapper.constructType(type));
+          }
+        };
+
+    verifyRulesOfEachEntry();
+  }
+
   @Override
   public Task getTask() {
     return task.build();
