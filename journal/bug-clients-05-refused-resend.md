@@ -30,3 +30,8 @@ the fix. The tester's script exits with 0.
 ## Cost
 
 After a lost attempt, a refused re-send is reported as an unknown outcome.
+
+**Still open.** If a run is purged before a lost attempt expires, that attempt can start or close another run with the
+ID. It needs a run retention below the request timeout, or for a start, a retention that is just ending. Expected to
+fail: `DeliveryFenceTest.delayedStartOfAClientDoesNotStartARunAfterThePurge` and
+`delayedTerminationDoesNotCloseALaterRunWithTheSameId`.

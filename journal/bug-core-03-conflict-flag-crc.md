@@ -26,3 +26,5 @@ Two tests of `PayloadLifetimeTest` failed without the fix. The tester's script e
 
 Each payload that leaves the record is hashed once, and its digest is 9 bytes longer. A duplicate of an event
 that an earlier version stored reads its payload. If that is already deleted, only the CRCs remain to compare.
+
+**Still open.** Expected to fail: `PayloadLifetimeTest.purgedPayloadOfVersion2ConflictsWithOneOfEqualCrcs`.

@@ -11,3 +11,5 @@ Found by an independent tester, a model. Promises: STORE-4, STORE-1.
 **Cost.** A leader's WAL can exceed 1 GiB, and a restart then reads more of it. On a disk too small for the traffic of one transfer, the snapshot still repeats.
 
 **Test.** `RefillTest.logOutlastsASnapshotThatIsSlowerThanTheTraffic`. The tester's script exits with 0.
+
+**Still open.** Expected to fail: `RefillTest.nodeIsRefilledUnderTrafficAlthoughItsLeaderHasLittleSpace`.

@@ -32,3 +32,5 @@ sends pending at a correction. The scripts of core/09 and operator/14 exit with 
 
 None. Times from before a correction do not order a send and a start. So if the receiver starts between the
 correction and the first attempt of such a send, it gets the event, and the sender is told so.
+
+**Still open.** Expected to fail: `DeliveryFenceTest.receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend`.

@@ -28,3 +28,6 @@ fail at version 2. The simulator repeats outbox commands after up to 30 s.
 ## Cost
 
 A child stores nine more bytes.
+
+**Still open.** If the sender records no answer until the receiver is purged, a delivered send gets `run_not_found`.
+Expected to fail: `DeliveryFenceTest.sendIsReportedAsDeliveredIfItsAnswerIsLostForTheWholeRetention`.

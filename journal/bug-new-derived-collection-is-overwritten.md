@@ -42,3 +42,5 @@ neither ignored nor transient, still has all its collection getters filled.
 ## Test
 
 `AnnotatedClassTest.derivedCollectionDoesNotOverwriteItsSource` failed without the fix. The script exits with 0.
+
+**Still open.** Expected to fail: `AnnotatedClassTest.derivedCollectionBesideAnUnmappedFieldDoesNotOverwriteItsSource`.

@@ -21,3 +21,5 @@ name that its creator reads, and `TransientProperties` omits the getter of an ig
 
 **Limit.** A `@JsonFormat` on a builder's property in capitals, such as `URL`, still gives an error that names
 the field. The generator omits that combination.
+
+**Still open.** Expected to fail: `MappedClassTest.formattedBuilderPropertyInCapitalsRoundTrips`.

@@ -51,3 +51,5 @@ A backup of version 1 cannot know that its source went on to version 2. Restorin
 position keys to the descendants that the source executed with occurrence keys.
 
 `KeySchemeRestoreTest.descendantsOfARunOfTheFirstReleaseKeepTheSchemeOfItsLastVersion` failed without the fix. The script exits with 0.
+
+**Still open.** Expected to fail: `KeySchemeRestoreTest.childKeepsItsSchemeIfTheSourcePassedVersion2AfterTheBackup`.

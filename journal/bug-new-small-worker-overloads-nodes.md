@@ -43,3 +43,5 @@ the fix. The script exited with 1 before it and with 0 after it, on three cores.
 
 A node whose commits always take over 50 ms still counts such a backlog. The effect on goodput under a real
 overload was not measured.
+
+**Still open.** Expected to fail: `DispatcherTest.backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow`.

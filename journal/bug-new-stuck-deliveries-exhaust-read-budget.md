@@ -48,3 +48,5 @@ one source partition, and checks the reserved bytes. The script exits with 0: re
 ## Cost
 
 A node has at most half of the share, 8 MiB, of stored payloads in flight to one partition.
+
+**Still open.** Expected to fail: `OutboxServiceTest.manyUnavailablePartitionsLeaveRoomInTheReadBudget`.

@@ -40,3 +40,5 @@ reading, a field of another type that cannot hold the ID, such as a number, stil
 ## Test
 
 Both `AnnotatedClassTest.typeIdDoesNotReach*` tests failed without the fix. The script exits with 0.
+
+**Still open.** Expected to fail: `AnnotatedClassTest.typeIdDoesNotReachANumericField`.

@@ -39,3 +39,5 @@ calls a mapper of `createMapperBuilder` directly, or decodes on another thread, 
 ## Test
 
 `CodecVersionTest.codecThatDelegatesToJacksonKeepsTheRulesOfEarlierWorkers` failed without the fix. The script exits with 0.
+
+**Still open.** Expected to fail: `CodecVersionTest.codecThatCallsAMapperKeepsTheRulesOfEarlierWorkers`.

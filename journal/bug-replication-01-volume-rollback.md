@@ -45,3 +45,6 @@ first start after an upgrade trusts the disk, since earlier releases record no m
 **Test.** `StaleDiskTest`, and the simulator's `restored-volume`. The tester's script exits with 0 for both
 snapshots. Tests that expect a bare majority to resume after a power loss now give their nodes witness
 directories, or confirm the disks.
+
+**Still open.** `zfs rollback` and a restored memory image keep the mount, so the replica stays trusted. Expected to
+fail: `RecoveryTest.undetectedRollbackDoesNotElectLaggingReplica`.

@@ -30,3 +30,5 @@ The node now supplies the evidence (`CodecRecordsTest`, `commitsOfTheTaskItselfD
 history may not show which one decoded a value.
 The second release also forgets a 0.1.0 build that ends without a lost task, so that build's commits after the
 nodes' upgrade count as its own.
+
+**Still open.** Expected to fail: `CodecRecordsTest.commitOfAProtocol1WorkerAtVersion2IsNoProtocol2Commit`.

@@ -13,3 +13,5 @@ Found by an independent tester, a model. Promise: STEP-2, DEPLOY-3.
 **Limit.** A `resume` that version 2 has applied left no trace of the failure, and is not covered. Going back to the run's start was tried first; it would keep every long run of 0.1.0 that fails once on the old branch.
 
 **Test.** `FailedRunUpgradeTest`, which failed without the fix. The tester's script exits with 0.
+
+**Still open.** Expected to fail: `FailedRunUpgradeTest.resumptionAtVersion2KeepsTheEarlierBuild`.

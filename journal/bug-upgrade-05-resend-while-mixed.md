@@ -25,3 +25,5 @@ upgrade](bug-upgrade-09-resend-stored-twice.md) finds that event.
 ## Cost
 
 Until the switch, re-sends have the guarantees of 0.1.0: two requests can move one dead letter to two runs.
+
+**Still open.** Expected to fail: `Version1ResendTest.letterWhoseAcknowledgementFailedGoesToNoSecondRun`.

@@ -13,3 +13,6 @@ Found by an independent tester, a model. Promise: READ-2, READ-3.
 **Limit.** A token of 0.1.0 that is kept through an upgrade to the second release cannot be told from that release's own.
 
 **Test.** `ListingsTest.listingContinuesFromEachCursorOfTheFirstRelease`, which failed without the fix. The tester's script exits with 0.
+
+**Still open.** Expected to fail: `ListingsTest.listingAtVersion1HasARunOnceWhoseStatusChanges` and
+`listingContinuesAcrossTheSwitchFromVersion1ToVersion2`.

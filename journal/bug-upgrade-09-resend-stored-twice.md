@@ -29,3 +29,5 @@ tester's script exits with 0.
 
 One more lookup for such a re-send. A run that version 2 has already changed no longer shows that its dead
 letters date from version 1.
+
+**Still open.** Expected to fail: `Version1RunTest.resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2`.
