@@ -36,11 +36,14 @@ list. A view from `Map.values()` never equals the decoded list, so it always fai
 
 ## Fix
 
-An ignored field no longer counts as the storage of a getter. From reading, a class that has another unmapped field,
-neither ignored nor transient, still has all its collection getters filled.
+An ignored field no longer counts as the storage of a getter. A model then showed the same loss beside any other unmapped
+field. Now a collection is filled only if a field that no other property sets holds that instance, directly or in its
+object. Two getters of one collection with different elements are an error.
+
+A derived copy was also an error if it preceded its source in the JSON, whose order varies between JVMs. Such a property is
+now tried again after the others.
 
 ## Test
 
 `AnnotatedClassTest.derivedCollectionDoesNotOverwriteItsSource` failed without the fix. The script exits with 0.
-
-**Still open.** Expected to fail: `AnnotatedClassTest.derivedCollectionBesideAnUnmappedFieldDoesNotOverwriteItsSource`.
+`secondGetterOfACollectionDoesNotOverwriteIt` and `MappedClassTest.derivedCollectionMayPrecedeItsSource` cover the later cases.

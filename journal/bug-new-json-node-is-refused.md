@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -30,6 +30,12 @@ The type is `record Quote(String id, JsonNode details)`. `details` is null, or i
 its decoded `DecimalNode` as `12345678.9`. A null field decodes as `NullNode`, which counts as another class. The check of
 transferred values now applies both to clients and results.
 
-## Proposed fix
+## Fix
 
-Compare trees with numbers by value, and take null and `NullNode` as equal.
+The numbers of two trees are compared by value. A null `JsonNode` can go to another run or from a client, because its JSON is
+exact. As a step result it still parks the run with the field's name, as at ea95f00, because the handler would get a
+`NullNode` in place of null. The script now accepts that, and exits with 0.
+
+## Test
+
+`AnnotatedClassTest.numbersOfATreeAreComparedByValue` and `nullTreeCanBeSent` failed without the fix.

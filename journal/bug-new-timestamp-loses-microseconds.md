@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed for `Timestamp`, open for `Date` and `Calendar`
 
 ## Promise broken
 
@@ -22,7 +22,14 @@ and in one at ea95f00. A time in milliseconds was exact (control, 1 run).
 
 Jackson's `StdDateFormat` drops the digits after the third, and `TextualTimes` checks only numbers.
 
-## Proposed fix
+## Fix
 
-Let `TextualTimes` refuse a nonzero digit after the third for `Date`, its subclasses and `Calendar`. That needs the current codec
-version, so that earlier values replay unchanged.
+`SqlTimestamps` reads and writes all nine digits of a `Timestamp` in the default format. Earlier values replay unchanged.
+`AnnotatedClassTest.timestampKeepsItsNanoseconds` failed without the fix.
+
+## Why the rest is open
+
+`Date` and `Calendar` cannot hold the digits, so the only fix is an error. A program that works with the second release
+would then make a dead letter of almost every event from a sender that writes microseconds. That was judged worse than the
+loss of under a millisecond, and was not tried. `AnnotatedClassTest.dateRefusesMicroseconds` is expected to fail, and the
+script exits with 1.

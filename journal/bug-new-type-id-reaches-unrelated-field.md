@@ -34,11 +34,9 @@ the ID's key. It checks neither the field's JSON name nor whether its type can h
 
 ## Fix
 
-The ID reaches no field that `@JsonProperty` renames, and no enum that lacks a constant for a subtype's name. From
-reading, a field of another type that cannot hold the ID, such as a number, still receives it.
+The ID reaches no field that `@JsonProperty` renames, and no enum that lacks a constant for a subtype's name. A textual ID
+reaches no number (`typeIdDoesNotReachANumericField`).
 
 ## Test
 
-Both `AnnotatedClassTest.typeIdDoesNotReach*` tests failed without the fix. The script exits with 0.
-
-**Still open.** Expected to fail: `AnnotatedClassTest.typeIdDoesNotReachANumericField`.
+The `AnnotatedClassTest.typeIdDoesNotReach*` tests failed without the fix. The script exits with 0.

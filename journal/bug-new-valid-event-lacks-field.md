@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -26,6 +26,12 @@ runs, and in one at ea95f00. Both decoded with a plain `ObjectMapper` (control, 
 `FieldIntrospector.findTypeResolver` passes the type ID on only if the declared base type has the field, which an interface never
 does. `RequiredFields` requires the property of the map's setter, which no writer emits.
 
-## Proposed fix
+## Fix
 
-Look for the field in the subtypes too. Do not require a property whose getter or field is the any-getter.
+The type ID is also passed on if a subtype requires the field, and the other subtypes skip it. The map of an any-getter is
+not required. Both changes only remove errors.
+
+## Test
+
+`AnnotatedClassTest.typeIdReachesTheFieldOfOneSubtype` and `mapOfAnAnyGetterIsNotRequired` failed without the fix. The script
+exits with 0.

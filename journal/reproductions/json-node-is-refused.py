@@ -155,8 +155,9 @@ def check_promise():
         for index, document in enumerate(DOCUMENTS):
             start_run(f"{workflow}-{index}", workflow, document)
             run = describe_run(f"{workflow}-{index}", 3_000)
-            if run["status"] != "completed":
-                errors.append(f"{workflow} {document or None}: {run['status']}: {run['failure']['message']}")
+            # A null in a step result would reach the handler as a NullNode.
+            if run["status"] != ("parked" if workflow == "step" and not document else "completed"):
+                errors.append(f"{workflow} {document or None}: {run['status']}: {run['failure']}")
     print(*errors, sep="\n")
     return not errors
 

@@ -2,7 +2,10 @@ package dev.mailrun.values;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -10,12 +13,18 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
+import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +183,6 @@ final class AnnotatedClassTest {
   }
 
   @Test
-  @ExpectedToFail("Any unmapped field counts as the storage of every collection getter")
   void derivedCollectionBesideAnUnmappedFieldDoesNotOverwriteItsSource() throws IOException {
     String json = "{\"parcels\": [\"a\", \"b\"], \"shippable\": [\"a\"], \"notes\": []}";
 
@@ -182,9 +190,126 @@ final class AnnotatedClassTest {
   }
 
   @Test
-  @ExpectedToFail("The type ID is passed to a field with its name, also to a number")
   void typeIdDoesNotReachANumericField() throws IOException {
     assertThat(decodeJson("{\"type\": \"pallet\"}", Load.class).type).isEqualTo(7);
+  }
+
+  static final class Crate {
+    private List<String> mItems = new ArrayList<>();
+    private final List<String> mSeals = new ArrayList<>();
+
+    public List<String> getItems() {
+      return mItems;
+    }
+
+    public void setItems(List<String> items) {
+      mItems = items;
+    }
+
+    public List<String> getPacked() {
+      return mItems;
+    }
+
+    public List<String> getSeals() {
+      return mSeals;
+    }
+
+    public List<String> getIntact() {
+      return mSeals;
+    }
+  }
+
+  @Test
+  void secondGetterOfACollectionDoesNotOverwriteIt() throws IOException {
+    String json = "{\"items\": [\"a\"], \"packed\": [], \"seals\": [\"b\"], \"intact\": [%s]}";
+    Crate crate = decodeJson(json.formatted("\"b\""), Crate.class);
+
+    assertThat(crate.getItems()).containsExactly("a");
+    assertThat(crate.getSeals()).containsExactly("b");
+    assertThatThrownBy(() -> decodeJson(json.formatted(""), Crate.class))
+        .hasMessageContaining("field /intact");
+  }
+
+  record Quote(@Nullable JsonNode details) {}
+
+  @Test
+  void numbersOfATreeAreComparedByValue() throws IOException {
+    var quote = new Quote(new ObjectMapper().readTree("{\"totals\": [12345678.9, 0.0005]}"));
+    Object copy = CODEC.decode(CODEC.encode(quote, Quote.class), Quote.class);
+    Quote other = decodeJson("{\"details\": {\"totals\": [12345678.9, 0.0006]}}", Quote.class);
+
+    assertThat(ValueComparison.findDifference(CODEC, quote, copy)).isNull();
+    assertThat(ValueComparison.findDifference(CODEC, quote, other)).contains(".details");
+  }
+
+  @Test
+  void nullTreeCanBeSent() {
+    assertThat(ValueComparison.findTransferDifference(CODEC, new Quote(null))).isNull();
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Voucher.class, name = "voucher"),
+    @JsonSubTypes.Type(value = Cash.class, name = "cash")
+  })
+  sealed interface Tender {}
+
+  record Voucher(String type, long cents) implements Tender {}
+
+  record Cash(long cents) implements Tender {}
+
+  @Test
+  void typeIdReachesTheFieldOfOneSubtype() throws IOException {
+    for (Tender tender : List.of(new Voucher("voucher", 5), new Cash(5))) {
+      assertThat(CODEC.decodeRecorded(CODEC.encode(tender, Tender.class), Tender.class))
+          .isEqualTo(tender);
+    }
+  }
+
+  static final class Notification {
+    private Map<String, Object> extra = new LinkedHashMap<>();
+
+    @JsonAnyGetter
+    public Map<String, Object> getExtra() {
+      return extra;
+    }
+
+    @JsonAnySetter
+    public void putExtra(String name, Object value) {
+      extra.put(name, value);
+    }
+
+    public void setExtra(Map<String, Object> extra) {
+      this.extra = extra;
+    }
+  }
+
+  @Test
+  void mapOfAnAnyGetterIsNotRequired() throws IOException {
+    assertThat(decodeJson("{\"a\": 1}", Notification.class).extra).isEqualTo(Map.of("a", 1));
+  }
+
+  record Scan(Timestamp time) {}
+
+  @Test
+  void timestampKeepsItsNanoseconds() throws IOException {
+    for (String time :
+        List.of("2026-01-01T00:00:00.1234Z", "1960-01-01T00:00:00.000456789+01:00")) {
+      var expected = new Scan(Timestamp.from(Instant.parse(time)));
+
+      assertThat(decodeJson("{\"time\": \"" + time + "\"}", Scan.class)).isEqualTo(expected);
+      EncodedValue json = CODEC.encode(expected, Scan.class);
+      assertThat(CODEC.decode(json, Scan.class)).isEqualTo(expected);
+      assertThat(VersionedCodec.toFirstStrict(CODEC).decode(json, Scan.class))
+          .isEqualTo(new Scan(new Timestamp(expected.time().getTime())));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-timestamp-loses-microseconds.md")
+  void dateRefusesMicroseconds() {
+    assertThatThrownBy(() -> decodeJson("\"2026-01-01T00:00:00.123456Z\"", Date.class))
+        .isInstanceOf(IOException.class);
   }
 
   private static <T> T decodeJson(String json, Class<T> type) throws IOException {

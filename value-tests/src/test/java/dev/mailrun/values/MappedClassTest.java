@@ -395,6 +395,15 @@ final class MappedClassTest {
   }
 
   @Test
+  void derivedCollectionMayPrecedeItsSource() {
+    EncodedValue json =
+        wrapJson(
+            "{\"id\":\"m\",\"sortedParcels\":[\"a\",\"b\",\"c\"],\"parcels\":[\"c\",\"b\",\"a\"]}");
+
+    assertThat(json.decode(Manifest.class).getParcels()).containsExactly("c", "b", "a");
+  }
+
+  @Test
   void collectionThatNothingCanFillIsAnError() {
     assertThatThrownBy(
             () ->

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
@@ -15,11 +17,13 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.Arrays;
@@ -116,13 +120,42 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
     return typeInfo != null
             && typeInfo.include() == JsonTypeInfo.As.PROPERTY
             && !CodecVersion.isFirstStrict(config)
-            && InstanceFields.list(type.getRawType()).stream()
-                .filter(field -> field.getName().equals(typeInfo.property()))
-                .anyMatch(field -> !isRenamed(field) && canHoldTypeIds(config, type, field))
+            && (hasTypeIdField(config, type, type.getRawType(), typeInfo.property())
+                || isRequiredBySubtypes(config, type, typeInfo.property()))
         ? new JacksonAnnotationIntrospector()
             .findTypeResolver(config, type, baseType)
             .typeIdVisibility(true)
         : null;
+  }
+
+  private static boolean hasTypeIdField(
+      MapperConfig<?> config, AnnotatedClass baseType, Class<?> owner, String name) {
+    return InstanceFields.list(owner).stream()
+        .filter(field -> field.getName().equals(name))
+        .anyMatch(field -> !isRenamed(field) && canHoldTypeIds(config, baseType, field));
+  }
+
+  /** Returns false if a subtype's property {@code name} is optional: its null would not survive. */
+  private static boolean isRequiredBySubtypes(
+      MapperConfig<?> config, AnnotatedClass type, String name) {
+    if (!(config instanceof DeserializationConfig readConfig)) {
+      return false;
+    }
+    boolean isRequired = false;
+    for (NamedType subtype :
+        config.getSubtypeResolver().collectAndResolveSubtypesByTypeId(config, type)) {
+      BeanDescription description = readConfig.introspect(config.constructType(subtype.getType()));
+      for (BeanPropertyDefinition property : description.findProperties()) {
+        if (property.getName().equals(name) && property.couldDeserialize()) {
+          if (RequiredFields.isOptional(readConfig, description, property)
+              || !hasTypeIdField(config, type, subtype.getType(), name)) {
+            return false;
+          }
+          isRequired = true;
+        }
+      }
+    }
+    return isRequired;
   }
 
   private static boolean isRenamed(Field field) {
@@ -132,9 +165,16 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
         && !property.value().equals(field.getName());
   }
 
-  /** Returns false for an enum that lacks a constant for the name of some subtype. */
+  /** Returns false for a number or an enum that cannot hold the name of some subtype. */
   private static boolean canHoldTypeIds(MapperConfig<?> config, AnnotatedClass type, Field field) {
     Class<?> fieldType = field.getType();
+    Stream<String> typeIds =
+        config.getSubtypeResolver().collectAndResolveSubtypesByTypeId(config, type).stream()
+            .filter(NamedType::hasName)
+            .map(NamedType::getName);
+    if (Number.class.isAssignableFrom(MethodType.methodType(fieldType).wrap().returnType())) {
+      return typeIds.allMatch(typeId -> typeId.matches("-?[0-9.]+"));
+    }
     if (!fieldType.isEnum()
         || Arrays.stream(fieldType.getDeclaredMethods())
             .anyMatch(
@@ -153,9 +193,7 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
                         ? constant.getAnnotation(JsonProperty.class).value()
                         : constant.getName())
             .toList();
-    return config.getSubtypeResolver().collectAndResolveSubtypesByTypeId(config, type).stream()
-        .filter(NamedType::hasName)
-        .allMatch(subtype -> names.contains(subtype.getName()));
+    return typeIds.allMatch(names::contains);
   }
 
   private static boolean isKotlinClass(Class<?> type) {

@@ -84,15 +84,34 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
         property.handleAbsence(context, bean);
       }
     }
-    for (Map.Entry<Property, TokenBuffer> entry : assignments.setterlessValues().entrySet()) {
-      entry.getKey().assignBufferedValue(context, bean, entry.getValue());
-    }
+    assignSetterlessValues(context, bean, assignments.setterlessValues());
     if (_delegatee instanceof BeanDeserializerBase deserializer) {
       for (KotlinNullability nullCheck : nullChecks) {
         nullCheck.checkValue(context, deserializer, bean);
       }
     }
     return bean;
+  }
+
+  /** A derived collection fits only once its source is filled, which can be later in the JSON. */
+  private static void assignSetterlessValues(
+      DeserializationContext context, Object bean, Map<Property, TokenBuffer> values)
+      throws IOException {
+    List<Property> failedProperties = new ArrayList<>();
+    for (Map.Entry<Property, TokenBuffer> entry : values.entrySet()) {
+      try {
+        entry.getKey().assignBufferedValue(context, bean, entry.getValue());
+      } catch (JsonMappingException e) {
+        // A retry of a nested error would double the work at each level.
+        if (e.getPath().size() > 1) {
+          throw e;
+        }
+        failedProperties.add(entry.getKey());
+      }
+    }
+    for (Property property : failedProperties) {
+      property.assignBufferedValue(context, bean, values.get(property));
+    }
   }
 
   /** A field or setter that notes its assignment. */

@@ -1,11 +1,14 @@
 package dev.mailrun.sdk.internal.codec;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
@@ -14,6 +17,7 @@ import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -36,6 +40,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * Makes a missing field an error, unless its type is {@code Optional}, it has an annotation named
@@ -85,6 +90,7 @@ final class RequiredFields extends BeanDeserializerModifier {
         boolean required =
             !isOptional(config, description, definition)
                 && !builder.hasIgnorable(definition.getName())
+                && !isWrittenByAnyGetter(description, definition)
                 && !TransientProperties.isTransient(valueDescription.getBeanClass(), definition)
                 && (builder.getBuildMethod() == null
                     || isRequiredByBuiltClass(config, valueDescription, definitions, definition));
@@ -98,6 +104,15 @@ final class RequiredFields extends BeanDeserializerModifier {
     }
     if (builder.getBuildMethod() != null) {
       ignoreDerivedProperties(valueDescription, builder);
+    }
+    JsonTypeInfo typeInfo = valueDescription.getClassAnnotations().get(JsonTypeInfo.class);
+    if (typeInfo != null
+        && typeInfo.include() == JsonTypeInfo.As.PROPERTY
+        && !typeInfo.visible()
+        && !typeInfo.property().isEmpty()
+        && !builder.hasProperty(PropertyName.construct(typeInfo.property()))) {
+      // FieldIntrospector passes the type ID to every subtype if one of them needs it.
+      builder.addIgnorable(typeInfo.property());
     }
     // Only Jackson's Kotlin module knows the defaults and the nullability of Kotlin parameters.
     if (builder.getValueInstantiator().canCreateFromObjectWith()
@@ -134,6 +149,19 @@ final class RequiredFields extends BeanDeserializerModifier {
             "the field is missing, and is neither Optional nor @Nullable");
     error.prependPath(property.getMember().getDeclaringClass(), property.getName());
     return error;
+  }
+
+  /** The entries of such a map are keys of its owner, so its own name is never in the JSON. */
+  private static boolean isWrittenByAnyGetter(
+      BeanDescription description, BeanPropertyDefinition property) {
+    AnnotatedClass type = description.getClassInfo();
+    String name = property.getInternalName();
+    return Stream.<AnnotatedMember>concat(
+            StreamSupport.stream(type.fields().spliterator(), false),
+            StreamSupport.stream(type.memberMethods().spliterator(), false))
+        .filter(member -> member.hasAnnotation(JsonAnyGetter.class))
+        .map(AnnotatedMember::getName)
+        .anyMatch(member -> member.equalsIgnoreCase(name) || member.equalsIgnoreCase("get" + name));
   }
 
   /** Jackson looks for getters without a field only on the builder, and not on the built class. */
@@ -187,7 +215,7 @@ final class RequiredFields extends BeanDeserializerModifier {
         : built.getPrimaryMember() == null || !isOptional(config, valueDescription, built);
   }
 
-  private static boolean isOptional(
+  static boolean isOptional(
       DeserializationConfig config, BeanDescription description, BeanPropertyDefinition property) {
     Class<?> type = property.getRawPrimaryType();
     JsonInclude.Value inclusion =

@@ -17,12 +17,18 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +46,20 @@ final class SetterlessProperties {
         Object bean,
         TokenBuffer json)
         throws IOException;
+  }
+
+  /** The key of a context attribute, which marks {@code collection} during one decoding. */
+  private record FilledCollection(Object collection) {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(Object other) {
+      return other instanceof FilledCollection key && collection == key.collection;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(collection);
+    }
   }
 
   private SetterlessProperties() {}
@@ -68,7 +88,9 @@ final class SetterlessProperties {
       return null;
     }
     if (hasUnmappedField(description)) {
-      return SetterlessProperties::fillCollection;
+      List<AnnotatedMember> accessors = listSettableAccessors(description);
+      return (context, property, bean, json) ->
+          fillUnmappedCollection(context, property, bean, json, accessors);
     }
     return TransientProperties.hasAnnotatedGetter(definition)
             && InstanceFields.listWithTransient(description.getBeanClass())
@@ -100,11 +122,15 @@ final class SetterlessProperties {
       AnnotatedMember getter = property.getMember();
       return JacksonCodec.DEFAULT
           .encode(getter.getValue(bean), getter.getType())
-          .equals(JacksonCodec.DEFAULT.encode(json, TokenBuffer.class));
+          .equals(encodeJson(json));
     } catch (IOException | IllegalArgumentException e) {
       // A getter may throw while its field is null.
       return false;
     }
+  }
+
+  private static EncodedValue encodeJson(TokenBuffer json) throws IOException {
+    return JacksonCodec.DEFAULT.encode(json, TokenBuffer.class);
   }
 
   private static @Nullable Object readValue(
@@ -147,30 +173,90 @@ final class SetterlessProperties {
     if (!fields.isEmpty()
         && fields.stream().allMatch(InstanceFields::isExcluded)
         && !hasValue(property, bean, json)) {
-      fillCollection(context, property, bean, json);
+      fillCollection(context, property, target, json);
+    }
+  }
+
+  /**
+   * Fills the getter's collection if it is in a field that no other property sets, or in an object
+   * in such a field. A view or a copy must already have the size of {@code json}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private static void fillUnmappedCollection(
+      DeserializationContext context,
+      SettableBeanProperty property,
+      Object bean,
+      TokenBuffer json,
+      List<AnnotatedMember> settableAccessors)
+      throws IOException {
+    Object target = property.getMember().getValue(bean);
+    Set<Object> assignedValues = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (AnnotatedMember accessor : settableAccessors) {
+      try {
+        assignedValues.add(accessor.getValue(bean));
+      } catch (IllegalArgumentException e) {
+        // A getter may throw while its field is null.
+      }
+    }
+    if (json.firstToken() == JsonToken.VALUE_NULL
+        || (target != null && assignedValues.contains(target))) {
+      return;
+    }
+    if (target != null
+        && listFieldValues(bean)
+            .filter(value -> !assignedValues.contains(value))
+            .flatMap(value -> Stream.concat(Stream.of(value), listFieldValues(value)))
+            .anyMatch(value -> value == target)) {
+      fillCollection(context, property, target, json);
+      return;
+    }
+    try (JsonParser parser = json.asParserOnFirstToken()) {
+      if (context.readValue(parser, JsonNode.class).size() != countElements(target)) {
+        throw createError(context, property);
+      }
     }
   }
 
   private static void fillCollection(
-      DeserializationContext context, SettableBeanProperty property, Object bean, TokenBuffer json)
+      DeserializationContext context,
+      SettableBeanProperty property,
+      Object target,
+      TokenBuffer json)
       throws IOException {
-    if (json.firstToken() == JsonToken.VALUE_NULL) {
+    // If two getters return one collection, the second must not replace the elements of the first.
+    var key = new FilledCollection(target);
+    if (context.getAttribute(key) instanceof TokenBuffer firstJson) {
+      if (!encodeJson(firstJson).equals(encodeJson(json))) {
+        throw createError(context, property);
+      }
       return;
     }
-    try (JsonParser parser = json.asParserOnFirstToken()) {
-      Object target = property.getMember().getValue(bean);
-      if (isStored(property, bean, target)) {
-        Object elements =
-            context.readPropertyValue(parser, property, property.getMember().getType());
-        if (!elements.equals(target)) {
-          replaceElements(target, elements);
-        }
-      } else if (context.readValue(parser, JsonNode.class).size() != countElements(target)) {
-        throw createError(context, property);
+    Object elements = readValue(context, property, property.getMember().getType(), json);
+    try {
+      if (elements != null && !elements.equals(target)) {
+        replaceElements(target, elements);
+        context.setAttribute(key, json);
       }
     } catch (UnsupportedOperationException e) {
       throw createError(context, property);
     }
+  }
+
+  private static Stream<Object> listFieldValues(Object owner) {
+    return InstanceFields.listWithTransient(owner.getClass())
+        .flatMap(field -> Stream.ofNullable(InstanceFields.getValue(field, owner)));
+  }
+
+  private static List<AnnotatedMember> listSettableAccessors(BeanDescription description) {
+    List<AnnotatedMember> accessors = new ArrayList<>();
+    for (BeanPropertyDefinition property : description.findProperties()) {
+      AnnotatedMember accessor = property.hasField() ? property.getField() : property.getGetter();
+      if (accessor != null && property.getMutator() != null) {
+        accessor.fixAccess(false);
+        accessors.add(accessor);
+      }
+    }
+    return accessors;
   }
 
   private static boolean hasUnmappedField(BeanDescription description) {
@@ -182,12 +268,6 @@ final class SetterlessProperties {
                     .filter(property -> property.getMutator() != null)
                     .noneMatch(
                         property -> InstanceFields.hasName(field, property.getInternalName())));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A getter that copies returns a new instance each time.
-  private static boolean isStored(
-      SettableBeanProperty property, Object bean, @Nullable Object target) {
-    return target != null && target == property.getMember().getValue(bean);
   }
 
   @SuppressWarnings("unchecked") // Both have the getter's type.
@@ -214,6 +294,6 @@ final class SetterlessProperties {
     return MismatchedInputException.from(
         context.getParser(),
         property.getMember().getType(),
-        "the property has no setter, and its getter returns no modifiable collection");
+        "the property has no setter, and its getter returns no modifiable collection of its own");
   }
 }

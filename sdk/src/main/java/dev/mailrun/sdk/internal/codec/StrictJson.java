@@ -115,7 +115,9 @@ public final class StrictJson {
       context.addBeanDeserializerModifier(new RecordDeserializer.Modifier());
       context.addBeanDeserializerModifier(new RequiredFields());
       context.addBeanDeserializerModifier(new ExactNumbers());
+      context.addBeanDeserializerModifier(new SqlTimestamps.DeserializerModifier());
       context.addBeanDeserializerModifier(new TextualTimes());
+      context.addBeanSerializerModifier(new SqlTimestamps.SerializerModifier());
       context.addBeanSerializerModifier(new TypeIds());
       context.addBeanSerializerModifier(new TransientProperties());
       context.addDeserializationProblemHandler(new UnknownNullFieldHandler());

@@ -2,6 +2,8 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.NumericNode;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
@@ -10,6 +12,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -150,8 +153,13 @@ public final class ValueComparison {
         || (expected instanceof Collection && actual instanceof Collection)) {
       return compareContainers(expected, actual);
     }
-    if (expected instanceof JsonNode && actual instanceof JsonNode) {
-      return compareText(expected, actual);
+    if (expected instanceof JsonNode left && actual instanceof JsonNode right) {
+      return left.equals((first, second) -> hasSameJson(first, second) ? 0 : 1, right)
+          ? null
+          : compareText(expected, actual);
+    }
+    if (mode == Mode.TRANSFERRED && expected == null && actual instanceof NullNode) {
+      return null;
     }
     if (expected == null || actual == null || expected.getClass() != actual.getClass()) {
       return mode == Mode.TRANSFERRED && expected != null && isUntypedCopy(actual)
@@ -169,6 +177,17 @@ public final class ValueComparison {
             ? null
             : compareText(expected, actual);
     return difference != null ? difference : compareFields(expected, actual);
+  }
+
+  /** A double has an exponent where the decoded decimal has none. */
+  private static boolean hasSameJson(JsonNode first, JsonNode second) {
+    return (isFiniteNumber(first) && isFiniteNumber(second))
+        ? new BigDecimal(first.asText()).compareTo(new BigDecimal(second.asText())) == 0
+        : first.equals(second) || first.toString().equals(second.toString());
+  }
+
+  private static boolean isFiniteNumber(JsonNode node) {
+    return node instanceof NumericNode number && !number.isNaN();
   }
 
   private boolean isEqualsConclusive(@Nullable Object value) {
