@@ -32,7 +32,7 @@ makes the event part of the last read, but does not copy its payload out of the 
 - `Resends.buildCommand` calls `PayloadStore.load`, which returns no bytes for a payload in a block.
 - The purge of the history deletes the block.
 
-From reading, not run: version 2 seals such runs too, and after `continueAsNew` the payload is lost at once.
+An upgrade by way of the second release gave the same result (1 run). From reading, not run: after `continueAsNew` the payload is lost at once.
 
 ## Proposed fix
 
