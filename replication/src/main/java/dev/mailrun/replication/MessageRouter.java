@@ -237,9 +237,12 @@ final class MessageRouter implements PeerMessenger.Receiver {
     }
     Message message = MessageCodec.decode(wire);
     if (message != null) {
-      boolean wasLost = group.durable.getTrust() == Trust.LOST;
+      // A log that resetMember has emptied says nothing about the disk.
+      boolean isLossKnown =
+          group.durable.getTrust() == Trust.LOST
+              || (group.durable.isSuspect() && group.getLastIndex() == 0);
       requireNonNull(group.getRaft()).receive(senderId, message);
-      if (!wasLost && group.durable.getTrust() == Trust.LOST) {
+      if (!isLossKnown && group.durable.getTrust() == Trust.LOST) {
         // The leader holds an acknowledgement of entries that the log lacks.
         onDataLost(senderId, 0);
       }

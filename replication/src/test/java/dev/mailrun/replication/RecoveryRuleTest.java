@@ -185,6 +185,26 @@ class RecoveryRuleTest {
   }
 
   @Test
+  void discardedLogOfALearnerIsNoEvidenceAgainstItsOtherReplicas() {
+    TestCluster wide = new TestCluster(3, 4);
+    wide.bootstrap(1, new SlotRange(0, 100), List.of(1, 2, 3));
+    wide.bootstrap(2, new SlotRange(100, Slots.COUNT), List.of(4));
+    TestNode learner = wide.getNode(3);
+    wide.requestOnLeader(2, host -> host.addLearner(2, learner.id));
+    wide.writeToSlot(100, 10);
+    wide.waitForConvergence();
+    List.of(1, 2, 3).forEach(id -> wide.getNode(id).kill());
+    wide.getNode(2).emptyDisk();
+    learner.editDirectory(DataDirectory::markAsCopy);
+    learner.start();
+    wide.runFor(3_000);
+    List.of(1, 2).forEach(id -> wide.getNode(id).start());
+
+    assertThat(wide.tryWrite(1, 5_000, () -> wide.propose(0))).isTrue();
+    wide.waitForConvergence();
+  }
+
+  @Test
   void lateEvidenceOfARepairedLossDoesNotMakeTheNodeSuspectAgain() {
     TestCluster five = new TestCluster(4, 5);
     five.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1, 2, 3, 4, 5));
