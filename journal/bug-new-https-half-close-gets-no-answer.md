@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,11 +27,24 @@ of bug-clients-11-half-close.md does not cover a node with credentials.
 
 ## Cause
 
-Not traced. The likely cause is Netty's OpenSSL engine, which closes both directions when it reads
-`close_notify`, so that the later response cannot be written. The test of the fix uses plain text.
+Netty's `ReferenceCountedOpenSslEngine.unwrap` closes both directions when it reads `close_notify`, so that the
+later response cannot be written. The method is final.
 
-## Why it is open
+## Fix
 
-No fix was tried. The JDK's engine can keep its output open, but the HTTP port uses OpenSSL so that a surge of
-handshakes does not delay sends. The sender sees an unknown outcome, and its retry is a duplicate.
-`SecuredClusterTest.senderThatHalfClosesWithCloseNotifyGetsItsAnswer` is expected to fail.
+`CloseNotifyDelay` precedes the TLS handler. While an answer is pending it withholds the last byte of the input, so
+that the last record stays incomplete. A long poll still ends with its caller. The JDK's engine can keep its output
+open, but the HTTP port uses OpenSSL so that a surge of handshakes does not delay sends.
+
+With that alone, the last of several pipelined requests sometimes got no answer. After a FIN, Netty 4.2.21 removes the
+socket from its epoll set, and the next read request fails with `ENOENT` and closes the channel. `ReadFilter` drops such
+requests, also without TLS.
+
+## Cost
+
+A read that is not exactly one record calls the TLS handler twice. The time was not measured.
+
+## Test
+
+`CloseNotifyDelayTest` and `SecuredClusterTest.senderThatHalfClosesWithCloseNotifyGetsItsAnswer` failed without the
+fix. The script exits with 0, and so does https-long-poll-outlives-caller.py.

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three node processes and a worker with TLS and tokens. */
 class SecuredClusterTest {
@@ -141,7 +140,6 @@ class SecuredClusterTest {
 
   /** The request and close_notify share one TCP write, so no answer can come between them. */
   @Test
-  @ExpectedToFail("journal/bug-new-https-half-close-gets-no-answer.md")
   void senderThatHalfClosesWithCloseNotifyGetsItsAnswer() throws Exception {
     SSLContext tls = ApiClient.createTlsContext(credentials.getCaFile());
     String request =

@@ -107,6 +107,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     context.fireUserEventTriggered(event);
   }
 
+  /** Returns whether a complete request, other than a long poll, waits for its answer. */
+  boolean isAnswerPending() {
+    return inputComplete && !longPollAdmitted;
+  }
+
   /** A client that has closed its output still gets answers, except to a long poll. */
   private void closeIfInputEnded() {
     boolean owesAnswer =
@@ -335,6 +340,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     finishRequestIfComplete();
     drainMessages();
     closeIfInputEnded();
+    CloseNotifyDelay delay = channel.pipeline().get(CloseNotifyDelay.class);
+    if (delay != null) {
+      delay.scheduleRelease();
+    }
   }
 
   private void finishRequestIfComplete() {

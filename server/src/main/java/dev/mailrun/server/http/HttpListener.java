@@ -68,8 +68,10 @@ final class HttpListener implements Closeable {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel accepted) {
+            accepted.pipeline().addLast(new ReadFilter());
             if (tls != null) {
               handshakeLimiter.addTlsHandlers(accepted, tls);
+              CloseNotifyDelay.addBeforeTlsHandler(accepted);
               accepted
                   .pipeline()
                   .addLast(new ConnectionHandover(loop.getGroup(), server::addConnection));

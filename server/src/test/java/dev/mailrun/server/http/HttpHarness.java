@@ -71,6 +71,10 @@ final class HttpHarness implements RunService, AutoCloseable {
         callOnLoop(() -> new HttpListener(loop, address, routes, settings, security, registry));
   }
 
+  InetSocketAddress getAddress() {
+    return listener.getLocalAddress();
+  }
+
   RawClient connect() throws IOException {
     var client = new RawClient(listener.getLocalAddress());
     clients.add(client);
