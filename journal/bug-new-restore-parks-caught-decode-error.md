@@ -38,7 +38,7 @@ The restart is needed only because of `bug-new-restored-run-executes-both-branch
 
 A backup stores, in each runnable run, the builds that may have its task. The ledger records that its unknown builds are
 only those of a backup's cluster, until it evicts a build. If neither the run nor the ledger names another build, the task
-has `only_after_backup`, and the `catch` sees the error. `getVersion` ignores that flag, because version 0 blocks no run.
+has `allows_decode_error`, and the `catch` sees the error. `getVersion` ignores that flag, because version 0 blocks no run.
 The script now completes.
 
 A backup of state machine version 1 or 2 names no builds, so its runs enter the `catch`, as they did in those releases.

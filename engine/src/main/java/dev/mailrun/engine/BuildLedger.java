@@ -180,16 +180,18 @@ public final class BuildLedger {
     RunRecord.Builder record = Objects.requireNonNull(run.getRun()).record;
     long runnableSince = Tasks.getRunnableSince(record);
     EarlierBuilds earlierBuilds = findEarlierBuilds(current, runnableSince);
-    if (earlierBuilds == null || !isUnknownOnlyByRestore) {
+    if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
       return earlierBuilds;
     }
     Stream<BuildRecord> laterBuilds =
         streamRecords(current.getWorkflow())
             .filter(build -> build.getTaskLostAt() >= runnableSince);
     return earlierBuilds.toBuilder()
-        .setOnlyAfterBackup(
+        .setAllowsDecodeError(
             Stream.concat(record.getBackupBuilds().getBuildsList().stream(), laterBuilds)
-                .allMatch(build -> isSameBuild(build, current)))
+                .filter(build -> !isSameBuild(build, current))
+                .map(BuildLedger::toIdentity)
+                .allMatch(record.getDecodeFailureBuildsList()::contains))
         .build();
   }
 
@@ -202,7 +204,7 @@ public final class BuildLedger {
       return;
     }
     long runnableSince = Tasks.getRunnableSince(record);
-    if (runnableSince <= unknownUntil && !isUnknownOnlyByRestore) {
+    if (hasUnknownBuilds(runnableSince)) {
       record.setBackupBuilds(BackupBuilds.newBuilder().addBuilds(BuildRecord.getDefaultInstance()));
       return;
     }
@@ -211,16 +213,16 @@ public final class BuildLedger {
             record.getBackupBuilds().getBuildsList().stream(),
             streamRecords(record.getWorkflow())
                 .filter(build -> build.getActive() || build.getTaskLostAt() >= runnableSince))
-        .map(
-            build ->
-                BuildRecord.newBuilder()
-                    .setBuildId(build.getBuildId())
-                    .setProtocolVersion(build.getProtocolVersion())
-                    .build())
+        .map(BuildLedger::toIdentity)
         .distinct()
         .limit(2)
         .forEach(exported::addBuilds);
     record.setBackupBuilds(exported);
+  }
+
+  /** Ignores the builds of a backup's cluster that the backup does not name. */
+  private boolean hasUnknownBuilds(long runnableSince) {
+    return runnableSince <= unknownUntil && !isUnknownOnlyByRestore;
   }
 
   private Stream<BuildRecord> streamRecords(String workflow) {
@@ -247,6 +249,14 @@ public final class BuildLedger {
 
   private static boolean isActiveProtocol1Build(BuildRecord record) {
     return record.getActive() && record.getProtocolVersion() < 2;
+  }
+
+  /** Keeps only the fields that {@link #isSameBuild} compares. */
+  private static BuildRecord toIdentity(BuildRecord build) {
+    return BuildRecord.newBuilder()
+        .setBuildId(build.getBuildId())
+        .setProtocolVersion(build.getProtocolVersion())
+        .build();
   }
 
   private static boolean isSameBuild(BuildRecord first, BuildRecord second) {

@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
@@ -16,6 +17,7 @@ import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +88,19 @@ final class Tasks {
       return TASK_LOST;
     }
     recordFailure(run, failure.getCause(), failure.getPark(), context);
+    if (context.isVersionAtLeast(3) && failure.hasDecodeFailureBuild()) {
+      recordDecodeFailure(run.record, failure.getDecodeFailureBuild());
+    }
     return RunResults.createSuccess(run);
+  }
+
+  private static void recordDecodeFailure(RunRecord.Builder record, BuildRecord build) {
+    List<BuildRecord> builds =
+        Stream.concat(Stream.of(build), record.getDecodeFailureBuildsList().stream())
+            .distinct()
+            .limit(BuildLedger.MAX_INACTIVE_BUILDS)
+            .toList();
+    record.clearDecodeFailureBuilds().addAllDecodeFailureBuilds(builds);
   }
 
   static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
@@ -125,7 +139,7 @@ final class Tasks {
         run.record.setDispatchAt(Math.min(run.record.getDispatchAt(), context.now()));
       }
       Parking.clearFailures(run);
-      run.record.clearLastOutcomeUncommitted();
+      run.record.clearLastOutcomeUncommitted().clearDecodeFailureBuilds();
     }
     updateAttributes(run, commit);
     DeadLetters.preloadUndecodablePayloads(run, commit);

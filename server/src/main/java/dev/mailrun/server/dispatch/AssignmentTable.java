@@ -202,7 +202,7 @@ final class AssignmentTable {
       assignment.build.onCommand(command);
       CommitSummary commit = CommitSummary.of(worker, request);
       leadership.submit(
-          command,
+          FailureCommands.addDecodeFailureBuild(command, worker.hello),
           result -> {
             onCommandResult(assignment, commit, result);
             callback.accept(result);
@@ -236,7 +236,7 @@ final class AssignmentTable {
     String runId = assignment.run.getRunId();
     if (result.getCode() == ResultCode.RESULT_CODE_OK && commit.hasProgress()) {
       hints.clearWorkerLosses(runId);
-      hints.clearDeclinesWithoutMarker(runId);
+      hints.clearDeclinesWithoutMarker(runId, assignment.worker.hello, commit.endsGeneration());
       assignment.markStarted(getNanoTime(), false);
       if (commit.cachedHandler() != null && !result.getTaskContinues()) {
         assignment.worker.firstCachedHandlerNumber =

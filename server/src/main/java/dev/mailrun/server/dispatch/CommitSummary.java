@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CommitSummary(
     boolean hasProgress,
+    boolean endsGeneration,
     boolean retriesStep,
     RunHints.@Nullable CachedHandler cachedHandler,
     long firstCachedHandlerNumber) {
@@ -18,8 +19,10 @@ record CommitSummary(
     CommitTask commit = request.getCommand().getCommit();
     int entryCount = commit.getEntriesCount();
     int waitPosition = Math.max(0, commit.getPosition() + entryCount - 1);
+    boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
     return new CommitSummary(
-        entryCount > 0 || commit.getEndCase() != CommitTask.EndCase.END_NOT_SET,
+        entryCount > 0 || endsGeneration,
+        endsGeneration,
         entryCount > 0 && !commit.getEntries(entryCount - 1).getWait().getRetriedStep().isEmpty(),
         request.getHandlerCached()
             ? new RunHints.CachedHandler(

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.WorkerHello;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -59,6 +60,25 @@ final class FailureCommands {
             failure,
             Failure.newBuilder().setType("CommitRefused").setMessage(message).build()));
     return commands;
+  }
+
+  /** Names the build in a failure that each of its tasks reaches before it starts a step. */
+  static Command addDecodeFailureBuild(Command command, WorkerHello worker) {
+    FailTask failure = command.getFailTask();
+    // Workers of earlier protocols report only the type of an uncaught error.
+    boolean isDecodeFailure =
+        failure.getDecodingFailed()
+            || failure.getCause().getType().equals("dev.mailrun.sdk.PayloadDecodeException");
+    if (!isDecodeFailure || failure.getStepStarted()) {
+      return command;
+    }
+    Command.Builder changed = command.toBuilder();
+    changed
+        .getFailTaskBuilder()
+        .getDecodeFailureBuildBuilder()
+        .setBuildId(worker.getBuildId())
+        .setProtocolVersion(worker.getProtocolVersion());
+    return changed.build();
   }
 
   private static Command createFailure(RunHandle run, FailTask.Builder failure, Failure cause) {

@@ -106,10 +106,16 @@ final class RunHints {
     declines.remove(runId);
   }
 
-  /** Only the lack of a version is known to outlast the run's progress. */
-  void clearDeclinesWithoutMarker(String runId) {
+  /**
+   * Only the lack of a version is known to outlast the run's progress. Its marker is gone if the
+   * generation has ended, or a declining worker has committed.
+   */
+  void clearDeclinesWithoutMarker(String runId, WorkerHello committer, boolean endsGeneration) {
     Declines known = declines.get(runId);
-    if (known != null && !known.hasUnknownVersion()) {
+    if (known != null
+        && (!known.hasUnknownVersion()
+            || endsGeneration
+            || known.workerIds().contains(committer.getWorkerId()))) {
       clearDeclines(runId);
     }
   }

@@ -27,7 +27,7 @@ class RestoredBuildsTest {
     startRunAndRestore();
     harness.reelect();
 
-    assertThat(takeTask(buildId).getEarlierBuilds().getOnlyAfterBackup()).isEqualTo(expected);
+    assertThat(takeTask(buildId).getEarlierBuilds().getAllowsDecodeError()).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -36,7 +36,7 @@ class RestoredBuildsTest {
     startRunAndRestore();
     restoreIntoNewCluster();
 
-    assertThat(takeTask(buildId).getEarlierBuilds().getOnlyAfterBackup()).isEqualTo(expected);
+    assertThat(takeTask(buildId).getEarlierBuilds().getAllowsDecodeError()).isEqualTo(expected);
   }
 
   @Test
@@ -47,7 +47,7 @@ class RestoredBuildsTest {
     Task task = takeTask("old");
 
     assertThat(task.hasEarlierBuilds()).isTrue();
-    assertThat(task.getEarlierBuilds().getOnlyAfterBackup()).isFalse();
+    assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isFalse();
   }
 
   /** Otherwise no build could catch the decoding error of an event in such a backup. */
@@ -57,7 +57,7 @@ class RestoredBuildsTest {
     harness.submit(createStart("run"));
     restoreIntoNewCluster();
 
-    assertThat(takeTask("old").getEarlierBuilds().getOnlyAfterBackup()).isTrue();
+    assertThat(takeTask("old").getEarlierBuilds().getAllowsDecodeError()).isTrue();
   }
 
   @Test
@@ -71,7 +71,7 @@ class RestoredBuildsTest {
     Task task = takeTask("old");
 
     assertThat(task.hasEarlierBuilds()).isTrue();
-    assertThat(task.getEarlierBuilds().getOnlyAfterBackup()).isFalse();
+    assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isFalse();
   }
 
   private void startRunAndRestore() {

@@ -103,6 +103,7 @@ final class CommitBuffer {
     // A decoding error that ended the handler stays unrecorded, so that fixed code can decode.
     while (!entries.isEmpty() && EventDecoder.isHandlerError(entries.getLast())) {
       entries.removeLast();
+      failure.setDecodingFailed(true);
     }
     int position = firstPosition;
     if (entries.stream().anyMatch(HistoryEntry::hasStep)) {

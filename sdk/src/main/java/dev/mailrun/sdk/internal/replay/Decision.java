@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HistoryEntry;
 import java.util.List;
 
 /**
@@ -12,4 +13,11 @@ import java.util.List;
  * @param blocked true if the handler's thread waits for {@link HandlerExecution#resume} or {@link
  *     HandlerExecution#abandon}; false if the handler has unwound and must be replayed
  */
-public record Decision(List<Command> commands, int resumePosition, boolean blocked) {}
+public record Decision(List<Command> commands, int resumePosition, boolean blocked) {
+  /** Returns whether the last entry of {@code commands} announces an at-most-once step. */
+  public boolean announcesStep() {
+    List<HistoryEntry> entries =
+        commands.isEmpty() ? List.of() : commands.getLast().getCommit().getEntriesList();
+    return !entries.isEmpty() && StepRunner.announcesStep(entries.getLast());
+  }
+}

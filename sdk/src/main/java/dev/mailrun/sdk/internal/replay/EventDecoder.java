@@ -136,15 +136,16 @@ final class EventDecoder implements ScopedState {
       boolean isUnrecordedError =
           values.isUnrecordedError(source.codecVersion(), source.payload(), type);
       if (canRecordErrors && cursor.peek() == null) {
+        Failure error = Failures.summarize(e);
+        appendMarker(call, error);
         if (!isUnrecordedError && mayFollowLostTask()) {
+          // The failure drops the marker, and reports that this build cannot decode the event.
           throw values.parkRun(
               "event "
                   + call.sequence()
                   + ", on which a lost task of another build may have acted,",
               e);
         }
-        Failure error = Failures.summarize(e);
-        appendMarker(call, error);
         throw raiseError(call, error);
       }
       if (isUnrecordedError) {
@@ -157,7 +158,7 @@ final class EventDecoder implements ScopedState {
   private boolean mayFollowLostTask() {
     Task task = cursor.getTask();
     return task.hasEarlierBuilds()
-        && !task.getEarlierBuilds().getOnlyAfterBackup()
+        && !task.getEarlierBuilds().getAllowsDecodeError()
         && cursor.hasOnlyMarkersFrom(task.getHistoryLength());
   }
 

@@ -55,7 +55,13 @@ final class HandlerGate {
     if (owner == null || !owner.isOwned() || !owner.admitStep(firstStep)) {
       throw releaseTask();
     }
+    owner.onStepStart();
     inStep = true;
+  }
+
+  /** See {@link TaskOwner#admitStep}. */
+  boolean admitStep(Step<?> firstStep) {
+    return Objects.requireNonNull(owner).admitStep(firstStep);
   }
 
   /** Unwinds the handler without a command. */

@@ -23,8 +23,11 @@ record StepBranch(
     return step.name().equals(name) && index == branchIndex;
   }
 
-  StepBranch toNextAttempt() {
-    return new StepBranch(run, values, step, index, keyIndex, attempt + 1);
+  /** Keeps the key of {@code last}, for which a rewritten loop may compute another index. */
+  StepBranch toNextAttempt(StepEntry last) {
+    long nextKeyIndex = last.hasKeyIndex() ? last.getKeyIndex() : keyIndex;
+    int nextAttempt = countsAsAttempt(last) ? attempt + 1 : attempt;
+    return new StepBranch(run, values, step, index, nextKeyIndex, nextAttempt);
   }
 
   /** Returns the backoff that follows a failure of this attempt. */
@@ -48,20 +51,16 @@ record StepBranch(
   /** Only the first and the last attempt record a stack trace, which keeps long outages small. */
   StepEntry createFailure(Exception cause, boolean retryable) {
     boolean willRetry = retryable && attempt < step.options().maxAttempts();
-    return startEntry()
+    return (willRetry ? startRetriedEntry() : startEntry())
         .setFailure(
             willRetry && attempt > 1
                 ? Failures.summarize(cause)
                 : Failures.captureWithStackTrace(cause))
-        .setWillRetry(willRetry)
         .build();
   }
 
   StepEntry createCancellation(String message) {
-    return startEntry()
-        .setFailure(Failures.create("Cancelled", message))
-        .setWillRetry(true)
-        .build();
+    return startRetriedEntry().setFailure(Failures.create("Cancelled", message)).build();
   }
 
   /** Returns the outcome of an attempt that outlasted its worker. It counts as no attempt. */
@@ -79,7 +78,7 @@ record StepBranch(
         ? startEntry()
             .setFailure(Failures.create(StepFailedException.OUTCOME_UNKNOWN, message))
             .build()
-        : startEntry().setFailure(Failures.create(type, message)).setWillRetry(true).build();
+        : startRetriedEntry().setFailure(Failures.create(type, message)).build();
   }
 
   /** Returns whether {@code entry} counts toward {@code maxAttempts}. */
@@ -101,6 +100,10 @@ record StepBranch(
           step.name(), entry.getFailure().getType(), entry.getFailure().getMessage());
     }
     return values.decodeStepResult(step.name(), entry.getResult(), step.resultType());
+  }
+
+  private StepEntry.Builder startRetriedEntry() {
+    return startEntry().setWillRetry(true).setKeyIndex(keyIndex);
   }
 
   private StepEntry.Builder startEntry() {

@@ -81,7 +81,7 @@ record StepRunner(
     for (StepBranch branch : branches) {
       if (outcomes[branch.index()].getWillRetry()) {
         boolean hasFailed = StepBranch.countsAsAttempt(outcomes[branch.index()]);
-        retries.add(hasFailed ? branch.toNextAttempt() : branch);
+        retries.add(branch.toNextAttempt(outcomes[branch.index()]));
         backoffMillis = Math.max(backoffMillis, hasFailed ? branch.computeBackoffMillis() : 0);
         reported = reported == null || isCancellable(reported) ? branch : reported;
       }
@@ -98,7 +98,8 @@ record StepRunner(
 
   private void announceAtMostOnceSteps(List<StepBranch> branches, BitSet announcedIndexes) {
     for (StepBranch branch : branches) {
-      if (branch.step().options().isAtMostOnce()) {
+      // No other worker may start an announced step, so it must not wait for admission.
+      if (branch.step().options().isAtMostOnce() && gate.admitStep(branches.getFirst().step())) {
         announcedIndexes.set(branch.index());
         cursor.append(
             MarkerRecorder.createEntry(

@@ -21,10 +21,16 @@ public interface TaskOwner {
     return false;
   }
 
-  /** Returns false if {@code step} must wait for memory. The handler is then started again. */
+  /**
+   * Returns false if {@code step} must wait for memory. The handler is then started again. The
+   * answer is constant until the next decision, and an admission outlasts the step's announcement.
+   */
   default boolean admitStep(Step<?> step) {
     return true;
   }
+
+  /** Called when the admitted step starts. */
+  default void onStepStart() {}
 
   /** Returns false if a handler that blocks at a wait would probably be abandoned. */
   default boolean expectsResumption() {

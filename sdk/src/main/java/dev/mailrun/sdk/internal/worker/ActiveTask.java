@@ -92,8 +92,11 @@ final class ActiveTask implements TaskOwner {
 
   private @Nullable StepPacer refusingPacer;
 
-  /** The pacer that counts this task until its next commands. */
+  /** The pacer that counts the next step, which has not started. */
   private @Nullable StepPacer admittingPacer;
+
+  /** The pacer that counts the last step until the task's next commands. */
+  private @Nullable StepPacer runningPacer;
 
   ActiveTask(
       Host host,
@@ -251,9 +254,17 @@ final class ActiveTask implements TaskOwner {
   }
 
   void finishSteps(List<Command> commands) {
+    finishRunningStep(commands);
     if (admittingPacer != null) {
-      admittingPacer.finish(commands);
+      admittingPacer.finish(List.of());
       admittingPacer = null;
+    }
+  }
+
+  private void finishRunningStep(List<Command> commands) {
+    if (runningPacer != null) {
+      runningPacer.finish(commands);
+      runningPacer = null;
     }
   }
 
@@ -286,13 +297,22 @@ final class ActiveTask implements TaskOwner {
 
   @Override
   public boolean admitStep(Step<?> step) {
-    if (admittingPacer == null) {
+    if (admittingPacer == null && refusingPacer == null) {
       StepPacer pacer = workflow.getPacer(step, host.getMaxResultBytes());
-      stepRefused = !pacer.tryStart();
-      refusingPacer = stepRefused ? pacer : null;
-      admittingPacer = stepRefused ? null : pacer;
+      if (pacer.tryStart()) {
+        admittingPacer = pacer;
+      } else {
+        refusingPacer = pacer;
+      }
     }
+    stepRefused = admittingPacer == null;
     return !stepRefused;
+  }
+
+  @Override
+  public void onStepStart() {
+    runningPacer = admittingPacer;
+    admittingPacer = null;
   }
 
   @Override
@@ -304,7 +324,9 @@ final class ActiveTask implements TaskOwner {
   public void onDecision(Decision decision) {
     workflow.recordResults(decision.commands());
     // An admitted task may have to read its history, or await a lease, before it reaches the step.
-    if (!decision.commands().isEmpty()) {
+    if (decision.announcesStep()) {
+      finishRunningStep(decision.commands());
+    } else if (!decision.commands().isEmpty()) {
       finishSteps(decision.commands());
     }
     host.postDecision(this, decision);

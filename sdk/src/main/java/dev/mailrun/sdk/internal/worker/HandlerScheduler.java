@@ -25,6 +25,7 @@ final class HandlerScheduler {
   private static final int MAX_TASKS_PER_HANDLER = 4;
 
   private static final long MAX_HANDLERS_PER_FREE_HANDLER = 3;
+  private static final long MAX_RESERVED_BYTES_PER_FREE_BYTE = 3;
 
   /** The most credits that a node counts. */
   private static final int MAX_FREE_TASK_COUNT = 1 << 16;
@@ -37,12 +38,14 @@ final class HandlerScheduler {
   private final boolean hasSeveralWorkflows;
   private final long maxBytes;
   private final Map<HostedWorkflow, Integer> runningCountByWorkflow = new HashMap<>();
+  private final Map<HostedWorkflow, Long> reservedBytesByWorkflow = new HashMap<>();
 
   /** Maps each task to the time at which it was queued. */
   private final SequencedMap<ActiveTask, Long> ready = new LinkedHashMap<>();
 
   /** Like {@link #ready}, for tasks whose reservation does not fit yet. */
-  private final SequencedMap<ActiveTask, Long> awaitingMemory = new LinkedHashMap<>();
+  private final Map<HostedWorkflow, SequencedMap<ActiveTask, Long>> awaitingMemory =
+      new LinkedHashMap<>();
 
   /** Like {@link #ready}, for tasks of a workflow at its limit. They take no credit. */
   private final Map<HostedWorkflow, SequencedMap<ActiveTask, Long>> overLimit =
@@ -72,9 +75,13 @@ final class HandlerScheduler {
   }
 
   int countFreeTasks() {
+    int queuedCount = ready.size();
+    for (SequencedMap<ActiveTask, Long> tasks : awaitingMemory.values()) {
+      queuedCount += tasks.size();
+    }
     long freeCount =
         Math.min(
-            maxRunningCount - runningCount - ready.size() - awaitingMemory.size(),
+            maxRunningCount - runningCount - queuedCount,
             (long) maxRunningCount * MAX_TASKS_PER_HANDLER - taskCount);
     return Math.clamp(freeCount, 0, MAX_FREE_TASK_COUNT);
   }
@@ -105,7 +112,7 @@ final class HandlerScheduler {
     task.finishSteps(List.of());
     taskCount--;
     taskBytes -= HistoryBlocks.computeExpandedSize(task.getTask());
-    reservedBytes -= task.getReservedBytes();
+    addReservedBytes(task.workflow, -task.getReservedBytes());
   }
 
   void enqueue(ActiveTask task, long nowNanos) {
@@ -129,13 +136,18 @@ final class HandlerScheduler {
     if (paced != null) {
       paced.remove(task);
     }
-    SequencedMap<ActiveTask, Long> limited = overLimit.get(task.workflow);
-    if (limited != null) {
-      limited.remove(task);
-    }
+    removeTask(overLimit, task);
+    removeTask(awaitingMemory, task);
     ready.remove(task);
-    awaitingMemory.remove(task);
     suspects.remove(task);
+  }
+
+  private static void removeTask(
+      Map<HostedWorkflow, SequencedMap<ActiveTask, Long>> queues, ActiveTask task) {
+    SequencedMap<ActiveTask, Long> tasks = queues.get(task.workflow);
+    if (tasks != null) {
+      tasks.remove(task);
+    }
   }
 
   /** Returns the next task that may start. The caller must start or dequeue it. */
@@ -159,11 +171,14 @@ final class HandlerScheduler {
     while (!ready.isEmpty() && !canStartAtOnce(ready.firstEntry().getKey())) {
       deferFirstTask(ready);
     }
-    while (!awaitingMemory.isEmpty() && isAtLimit(awaitingMemory.firstEntry().getKey().workflow)) {
-      deferFirstTask(awaitingMemory);
-    }
-    if (!awaitingMemory.isEmpty() && reserveMemory(awaitingMemory.firstEntry().getKey())) {
-      return awaitingMemory.firstEntry().getKey();
+    awaitingMemory.values().removeIf(Map::isEmpty);
+    for (SequencedMap<ActiveTask, Long> tasks : awaitingMemory.values()) {
+      while (!tasks.isEmpty() && isAtLimit(tasks.firstEntry().getKey().workflow)) {
+        deferFirstTask(tasks);
+      }
+      if (!tasks.isEmpty() && reserveMemory(tasks.firstEntry().getKey())) {
+        return tasks.firstEntry().getKey();
+      }
     }
     return ready.isEmpty() ? null : ready.firstEntry().getKey();
   }
@@ -175,11 +190,9 @@ final class HandlerScheduler {
   private void deferFirstTask(SequencedMap<ActiveTask, Long> queue) {
     Map.Entry<ActiveTask, Long> entry = queue.pollFirstEntry();
     HostedWorkflow workflow = entry.getKey().workflow;
-    SequencedMap<ActiveTask, Long> next =
-        isAtLimit(workflow)
-            ? overLimit.computeIfAbsent(workflow, unused -> new LinkedHashMap<>())
-            : awaitingMemory;
-    next.put(entry.getKey(), entry.getValue());
+    (isAtLimit(workflow) ? overLimit : awaitingMemory)
+        .computeIfAbsent(workflow, unused -> new LinkedHashMap<>())
+        .put(entry.getKey(), entry.getValue());
   }
 
   /** Makes the first task of one workflow ready that is no longer at its limit. */
@@ -218,7 +231,7 @@ final class HandlerScheduler {
     if (suspects.isUnstartedSuspect(task)) {
       suspects.markStarted(task, nowNanos);
     } else if (ready.remove(task) == null) {
-      awaitingMemory.remove(task);
+      removeTask(awaitingMemory, task);
     }
   }
 
@@ -229,7 +242,8 @@ final class HandlerScheduler {
 
   /** Returns the tasks that have waited too long for a handler, and have committed nothing. */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
-    return Stream.of(List.of(ready, awaitingMemory), overLimit.values(), awaitingPacer.values())
+    return Stream.of(
+            List.of(ready), awaitingMemory.values(), overLimit.values(), awaitingPacer.values())
         .flatMap(Collection::stream)
         .flatMap(tasks -> tasks.entrySet().stream())
         .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
@@ -250,12 +264,33 @@ final class HandlerScheduler {
   boolean reserveMemory(ActiveTask task) {
     long sizeBytes = task.needsReservation() ? task.getRequiredBytes() : 0;
     if (sizeBytes > 0) {
-      if (reservedBytes > 0 && reservedBytes + sizeBytes > maxBytes) {
+      if (!canReserve(task.workflow, sizeBytes)) {
         return false;
       }
       task.setReservedBytes(sizeBytes);
-      reservedBytes += sizeBytes;
+      addReservedBytes(task.workflow, sizeBytes);
     }
     return true;
+  }
+
+  /**
+   * One of several workflows leaves a share of the free memory. A workflow's first reservation may
+   * exceed the free memory, so that smaller ones cannot starve it.
+   */
+  private boolean canReserve(HostedWorkflow workflow, long sizeBytes) {
+    long workflowBytes = reservedBytesByWorkflow.getOrDefault(workflow, 0L);
+    if (workflowBytes == 0) {
+      return reservedBytes < maxBytes;
+    }
+    long freeBytes = maxBytes - reservedBytes - sizeBytes;
+    return freeBytes
+        >= (hasSeveralWorkflows
+            ? (workflowBytes + sizeBytes) / MAX_RESERVED_BYTES_PER_FREE_BYTE
+            : 0);
+  }
+
+  private void addReservedBytes(HostedWorkflow workflow, long sizeBytes) {
+    reservedBytes += sizeBytes;
+    reservedBytesByWorkflow.merge(workflow, sizeBytes, Long::sum);
   }
 }

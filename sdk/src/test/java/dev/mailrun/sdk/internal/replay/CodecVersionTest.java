@@ -286,8 +286,18 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
+  void parkedRunReportsThatItsBuildCannotDecode() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE).setEarlierBuilds(EarlierBuilds.getDefaultInstance());
+    addEvent("{\"amount\":950}");
+
+    Command command = runHandler(Void.class, CodecVersionTest::readPayment);
+
+    assertThat(command.getFailTask().getDecodingFailed()).isTrue();
+  }
+
+  @Test
   void catchSeesAMalformedEventOfARestoredRunThatNoOtherBuildHad() {
-    task.setKeyScheme(KEY_SCHEME_OCCURRENCE).getEarlierBuildsBuilder().setOnlyAfterBackup(true);
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE).getEarlierBuildsBuilder().setAllowsDecodeError(true);
     addEvent("{\"amount\":950}");
 
     Command command = runHandler(Void.class, CodecVersionTest::readPayment);

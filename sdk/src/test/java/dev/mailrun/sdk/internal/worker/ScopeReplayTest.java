@@ -399,8 +399,24 @@ final class ScopeReplayTest {
   }
 
   @Test
-  @ExpectedToFail("a loop restarts the step counts after 64 names, and an ordinary loop does not")
   void rewrittenLoopWithManyStepNamesKeepsTheKeyOfARetriedStep() {
+    assertRewrittenLoopKeepsKey(
+        () -> {
+          throw new IllegalStateException("unavailable");
+        });
+  }
+
+  /** An error fails the task and records no attempt, like the loss of a worker. */
+  @Test
+  @ExpectedToFail("a loop restarts the step counts after 64 names, and an ordinary loop does not")
+  void rewrittenLoopWithManyStepNamesKeepsTheKeyOfAnUnrecordedAttempt() {
+    assertRewrittenLoopKeepsKey(
+        () -> {
+          throw new LinkageError("crashed");
+        });
+  }
+
+  private void assertRewrittenLoopKeepsKey(Runnable failingAttempt) {
     var retriedKeys = new CopyOnWriteArrayList<String>();
     BiConsumer<WorkflowContext, Integer> book =
         (context, index) ->
@@ -408,7 +424,7 @@ final class ScopeReplayTest {
                 "book-" + index,
                 step -> {
                   if (index == 70 && retriedKeys.add(step.idempotencyKey())) {
-                    throw new IllegalStateException("unavailable");
+                    failingAttempt.run();
                   }
                 });
     harness.run(

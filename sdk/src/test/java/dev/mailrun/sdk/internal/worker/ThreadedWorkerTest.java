@@ -11,6 +11,7 @@ import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -426,6 +427,74 @@ final class ThreadedWorkerTest {
     }
 
     harness.waitUntil(() -> overlap.getCount() == 0);
+  }
+
+  /** The worker has memory for one step of unknown result size, and paces the others. */
+  @Test
+  void stoppingWorkerLeavesPacedAtMostOnceStepsToAnother() {
+    int runCount = 100;
+    var startedCount = new AtomicInteger();
+    var options = StepOptions.DEFAULT.atMostOnce();
+    harness.setLimits(runCount, 2 << 20, 0);
+    harness.deploy(
+        (context, unused) -> {
+          executionCount.incrementAndGet();
+          return context.step(
+              "charge",
+              String.class,
+              options,
+              step -> {
+                startedCount.incrementAndGet();
+                new CountDownLatch(1).await();
+                return "";
+              });
+        });
+    IntStream.range(0, runCount).forEach(index -> harness.submitStart("run-" + index, index));
+    harness.waitUntil(() -> executionCount.get() > runCount && startedCount.get() > 0);
+
+    harness.setLimits(runCount, 1 << 30, 0);
+    harness.deploy((context, unused) -> context.step("charge", String.class, options, step -> ""));
+    harness.waitUntilIdle();
+
+    // The pacer admits one step a second, and the harness times out long before it admits all.
+    assertThat(IntStream.range(0, runCount).mapToObj(index -> harness.describe("run-" + index)))
+        .filteredOn(run -> run.getStatus() == RunStatus.RUN_STATUS_COMPLETED)
+        .hasSizeGreaterThan(runCount / 3);
+  }
+
+  /** The memory for results holds eight of {@code export}, and then no result of the other. */
+  @Test
+  void blockedStepsWithLargeResultsLeaveMemoryForAnotherWorkflow() {
+    var blockedCount = new AtomicInteger();
+    harness.setLimits(100, 8_100_000, 0);
+    harness.deployAll(
+        WorkflowDefinition.of(
+            "export",
+            Integer.class,
+            (context, index) ->
+                context
+                    .step(
+                        "export",
+                        String.class,
+                        step -> {
+                          if (index != null) {
+                            blockedCount.incrementAndGet();
+                            new CountDownLatch(1).await();
+                          }
+                          return "x".repeat(500_000);
+                        })
+                    .length()),
+        WorkflowDefinition.of("order", Integer.class, (context, unused) -> "x".repeat(400_000)));
+    harness.submitStart("export", "first-export", null);
+    harness.submitStart("order", "first-order", null);
+    harness.waitUntilIdle();
+    IntStream.range(0, 20).forEach(index -> harness.submitStart("export", "run-" + index, index));
+    harness.waitUntil(() -> blockedCount.get() >= 6);
+
+    harness.submitStart("order", "order", null);
+
+    harness.waitUntil(
+        () -> harness.describe("order").getStatus() == RunStatus.RUN_STATUS_COMPLETED);
   }
 
   /** The pacer limits how fast such steps start, but not how many end at one instant. */

@@ -105,7 +105,11 @@ final class WorkerHarness implements AutoCloseable {
   }
 
   void submitStart(String runId, Integer input) {
-    var start = StartRun.newBuilder().setWorkflow(WORKFLOW).setInput(Payloads.encode(input));
+    submitStart(WORKFLOW, runId, input);
+  }
+
+  void submitStart(String workflow, String runId, Integer input) {
+    var start = StartRun.newBuilder().setWorkflow(workflow).setInput(Payloads.encode(input));
     submit(Command.newBuilder().setRunId(runId).setStart(start));
   }
 
