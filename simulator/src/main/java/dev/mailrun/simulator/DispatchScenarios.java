@@ -2,11 +2,15 @@ package dev.mailrun.simulator;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.workload.Operator;
@@ -19,6 +23,7 @@ import java.util.stream.IntStream;
 final class DispatchScenarios {
   private static final String WORKFLOW = "dispatched";
   private static final String BUSY_RUN_ID = "busy";
+  private static final EventKey<Boolean> FLAG = EventKey.of("flag", Boolean.class);
   private static final Duration SLEEP = Duration.ofSeconds(3);
   private static final List<String> RUN_IDS =
       IntStream.range(0, 12).mapToObj(index -> "dispatched-" + index).toList();
@@ -100,6 +105,35 @@ final class DispatchScenarios {
     scenario.waitForStatus(RunStatus.RUN_STATUS_PARKED);
     worker.deploy("original", original);
     scenario.waitForStatus(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  /** Malformed events park the runs, every leader changes, and the next build skips the events. */
+  static void addCatchAfterRestart(Simulation simulation) {
+    var scenario = new DispatchScenarios(simulation);
+    SimulatedWorker worker = scenario.addWorker();
+    worker.deploy("failing", createDefinitions((context, _) -> readFlag(context, false)));
+    scenario.startRuns(RUN_IDS);
+    var emptyEvent = SendEvent.newBuilder().setName(FLAG.name()).setReferenceId("empty");
+    scenario.operator.executeCommands(
+        RUN_IDS.stream()
+            .map(runId -> Command.newBuilder().setRunId(runId).setSend(emptyEvent).build()));
+    scenario.waitForStatus(RunStatus.RUN_STATUS_PARKED);
+    simulation.cluster.getNodes().forEach(SimulatedNode::kill);
+    simulation.faults.restartNodes();
+    simulation.waitUntilReplicasConverge();
+    worker.deploy("skipping", createDefinitions((context, _) -> readFlag(context, true)));
+    scenario.waitForStatus(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  private static boolean readFlag(WorkflowContext context, boolean skipsMalformedEvent) {
+    try {
+      return context.waitFor(FLAG).payload();
+    } catch (PayloadDecodeException _) {
+      if (skipsMalformedEvent) {
+        return false;
+      }
+      throw createFailure();
+    }
   }
 
   private static boolean sleep(WorkflowContext context) {

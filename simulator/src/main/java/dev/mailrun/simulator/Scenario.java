@@ -47,6 +47,7 @@ enum Scenario {
   STEP_CONNECTIVITY(StepScenario::runWithConnectivityFaults, ClusterShape::drawAnySize),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),
   DEPARTING_BUILDS(DispatchScenarios::parkAfterEveryBuild),
+  ADDED_CATCH(DispatchScenarios::addCatchAfterRestart),
   PIPELINING(PipeliningScenario::run),
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
@@ -84,7 +85,7 @@ enum Scenario {
                   .flatMap(List::stream),
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
-                  .filter(scenario -> scenario != PARTIAL_REPAIR)
+                  .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();
 

@@ -29,6 +29,7 @@ class SimulationTest {
     // Few seeds of the rotation have a short suspension beside rebooted nodes.
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
     runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);
+    runSeeds(_ -> Scenario.ADDED_CATCH, 5);
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
     runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
 

@@ -92,9 +92,13 @@ final class InstanceFields {
     }
   }
 
+  /** The JDK's classes count as encapsulated also if {@code --add-opens} has opened them. */
   private static boolean isEncapsulated(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
     return type != Object.class
         && type != Record.class
-        && !type.getModule().isOpen(type.getPackageName(), InstanceFields.class.getModule());
+        && (loader == null
+            || loader.equals(ClassLoader.getPlatformClassLoader())
+            || !type.getModule().isOpen(type.getPackageName(), InstanceFields.class.getModule()));
   }
 }

@@ -4,12 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.sdk.internal.replay.Decision;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +60,10 @@ final class HandlerScheduler {
   private final Map<StepPacer, SequencedMap<ActiveTask, Long>> awaitingPacer =
       new LinkedHashMap<>();
 
+  /** The tasks that keep their handler after an announcement, since no other may start the step. */
+  private final Set<ActiveTask> handlerHolders = new HashSet<>();
+
+  private final SequencedSet<ActiveTask> readyHandlerHolders = new LinkedHashSet<>();
   private final SuspectQueue suspects = new SuspectQueue();
   private int taskCount;
   private int runningCount;
@@ -99,6 +108,7 @@ final class HandlerScheduler {
     return taskCount > maxRunningCount
         || 2 * taskBytes > maxBytes
         || !awaitingMemory.isEmpty()
+        || !handlerHolders.isEmpty()
         || suspects.peek() != null;
   }
 
@@ -109,6 +119,9 @@ final class HandlerScheduler {
 
   void onTaskEnded(ActiveTask task) {
     dequeue(task);
+    if (handlerHolders.remove(task)) {
+      addRunningCount(task.workflow, -1);
+    }
     task.finishSteps(List.of());
     taskCount--;
     taskBytes -= HistoryBlocks.computeExpandedSize(task.getTask());
@@ -124,7 +137,9 @@ final class HandlerScheduler {
       suspects.remove(task);
     }
     StepPacer pacer = task.getRefusingPacer();
-    if (pacer == null) {
+    if (handlerHolders.contains(task)) {
+      readyHandlerHolders.add(task);
+    } else if (pacer == null) {
       ready.put(task, nowNanos);
     } else {
       awaitingPacer.computeIfAbsent(pacer, unused -> new LinkedHashMap<>()).put(task, nowNanos);
@@ -139,6 +154,7 @@ final class HandlerScheduler {
     removeTask(overLimit, task);
     removeTask(awaitingMemory, task);
     ready.remove(task);
+    readyHandlerHolders.remove(task);
     suspects.remove(task);
   }
 
@@ -152,6 +168,9 @@ final class HandlerScheduler {
 
   /** Returns the next task that may start. The caller must start or dequeue it. */
   @Nullable ActiveTask findStartableTask(long nowNanos) {
+    if (!readyHandlerHolders.isEmpty()) {
+      return readyHandlerHolders.getFirst();
+    }
     if (runningCount >= maxRunningCount) {
       return null;
     }
@@ -226,8 +245,11 @@ final class HandlerScheduler {
   }
 
   void onHandlerStarting(ActiveTask task, long nowNanos) {
-    runningCount++;
-    runningCountByWorkflow.merge(task.workflow, 1, Integer::sum);
+    if (handlerHolders.remove(task)) {
+      readyHandlerHolders.remove(task);
+      return;
+    }
+    addRunningCount(task.workflow, 1);
     if (suspects.isUnstartedSuspect(task)) {
       suspects.markStarted(task, nowNanos);
     } else if (ready.remove(task) == null) {
@@ -235,12 +257,25 @@ final class HandlerScheduler {
     }
   }
 
-  void onHandlerStopped(ActiveTask task) {
-    runningCountByWorkflow.merge(task.workflow, -1, Integer::sum);
-    runningCount--;
+  void onHandlerStopped(ActiveTask task, Decision decision) {
+    if (decision.commands().isEmpty()
+        ? task.handler.hasAnnouncedStep()
+        : decision.announcesStep()) {
+      handlerHolders.add(task);
+    } else {
+      addRunningCount(task.workflow, -1);
+    }
   }
 
-  /** Returns the tasks that have waited too long for a handler, and have committed nothing. */
+  private void addRunningCount(HostedWorkflow workflow, int count) {
+    runningCount += count;
+    runningCountByWorkflow.merge(workflow, count, Integer::sum);
+  }
+
+  /**
+   * Returns the tasks that have waited too long for a handler, or for memory if they have committed
+   * nothing.
+   */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
     return Stream.of(
             List.of(ready), awaitingMemory.values(), overLimit.values(), awaitingPacer.values())
@@ -248,7 +283,11 @@ final class HandlerScheduler {
         .flatMap(tasks -> tasks.entrySet().stream())
         .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
         .map(Map.Entry::getKey)
-        .filter(task -> !task.handler.hasCommittedEntries())
+        .filter(
+            task ->
+                !task.handler.hasCommittedEntries()
+                    || runningCount >= maxRunningCount
+                    || isAtLimit(task.workflow))
         .toList();
   }
 

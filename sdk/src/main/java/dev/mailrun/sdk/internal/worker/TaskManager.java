@@ -308,7 +308,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   private void onDecision(ActiveTask task, Decision decision) {
-    scheduler.onHandlerStopped(task);
+    scheduler.onHandlerStopped(task, decision);
     task.handler.acceptDecision(decision, commitIds);
     if (task.getState() == State.ABORTING) {
       end(task);

@@ -1,0 +1,96 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.replay.Decision;
+import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+
+/** The worker has one handler, and a second task arrives while the first commits. */
+final class HandlerSchedulerTest {
+  private static final HistoryEntry ANNOUNCEMENT =
+      HistoryEntry.newBuilder()
+          .setMarker(MarkerEntry.newBuilder().setKind(MarkerKind.MARKER_KIND_STEP_START))
+          .build();
+  private static final HistoryEntry STEP =
+      HistoryEntry.newBuilder().setStep(StepEntry.getDefaultInstance()).build();
+
+  private final HandlerScheduler scheduler = new HandlerScheduler(1, 1 << 20, 1);
+  private final HostedWorkflow workflow =
+      new HostedWorkflow(
+          WorkflowDefinition.of("test", Integer.class, (context, input) -> 0),
+          HandlerEnvironment.createInline(() -> 0, new Random(1)),
+          Runnable::run);
+  private final ActiveTask first = createTask();
+  private final ActiveTask second = createTask();
+
+  @Test
+  void announcedStepKeepsItsHandlerUntilItsResult() {
+    scheduler.enqueue(first, 0);
+    commitInFirstTask(ANNOUNCEMENT);
+    scheduler.enqueue(second, 0);
+    assertThat(scheduler.findStartableTask(0)).isNull();
+
+    scheduler.enqueue(first, 0);
+    commitInFirstTask(STEP);
+
+    assertThat(scheduler.findStartableTask(0)).isSameAs(second);
+  }
+
+  @Test
+  void taskThatEndsAfterAnAnnouncementFreesItsHandler() {
+    scheduler.enqueue(first, 0);
+    commitInFirstTask(ANNOUNCEMENT);
+    scheduler.enqueue(second, 0);
+    scheduler.enqueue(first, 0);
+
+    scheduler.onTaskEnded(first);
+
+    assertThat(scheduler.findStartableTask(0)).isSameAs(second);
+  }
+
+  @Test
+  void taskThatWaitsForAHandlerAfterAStepBecomesOverdue() {
+    scheduler.enqueue(first, 0);
+    commitInFirstTask(STEP);
+    scheduler.enqueue(second, 0);
+    scheduler.onHandlerStarting(second, 0);
+
+    scheduler.enqueue(first, 0);
+
+    assertThat(scheduler.listOverdueTasks(0)).isEmpty();
+    assertThat(scheduler.listOverdueTasks(SECONDS.toNanos(1))).containsExactly(first);
+  }
+
+  private void commitInFirstTask(HistoryEntry entry) {
+    assertThat(scheduler.findStartableTask(0)).isSameAs(first);
+    scheduler.onHandlerStarting(first, 0);
+    var command = Command.newBuilder().setCommit(CommitTask.newBuilder().addEntries(entry));
+    var decision = new Decision(List.of(command.build()), 0, false);
+    scheduler.onHandlerStopped(first, decision);
+    first.handler.acceptDecision(decision, () -> 1);
+    first.handler.onCommitted(CommandResult.getDefaultInstance(), true);
+  }
+
+  private ActiveTask createTask() {
+    Task task = Task.getDefaultInstance();
+    var handler = new TaskHandler(task, workflow, new HandlerCache(0, 0));
+    var active =
+        new ActiveTask(null, task, workflow, handler, new HistoryPager(task, new Semaphore(0)), 0);
+    scheduler.onTaskAdded(active);
+    return active;
+  }
+}
