@@ -124,7 +124,7 @@ public class Application {
           result = context.step("step" + index, String.class, action == 0 ? StepOptions.DEFAULT.atMostOnce() : StepOptions.DEFAULT, step -> {
             String nonce = Long.toHexString(ThreadLocalRandom.current().nextLong());
             writeRecord("step", runId, "index", stepIndex, "key", step.idempotencyKey(), "nonce", nonce, "atMostOnce", action == 0);
-            Thread.sleep(action == 1 ? 400 : 2);
+            Thread.sleep(action == 1 ? Integer.parseInt(System.getenv().getOrDefault("LONG_STEP_MILLIS", "400")) : 2);
             return nonce;
           });
         } catch (StepFailedException e) {
