@@ -23,7 +23,7 @@ SIZE=1000000 COUNT=150 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/s
 | 500,000 bytes | 1 of 1 | At most 0.07 s |
 | One byte | 1 of 1 | At most 0.1 s |
 
-`mailrun_read_reserved_bytes` was 15 MB on two nodes, with both of the large sizes.
+`mailrun_read_reserved_bytes` was 15.0 MB on two nodes with 1,000,000 bytes, and 15.5 MB with 500,000.
 
 ## Cause
 

@@ -26,8 +26,10 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/outage-extends-timeouts-
 | d1b54075 with the `CatchUpCounter` before 8cfaa4c2 | 0 of 2 | |
 | ea95f00 | 0 of 2 | |
 
-It needs a restarted node to win the election, and three runs with other parameters did not show it.
-The script therefore repeats a shorter outage during waits of 120 s.
+It needs a restarted node to win the election after slow clock round trips; six runs with other parameters did not
+show it. The script forces both by pausing the remaining node, with waits of 45 s. It showed the bug in 3 of 3 runs:
+49 to 60 timeouts were late, by up to 16.4 s. It passed once each without the step, with the earlier `CatchUpCounter`
+and on ea95f00.
 
 ## Cause
 

@@ -50,3 +50,19 @@ Reading the code led to four bugs, each with its own script:
 Disks are tmpfs, so no run had a slow sync or lost an unsynced write. A clock step shifts the process's wall
 clock, but not file times. The checker applies the 5 s of P7 from the end of each fault, and only prints
 the failover times and the delays of handlers. It does not cover retention, storms, backups or parking.
+
+## Power losses, and faults during moves
+
+Another independent tester, a model, added `record_power_loss.py`, whose disks are ext4 or XFS on loop devices.
+A power loss shuts the file system down without a flush, so unsynced writes are lost, but no sector is torn.
+All checks held in seven runs at d1b54075, with TLS, 35,443 workflow runs and 116 faults.
+
+| Nodes, replicas, workers | Faults |
+|---|---|
+| 6, 5, 4 | The defaults of `record.py` |
+| 3, 3, 2 | Power losses of one, two or all nodes, also during starts, surges and catch-ups; frozen disks |
+| 4 to 7, 3, 2 | XFS and witness directories: power losses, kills, cuts and pauses during moves, splits and repairs |
+| 3 to 6, 3, 2 | A follower misses a split, and returns while the child lacks its majority |
+| 3, 3, 2 | Full disks on one or all nodes, with power losses; a disk frozen for over 40 s during a surge |
+| 20, 5, 30 | Lost, emptied, paused and frozen zones; faults of two nodes and of workers |
+| 3 to 6, 5, 40 | Steps of 9 s; overload and faults of two nodes during growth and drains |

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """P7 and TIME-4: a forward step of the wall clocks is ignored, so an outage does not extend timeouts.
 
-All wall clocks step forward by an hour and stay there. Runs open waits, and all nodes but one are killed
-and restarted, several times. The waits are due after the cluster has recovered.
+All wall clocks step forward by an hour and stay there. Runs open waits, and two of three nodes are killed
+and restarted. The waits are due after the cluster has recovered.
 CONTROL=1 leaves out the step. Needs cc.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
@@ -122,9 +122,9 @@ class Cluster:
 
 
 RUN_COUNT = 60
-OUTAGE_SECONDS = 7
-TIMEOUT_SECONDS = 120
-NODE_COUNT = int(os.environ.get("NODES", "3"))
+OUTAGE_SECONDS = 15
+TIMEOUT_SECONDS = 45
+THROTTLE_SECONDS = float(os.environ.get("THROTTLE_SECONDS", "0.13"))
 
 
 def check_promise(cluster):
@@ -137,7 +137,7 @@ def check_promise(cluster):
     subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library_path,
                     Path(__file__).resolve().parent / "core-check" / "clock_offsets.c"], check=True)
     os.environ.update(LD_PRELOAD=str(library_path), CLOCK_OFFSET_FILE=str(offset_path))
-    cluster.form_cluster(NODE_COUNT)
+    cluster.form_cluster(3)
     cluster.start_process("worker", [LAUNCHER, "worker", f"--addresses=127.0.0.1:{BASE_PORT + 1}"])
     time.sleep(2)
     if not IS_CONTROL:
@@ -149,14 +149,23 @@ def check_promise(cluster):
             "workflow": "wait-sequence", "input": {"waits": [{"name": "payment", "timeoutMs": TIMEOUT_SECONDS * 1000}]}})
     wait_until(lambda: len(list_open_runs()) == RUN_COUNT, 10)
     due_time = time.monotonic() + TIMEOUT_SECONDS
-    while due_time - time.monotonic() > OUTAGE_SECONDS + 20:
-        time.sleep(2)
-        for index in range(1, NODE_COUNT):
-            cluster.nodes[index].kill()
-        time.sleep(OUTAGE_SECONDS)
-        for index in range(1, NODE_COUNT):
-            cluster.start_node(index)
-        wait_until(lambda: all(cluster.send_request("GET", "/health/ready", node=index)[0] == 200 for index in range(NODE_COUNT)), 18)
+    # node0 misses entries, so that a restarted node must win each election.
+    cluster.nodes[0].send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    for index in (1, 2):
+        cluster.nodes[index].kill()
+    cluster.nodes[0].send_signal(signal.SIGCONT)
+    time.sleep(OUTAGE_SECONDS)
+    cluster.start_node(1)
+    # Throttles node0 like a CPU quota, which makes the first clock round trips slow.
+    while cluster.send_request("GET", "/health/ready", node=1)[0] != 200 and time.monotonic() < due_time:
+        cluster.nodes[0].send_signal(signal.SIGSTOP)
+        time.sleep(THROTTLE_SECONDS)
+        cluster.nodes[0].send_signal(signal.SIGCONT)
+        time.sleep(0.02)
+    cluster.start_node(2)
+    wait_until(lambda: all(cluster.send_request("GET", "/health/ready", node=index)[0] == 200 for index in range(3)),
+               due_time - time.monotonic())
     log_message(f"All nodes are ready {due_time - time.monotonic():.1f} s before the last wait is due")
     time.sleep(due_time + 6 - time.monotonic())
     late_count = len(list_open_runs())
