@@ -55,7 +55,7 @@ the failover times and the delays of handlers. It does not cover retention, stor
 
 Another independent tester, a model, added `record_power_loss.py`, whose disks are ext4 or XFS on loop devices.
 A power loss shuts the file system down without a flush, so unsynced writes are lost, but no sector is torn.
-All checks held in seven runs at d1b54075, with TLS, 35,443 workflow runs and 116 faults.
+All checks held in seven runs at d1b54075, with TLS, 35,443 workflow runs and 115 faults.
 
 | Nodes, replicas, workers | Faults |
 |---|---|
