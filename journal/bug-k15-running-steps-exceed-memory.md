@@ -12,4 +12,6 @@ Status: open
 
 A hard bound must reserve 1 MiB for each running step, which allows 32 steps on that heap and so breaks HANDLER-8. A user who needs the bound can set `maxConcurrentTasks` to that number.
 
+Spilling results to disk, or limiting how many are encoded at once, gives no bound either: a step can allocate its result and then block. That is from reasoning; neither was built.
+
 **Test.** `ThreadedWorkerTest.runningStepsOfUnknownResultSizeFitInTheMemoryBudget` is expected to fail.

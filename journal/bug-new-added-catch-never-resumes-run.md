@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -35,7 +35,13 @@ remedy.
 A new leader's `BuildTracker` assumes that each active build has lost tasks. `Tasks.recordFailure` keeps `runnableSince`, so
 every later task of the run has earlier builds. `EventDecoder.mayFollowLostTask` then parks the run before the `catch`.
 
-## Proposed fix
+## Fix
 
-A build whose task ended with this event's decoding error cannot have acted on the event. Record that with the run's failure,
-and leave such builds out of the check.
+A run stores the builds whose tasks have ended with a decoding error at the end of its history, before any step. Those cannot
+have acted on the event, so they no longer keep a `catch` from it. The next entry clears the list, which holds 64 builds. A
+failure under state machine version 2 is not stored, so the earlier build must fail once more after the upgrade. The script
+now completes.
+
+## Test
+
+`FailedBuildsTest.buildThatFailedToDecodeCannotHaveActedInALostTask`, and the scenario `added-catch`.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -32,7 +32,11 @@ queue in `HandlerScheduler.awaitingPacer`. They have unrecorded work, so `beginS
 lets them start. From reading, those still queued at the timeout, or at a crash, fail without having started. Steps are
 paced until their first result on a worker, so throughout a partner's outage after a restart, and while results are large.
 
-## Proposed fix
+## Fix
 
-Let the pacer admit the step before it is announced, and keep the admission across the announcing commit.
-`ActiveTask.onDecision` now ends it at any commit.
+The pacer admits a step before it is announced, and the admission outlasts the announcing commit. In the script, no step now
+starts after `close`, and no run fails. A step that is paced directly after another takes one more commit.
+
+## Test
+
+`ThreadedWorkerTest.stoppingWorkerLeavesPacedAtMostOnceStepsToAnother`.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -30,6 +30,12 @@ marker, and the canary is stopped. 15 s later, with five healthy nodes and the s
 generation or the run. Once all remaining workers have declined, `TaskRouter.createUntriedFilter` excludes them from each
 later task for the discovery time. From reading, that is 3 s on one node, 4.5 s on three and 6 s from five on.
 
-## Proposed fix
+## Fix
 
-Clear the declines at a commit that ends the generation, and at a commit by a worker that they list.
+The declines are cleared at a commit that ends the generation, and at a commit by a worker that they list. The script's
+timeout now takes 18 ms.
+
+## Test
+
+`FailedBuildsTest.unknownVersionExcludesNoWorkerFromTheNextGeneration` and
+`unknownVersionNoLongerExcludesAWorkerThatHasCommitted`.

@@ -35,6 +35,9 @@ that decodes the event would act on both outcomes, which VALUE-6 also forbids. W
 known to be caught is impossible, because the handler needs the step's result to go on. So the error stays recorded, and
 fixed code must catch it. This is from reasoning; no fix was built.
 
+Recognizing `finally` in the bytecode would not suffice. Its step is recorded before any step of the rest of the `try` block,
+so code that decodes the event and then executes one would depart from the history.
+
 ## Test
 
 `StepReplayTest.fixedCodeDecodesAnEventWhoseErrorHasPassedAStepInFinally` is expected to fail.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -33,7 +33,12 @@ A task whose commit is in flight takes no credit, so the node sends another, whi
 in `HandlerScheduler.ready`. `listOverdueTasks` omits it, because it has committed entries. If those announce a step,
 `TaskManager.beginStop` keeps it too, and it starts whenever a handler is free.
 
-## Proposed fix
+## Fix
 
-Release every overdue task that has no unrecorded work. Let a task keep its handler during a commit that announces a step.
-bug-new-close-starts-paced-at-most-once-steps.md needs the same for the pacer.
+A task keeps its handler from the announcement of a step until that step's result. A task with committed entries is released
+when it is overdue and no handler is free for it. The cost is a replay on the next worker, and a handler that is idle during
+each announcing commit.
+
+## Test
+
+`HandlerSchedulerTest`. Both scripts now exit with 0.

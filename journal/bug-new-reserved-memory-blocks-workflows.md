@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -30,6 +30,11 @@ not start, although only 67 of 2,048 handlers are in use.
 is tried. Handlers and task bytes have a share for each workflow, but reservations have none. Every workflow with a recent
 commit of 16 KiB or more needs a reservation, and waits for the slow steps to end.
 
-## Proposed fix
+## Fix
 
-Limit a workflow's reservations as `isAtLimit` limits its handlers, and queue each workflow's tasks separately.
+Each workflow has its own queue, and one of several reserves at most three quarters of the memory that the others leave. The
+script's timeout now takes 37 ms. The cost is that 50 instead of 67 steps of `export` run at once.
+
+## Test
+
+`ThreadedWorkerTest.blockedStepsWithLargeResultsLeaveMemoryForAnotherWorkflow`.

@@ -1,21 +1,24 @@
 package dev.mailrun.sdk.internal.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.sdk.JacksonCodec;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Many frameworks and build tools open packages of the JDK to the class path. */
 final class OpenModuleTest {
   record Order(String name, long cents, Instant time, UUID id, List<Integer> counts) {}
 
   @Test
-  void valuesOfOpenedPackagesRoundTrip() throws Exception {
+  void valuesOfOpenedPackagesRoundTrip(@TempDir Path directory) throws Exception {
+    Path output = directory.resolve("output");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -26,10 +29,13 @@ final class OpenModuleTest {
                 System.getProperty("java.class.path"),
                 OpenModuleTest.class.getName())
             .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
             .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (!process.waitFor(2, TimeUnit.MINUTES)) {
+      process.destroyForcibly();
+    }
 
-    assertThat(process.waitFor()).as("%.1000s", output).isZero();
+    assertThat(process.waitFor()).as("%.1000s", Files.readString(output)).isZero();
   }
 
   public static void main(String[] arguments) {
