@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: open
+Status: fixed
 
 ## Promise broken
 
@@ -31,6 +31,10 @@ But the annotated method has another type than the field, and ea95f00 parked the
 Since the fix of bug-handlers-11-ignored-field.md, `MappedFields.findIgnoredNames` exempts each field whose name Jackson ignores
 from the comparison, whichever member has the annotation.
 
-## Proposed fix
+## Fix
 
-Exempt a field for an ignored `boolean` method only if the field is a boolean too.
+A field that is no boolean is compared if only its `is` method is ignored. The run parks with the field's name, as at ea95f00.
+
+## Test
+
+`MappedClassTest.fieldWithTheNameOfAnIgnoredPredicateIsCompared` failed without the fix. The script exits with 0.

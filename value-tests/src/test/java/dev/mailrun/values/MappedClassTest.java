@@ -548,6 +548,24 @@ final class MappedClassTest {
         .isEqualTo(List.of(Map.of("id", "a", "discountCents", 300)));
   }
 
+  static final class Authorization {
+    public long cents;
+    public String error;
+
+    @JsonIgnore
+    public boolean isError() {
+      return error != null;
+    }
+  }
+
+  @Test
+  void fieldWithTheNameOfAnIgnoredPredicateIsCompared() {
+    var authorization = new Authorization();
+    authorization.error = "card declined";
+
+    assertParks((context, input) -> runStep(context, Authorization.class, authorization), ".error");
+  }
+
   static final class Tour {
     public List<String> stops;
 

@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import java.lang.reflect.Field;
 import java.util.HashSet;
@@ -14,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Tells, from a mapper's description of a class, which fields a round trip must preserve. */
 final class MappedFields {
@@ -77,6 +82,27 @@ final class MappedFields {
             property -> Stream.ofNullable(TransientProperties.findStoredField(type, property)));
   }
 
+  /** Jackson takes an ignored {@code isError()} for an accessor of {@code String error}. */
+  private static boolean isIgnoredOnlyByPredicate(AnnotatedClass type, String name) {
+    for (AnnotatedField field : type.fields()) {
+      if (InstanceFields.hasName(field.getAnnotated(), name)
+          && (field.hasAnnotation(JsonIgnore.class)
+              || Set.of(boolean.class, Boolean.class, AtomicBoolean.class)
+                  .contains(field.getRawType()))) {
+        return false;
+      }
+    }
+    List<String> ignoredMethodNames =
+        StreamSupport.stream(type.memberMethods().spliterator(), false)
+            .filter(method -> method.hasAnnotation(JsonIgnore.class))
+            .map(AnnotatedMethod::getName)
+            .toList();
+    return Stream.of("is", "get", "set", "")
+        .filter(prefix -> ignoredMethodNames.stream().anyMatch((prefix + name)::equalsIgnoreCase))
+        .toList()
+        .equals(List.of("is"));
+  }
+
   /** Returns the internal names of the properties that annotations exclude from the JSON. */
   private Set<String> findIgnoredNames(JavaType type) {
     SerializationConfig config = mapper.getSerializationConfig();
@@ -88,6 +114,7 @@ final class MappedFields {
     BeanDescription read = mapper.getDeserializationConfig().introspect(type);
     var unused = read.findProperties();
     Set<String> names = new HashSet<>(read.getIgnoredPropertyNames());
+    names.removeIf(name -> isIgnoredOnlyByPredicate(read.getClassInfo(), name));
     names.addAll(listedNames);
     for (BeanPropertyDefinition property : written.findProperties()) {
       if (listedNames.contains(property.getName())) {
