@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at bf3837bc.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -37,8 +37,18 @@ has any event with that ID, name and payload, before it checks whether the targe
 be a re-send: it can be the target's own, or the dead letter itself. `Resends.completeResend` takes every
 `duplicate` for an earlier attempt, and acknowledges the letter.
 
-## Proposed fix
+## Fix
 
-- Omit `earlier_reference_id` if the target is the source.
-- Match only an event that 0.1.0 can have re-sent: one accepted after the source closed and before the target's
-  partition left version 1. That excludes all three rows.
+The lookup matches only an event that 0.1.0 can have re-sent: one that was accepted after the source had closed, and
+before the target's partition reached version 3 or was restored. The partition stores that log time.
+
+## Test
+
+`Version1RunTest.equalEventThatVersion1CannotHaveResentIsNoDuplicate` and `resendToTheClosedRunOfTheDeadLetterIsRefused`
+failed without the fix. The tester's script exits with 0.
+
+## What remains
+
+An event with the same reference ID, name and payload that a client sent to the target in that interval still counts as
+the re-send. 0.1.0 stored the same bytes in both cases, so no rule can be right in both, and 0.1.0 itself answers `duplicate`.
+A re-send with another `referenceId` is delivered. `equalEventThatAClientSentUnderVersion1IsNoDuplicate` is expected to fail.

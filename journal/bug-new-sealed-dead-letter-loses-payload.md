@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,7 +34,15 @@ makes the event part of the last read, but does not copy its payload out of the 
 
 An upgrade by way of the second release gave the same result (1 run). From reading, not run: after `continueAsNew` the payload is lost at once.
 
-## Proposed fix
+## Fix
 
-In `recordRead`, give each event its own payload again, as `Mailbox.setEvent` does for an undecodable one. Make
-`PayloadStore.load` refuse a payload that it does not own, and refuse a re-send whose payload is purged.
+`recordRead` copies the payloads of the recovered read out of their blocks, so they are stored like those of any last read.
+
+## Test
+
+`Version1RunTest.deadLetterKeepsAPayloadThatWasSealedAfterTheUpgrade` failed without the fix, also with `continueAsNew`.
+The tester's script exits with 0.
+
+## Cost
+
+The command that ends such a run decodes the blocks of that read once more.

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.PartitionPolicy;
  * @param possibleLagMillis how far true time is beyond {@code latest} if cluster time lags
  * @param totalCatchUpMillis the value of the partition's {@link CatchUpCounter}
  * @param skippedVersion2 whether the runs from before version 3 come directly from version 1
+ * @param version1EndTime a log time after which version 1 accepted no event
  */
 record LogContext(
     long now,
@@ -19,7 +20,8 @@ record LogContext(
     long totalCatchUpMillis,
     RewindState rewinds,
     PartitionPolicy policy,
-    boolean skippedVersion2) {
+    boolean skippedVersion2,
+    long version1EndTime) {
   /** Returns how far true time may be beyond {@code latest} if a rewind followed slow clocks. */
   long getRewoundMillis() {
     return Math.max(rewinds.getHighestLogTime() - latest, 0);
@@ -39,12 +41,14 @@ record LogContext(
         totalCatchUpMillis,
         rewinds,
         policy,
-        skippedVersion2);
+        skippedVersion2,
+        version1EndTime);
   }
 
-  LogContext withSkippedVersion2(boolean skipped) {
+  /** Returns the context for runs that an upgrade or a restore brings to version 3 now. */
+  LogContext withEarlierRuns(boolean skipped) {
     return new LogContext(
-        now, latest, possibleLagMillis, totalCatchUpMillis, rewinds, policy, skipped);
+        now, latest, possibleLagMillis, totalCatchUpMillis, rewinds, policy, skipped, now);
   }
 
   /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */

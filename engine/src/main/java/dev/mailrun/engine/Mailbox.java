@@ -123,6 +123,18 @@ final class Mailbox {
     return true;
   }
 
+  /** Copies the payloads of read events out of their blocks, so that they outlive the history. */
+  void unsealPayloads(List<Long> sequences) {
+    preloadSealedPayloads(sequences);
+    for (long sequence : sequences) {
+      Payload payload = preloadedPayloads.get(sequence);
+      if (payload != null) {
+        setEvent(sequence, getEvent(sequence).toBuilder().setPayload(payloads.store(payload)));
+      }
+    }
+    clearPreloadedPayloads();
+  }
+
   NameQueue getQueue(String name) {
     return queues.get(name);
   }

@@ -105,7 +105,8 @@ public final class PartitionEngine {
             catchUp.getTotalMillis(),
             stored.getRewinds(),
             policy,
-            stored.getSkippedVersion2());
+            stored.getSkippedVersion2(),
+            stored.getVersion1EndTime());
     this.builds = new BuildLedger(stored);
     this.deliveryFence = new DeliveryFence(stored.getDeliveryFence());
     this.startedRunCount = stored.getStartedRunCount();
@@ -142,14 +143,20 @@ public final class PartitionEngine {
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(batch, now - context.now(), latest + lagMillis - now, lagMillis);
     boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
-    boolean skippedVersion2 = context.skippedVersion2();
     if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
-      skippedVersion2 = followsVersion1;
+      context = context.withEarlierRuns(followsVersion1);
       builds.switchToVersion3();
     }
     context =
         new LogContext(
-            now, latest, lagMillis, catchUp.getTotalMillis(), rewinds, policy, skippedVersion2);
+            now,
+            latest,
+            lagMillis,
+            catchUp.getTotalMillis(),
+            rewinds,
+            policy,
+            context.skippedVersion2(),
+            context.version1EndTime());
     if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
       builds.markUnknownUntil(now + getTotalRewindMillis());
     }
@@ -254,9 +261,9 @@ public final class PartitionEngine {
     if (!wasInProgress && restore.isInProgress()) {
       builds.setBackupVersion(
           step.getStateMachineVersion(), context.now() + getTotalRewindMillis());
-      context =
-          context.withSkippedVersion2(
-              context.isVersionAtLeast(3) && step.getStateMachineVersion() < 2);
+      if (context.isVersionAtLeast(3)) {
+        context = context.withEarlierRuns(step.getStateMachineVersion() < 2);
+      }
     }
     return result;
   }
@@ -364,6 +371,7 @@ public final class PartitionEngine {
             .setStartedRunCount(startedRunCount)
             .setSweptEndSlot(sweptEndSlot)
             .setSkippedVersion2(context.skippedVersion2())
+            .setVersion1EndTime(context.version1EndTime())
             .setRestore(restore.getProgress())
             .setCatchUp(catchUp.getState())
             .setDeliveryFence(deliveryFence.getAbsentRunFence());

@@ -104,7 +104,7 @@ final class Resends {
             .setPayload(run.payloads.load(letter.getPayload()))
             .setDeliveryStamp(pending.getDeliveryStamp());
     if (run.record.getHasVersion1DeadLetters()) {
-      send.setEarlierReferenceId(suffix);
+      send.setEarlierReferenceId(suffix).setSourceClosedAt(run.record.getClosedAt());
     }
     if (!request.getStartWorkflow().isEmpty()) {
       send.getStartBuilder()

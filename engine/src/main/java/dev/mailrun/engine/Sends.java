@@ -65,7 +65,7 @@ final class Sends {
     }
     String earlierId = send.getEarlierReferenceId();
     long earlierSequence = earlierId.isEmpty() ? 0 : run.mailbox.findSequence(earlierId);
-    if (earlierSequence != 0 && isIdentical(run, send, earlierSequence)) {
+    if (earlierSequence != 0 && mayBeVersion1Resend(run, send, earlierSequence, context)) {
       return describeDuplicate(run, send, earlierSequence);
     }
     CommandResult refusal = checkAdmission(run, send, context);
@@ -77,6 +77,14 @@ final class Sends {
     }
     long sequence = acceptEvent(run, send, context);
     return RunResults.createBuilder(RESULT_CODE_ACCEPTED, run).setSequence(sequence).build();
+  }
+
+  private static boolean mayBeVersion1Resend(
+      Run run, SendEvent send, long sequence, LogContext context) {
+    long acceptedAt = run.mailbox.getEvent(sequence).getAcceptedAt();
+    return acceptedAt > send.getSourceClosedAt()
+        && acceptedAt <= context.version1EndTime()
+        && isIdentical(run, send, sequence);
   }
 
   /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */

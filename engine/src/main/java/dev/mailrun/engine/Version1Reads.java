@@ -84,5 +84,6 @@ final class Version1Reads {
         }
       }
     }
+    run.mailbox.unsealPayloads(LastReads.getRead(run).getSequencesList());
   }
 }

@@ -14,6 +14,7 @@ import dev.mailrun.protocol.DeadLetterCause;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.ResultCode;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,7 @@ class Version1RunTest extends EngineTestBase {
     run.send("payment", "delivered");
     run.send("payment", "different");
     run.complete();
+    partition.now++;
     target.send("payment", "delivered");
     target.send(createSend("payment", "different").setPayload(createPayload("another payment")));
     upgradePartition();
@@ -133,6 +135,7 @@ class Version1RunTest extends EngineTestBase {
     run.send("payment", "delivered");
     run.send("payment", "acknowledged");
     run.complete();
+    partition.now++;
     target.send("payment", "delivered");
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
     run.acknowledge(2);
@@ -142,11 +145,76 @@ class Version1RunTest extends EngineTestBase {
     assertThat(target.listEvents()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalEventThatVersion1CannotHaveResentIsNoDuplicate(boolean isBeforeTheClose) {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "r1");
+    if (isBeforeTheClose) {
+      target.send("payment", "r1");
+    }
+    run.complete();
+    partition.now++;
+    upgradePartition();
+    target.send("payment", "r1");
+
+    assertThat(resend(run, 1).getSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void resendToTheClosedRunOfTheDeadLetterIsRefused() {
+    TestRun target = partition.startRun("target");
+    target.send("payment", "r1");
+    target.complete();
+    partition.now++;
+    upgradePartition();
+
+    assertThat(resend(target, 1).getCode()).isEqualTo(ResultCode.RESULT_CODE_RUN_CLOSED);
+    assertThat(partition.listDeadLetters(10)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Version 1 stores a re-sent event exactly like one that a client sent")
+  void equalEventThatAClientSentUnderVersion1IsNoDuplicate() {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "r1");
+    run.complete();
+    partition.now++;
+    target.send("payment", "r1");
+    upgradePartition();
+
+    assertThat(resend(run, 1).getSequence()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadLetterKeepsAPayloadThatWasSealedAfterTheUpgrade(boolean continuesAsNew) {
+    TestRun target = partition.startRun("target");
+    run.send(createSend("payment", "r1").setPayload(createPayload("amount 17")));
+    run.openWait(createWait("payment"));
+    for (int index = 0; index < 600; index++) {
+      run.commit(createCommit(createStep("charge", "done")));
+    }
+    upgradePartition();
+    run.commit(createCommit(createStep("ship", "done")));
+    partition.runBackgroundWork();
+    if (continuesAsNew) {
+      run.continueAsNew();
+    }
+    run.terminate();
+    partition.now += PartitionEngine.DEFAULT_POLICY.getHistoryRetentionMs();
+    partition.runBackgroundWork();
+
+    assertThat(resend(run, 1).getCode()).isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
+    assertThat(target.getEvent(1).getPayload()).isEqualTo(createPayload("amount 17"));
+  }
+
   private CommandResult resend(TestRun source, long sequence) {
     var request =
         ResendDeadLetter.newBuilder()
             .setSequence(sequence)
             .setTargetRunId("target")
+            .setForce(true)
             .setRequestToken(1);
     source.resend(request);
     partition.runBackgroundWork();
