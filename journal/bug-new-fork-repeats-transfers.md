@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,7 +34,19 @@ left the other direction unchecked, because it took the repetition for harmless.
 From reading, not run: a restarted parent gets `already_exists` for its own child and fails. A sender that is in its copy,
 but gets its events in another order, uses one counter value for another message, which is then refused as a conflict.
 
-## Proposed fix
+## Fix
 
-Check both directions. Put the sender's first slot and log position into each delivery, keep the highest for each sender in
-the receiver's `DeliveryDependencies`, and refuse the fork if a sender resumed before it.
+Each delivery has its sender's log position, which the receiver keeps beside those of its own receivers. The existing
+verification then covers both directions, and refuses such a fork.
+
+## Test
+
+The scenario `fork-across-transfer` failed with 7 of 24 seeds without the fix. The tester's script now meets the refusal.
+
+The same code had another fault: in a cluster that had been forked before its upgrade, a partition at version 2 recorded the
+answer of one at version 3, and then stayed unavailable. `DeliveryDependenciesTest` failed without that fix.
+
+## Cost
+
+About 15 bytes in each delivery. More forks of copies of different ages are refused, including some whose sender would have
+repeated the delivery with the same reference ID.

@@ -94,6 +94,9 @@ public final class CommandValidator {
 
   private static void checkCommand(Command command) {
     checkName("runId", command.getRunId());
+    check(
+        command.getSenderSlot() >= 0 && command.getSenderSlot() < Slots.COUNT,
+        "senderSlot is not a slot");
     switch (command.getKindCase()) {
       case START -> checkStart(command.getStart());
       case SEND -> {

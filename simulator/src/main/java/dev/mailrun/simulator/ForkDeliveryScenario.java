@@ -1,9 +1,12 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.cluster.NodeCopies;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,6 +57,47 @@ final class ForkDeliveryScenario {
     simulation.heal();
   }
 
+  /** The receiver answers no delivery of its own, so only its record of the sender protects it. */
+  static void runOneWayTransfer(Simulation simulation) {
+    var scenario = new ForkDeliveryScenario(simulation);
+    String senderId = "transfer-" + simulation.random.nextInt(1_000);
+    String receiverId = "ledger-" + simulation.random.nextInt(1_000);
+    scenario.copyAroundTransfer(senderId, receiverId);
+    Map<String, QueryResult> results = scenario.describeRunsInFork(Stream.of(senderId, receiverId));
+    QueryResult sender = Objects.requireNonNull(results.get(senderId));
+    QueryResult receiver = Objects.requireNonNull(results.get(receiverId));
+    if (isServed(sender)
+        && isServed(receiver)
+        && sender.hasRun() != (receiver.getRun().getEventCount() > 0)) {
+      throw new Violation("fork", "a sender and its receiver disagree: " + sender + receiver);
+    }
+    simulation.heal();
+  }
+
+  private void copyAroundTransfer(String senderId, String receiverId) {
+    var isSent = new AtomicBoolean();
+    var operator = new Operator(simulation.scheduler, simulation.cluster, simulation.random);
+    List<WorkflowDefinition<?>> definitions =
+        new ArrayList<>(new OrderWorkflows().createDefinitions());
+    definitions.add(
+        WorkflowDefinition.of(
+            "transfer",
+            OrderWorkflows.Order.class,
+            (context, _) -> {
+              context.send(receiverId, EventKey.of("entry", Integer.class), 1);
+              isSent.set(true);
+              return true;
+            }));
+    simulation.cluster.addWorker(definitions);
+    operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, Integer.MAX_VALUE)));
+    copyNodes(simulation.cluster.getNodes().size() - 1);
+    Command.Builder start = OrderWorkflows.createStart(senderId, 0).toBuilder();
+    start.getStartBuilder().setWorkflow("transfer");
+    operator.executeCommands(Stream.of(start.build()));
+    simulation.cluster.waitUntil("the transfer is sent", isSent::get, Operator.TIMEOUT);
+    copyNodes(simulation.cluster.getNodes().size());
+  }
+
   private void copyAroundPayments(int earlyCopyCount) {
     var orders = new OrderWorkflows();
     var operator = new Operator(simulation.scheduler, simulation.cluster, simulation.random);
@@ -81,9 +126,9 @@ final class ForkDeliveryScenario {
   }
 
   private void checkFork(boolean mustServeAllRuns, boolean acceptsDataLoss) {
-    fork.forEach(SimulatedNode::start);
-    simulation.scheduler.runFor(Duration.ofSeconds(3));
-    Map<String, QueryResult> resultsByRunId = describeRuns();
+    Map<String, QueryResult> resultsByRunId =
+        describeRunsInFork(
+            ORDER_IDS.stream().flatMap(orderId -> Stream.of(orderId, "payout-" + orderId)));
     for (String orderId : ORDER_IDS) {
       QueryResult parent = Objects.requireNonNull(resultsByRunId.get(orderId));
       QueryResult child = Objects.requireNonNull(resultsByRunId.get("payout-" + orderId));
@@ -96,21 +141,18 @@ final class ForkDeliveryScenario {
         throw new Violation("fork", orderId + " and its child disagree: " + parent + child);
       }
     }
-    fork.forEach(SimulatedNode::kill);
   }
 
   private static boolean isServed(QueryResult result) {
     return !Results.isRetryable(Results.create(result.getCode(), ""));
   }
 
-  private Map<String, QueryResult> describeRuns() {
+  private Map<String, QueryResult> describeRunsInFork(Stream<String> runIds) {
+    fork.forEach(SimulatedNode::start);
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
     Map<String, QueryResult> resultsByRunId = new TreeMap<>();
     Query.Builder describe = Query.newBuilder().setDescribe(DescribeRun.getDefaultInstance());
-    List<Query> queries =
-        ORDER_IDS.stream()
-            .flatMap(orderId -> Stream.of(orderId, "payout-" + orderId))
-            .map(runId -> describe.setRunId(runId).build())
-            .toList();
+    List<Query> queries = runIds.map(runId -> describe.setRunId(runId).build()).toList();
     for (Query query : queries) {
       fork.getFirst()
           .execute(
@@ -123,6 +165,7 @@ final class ForkDeliveryScenario {
     }
     simulation.cluster.waitUntil(
         "the fork answers", () -> resultsByRunId.size() == queries.size(), Operator.TIMEOUT);
+    fork.forEach(SimulatedNode::kill);
     return resultsByRunId;
   }
 }

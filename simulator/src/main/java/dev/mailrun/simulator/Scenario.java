@@ -24,6 +24,7 @@ enum Scenario {
   FORK(CopyScenarios::startFork),
   FORK_ACROSS_MOVES(CopyScenarios::startForkAcrossMoves, CopyScenarios::drawForkShape),
   FORK_ACROSS_DELIVERIES(ForkDeliveryScenario::run, ClusterShape::drawMedium),
+  FORK_ACROSS_TRANSFER(ForkDeliveryScenario::runOneWayTransfer, ClusterShape::drawMedium),
   RESTORED_FILES(StaleDiskScenarios::restoreFilesWithoutWitness),
   RESTORED_VOLUME(StaleDiskScenarios::restoreVolumeWithoutWitness),
   FAILED_SYNCS(StaleDiskScenarios::losePowerAfterFailedSyncs),

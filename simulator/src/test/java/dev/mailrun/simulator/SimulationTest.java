@@ -26,6 +26,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.DEAD_LETTERS, 24);
     // Only some of these have copies that lose a delivery.
     runSeeds(_ -> Scenario.FORK_ACROSS_DELIVERIES, 12);
+    runSeeds(_ -> Scenario.FORK_ACROSS_TRANSFER, 24);
     // Few seeds of the rotation have a short suspension beside rebooted nodes.
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
     runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);

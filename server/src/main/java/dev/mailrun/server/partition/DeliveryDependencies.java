@@ -3,6 +3,7 @@ package dev.mailrun.server.partition;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.engine.Policies;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
@@ -14,12 +15,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated record of how far the logs of other partitions had come when they answered the
- * deliveries of this one.
+ * The replicated record of how far the logs of other partitions had come when they sent deliveries
+ * to this one, or answered its deliveries.
  *
  * <p>A fork resumes each partition from its newest copy. A sender's copy may then have a completed
- * delivery that the receiver's lacks, and nothing would repeat it. After a fork, a partition
- * therefore serves only once {@link ForkVerifier} has found every receiver far enough.
+ * delivery that the receiver's lacks, and nothing would repeat it. Or a receiver's copy may have
+ * one that its sender would make again under another reference ID. After a fork, a partition
+ * therefore serves only once {@link ForkVerifier} has found each of those partitions far enough.
  */
 final class DeliveryDependencies {
   private static final int MIN_STATE_MACHINE_VERSION = 3;
@@ -44,8 +46,8 @@ final class DeliveryDependencies {
     forkCount = stored.getForkCount();
     forkPosition = stored.getForkPosition();
     unverifiedForkCount = stored.getUnverifiedForkCount();
-    for (int index = 0; index < stored.getReceiverSlotsCount(); index++) {
-      positionsBySlot.put(stored.getReceiverSlots(index), stored.getReceiverPositions(index));
+    for (int index = 0; index < stored.getDependencySlotsCount(); index++) {
+      positionsBySlot.put(stored.getDependencySlots(index), stored.getDependencyPositions(index));
     }
   }
 
@@ -53,8 +55,8 @@ final class DeliveryDependencies {
   ByteString encodeMetadata() {
     return DependencyMetadata.newBuilder()
         .setPosition(position)
-        .addAllReceiverSlots(positionsBySlot.keySet())
-        .addAllReceiverPositions(positionsBySlot.values())
+        .addAllDependencySlots(positionsBySlot.keySet())
+        .addAllDependencyPositions(positionsBySlot.values())
         .setForkCount(forkCount)
         .setForkPosition(forkPosition)
         .setUnverifiedForkCount(unverifiedForkCount)
@@ -89,14 +91,30 @@ final class DeliveryDependencies {
         : answer.toBuilder().setFirstSlot(firstSlot).setLogPosition(position).build();
   }
 
+  /** Returns a delivery with the position of the last applied entry, if there is one. */
+  Command addPosition(Command delivery, int firstSlot) {
+    return position == 0
+        ? delivery
+        : delivery.toBuilder().setSenderSlot(firstSlot).setSenderPosition(position).build();
+  }
+
+  void recordDelivery(Command delivery) {
+    recordPosition(delivery.getSenderSlot(), delivery.getSenderPosition());
+  }
+
   void recordCompletion(CompleteDelivery completion) {
     recordAnswer(completion.getResult());
     completion.getChildAnswersList().forEach(answer -> recordAnswer(answer.getResult()));
   }
 
   private void recordAnswer(CommandResult answer) {
-    if (answer.getLogPosition() != 0) {
-      positionsBySlot.merge(answer.getFirstSlot(), answer.getLogPosition(), Math::max);
+    recordPosition(answer.getFirstSlot(), answer.getLogPosition());
+  }
+
+  private void recordPosition(int firstSlot, long otherPosition) {
+    // Before version 3 this log counts no forks, so it would take an old one for a new one.
+    if (position != 0 && otherPosition != 0) {
+      positionsBySlot.merge(firstSlot, otherPosition, Math::max);
     }
   }
 
@@ -105,13 +123,13 @@ final class DeliveryDependencies {
     return forkCount >= Policies.getForkCount(mapPolicy);
   }
 
-  /** Returns whether a receiver may lack a delivery that this partition has completed. */
+  /** Returns whether another partition may lack its half of a delivery. */
   boolean isUnverified(PartitionPolicy mapPolicy) {
     return unverifiedForkCount > 0 || (!hasAppliedFork(mapPolicy) && !positionsBySlot.isEmpty());
   }
 
   /**
-   * A receiver keeps only the position of its latest fork, which hides what an earlier one lost.
+   * A partition keeps only the position of its latest fork, which hides what an earlier one lost.
    */
   boolean isVerifiable() {
     return unverifiedForkCount == 1;
@@ -121,8 +139,8 @@ final class DeliveryDependencies {
     return forkPosition;
   }
 
-  /** Returns the first slot and position of the first receiver from {@code slot} on, or null. */
-  Map.@Nullable Entry<Integer, Long> findReceiver(int slot) {
+  /** Returns the first slot and position of the first dependency from {@code slot} on, or null. */
+  Map.@Nullable Entry<Integer, Long> findDependency(int slot) {
     return positionsBySlot.ceilingEntry(slot);
   }
 }

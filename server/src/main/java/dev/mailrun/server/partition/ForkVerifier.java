@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks each receiver in a leader's {@link DeliveryDependencies} where a fork has resumed it, and
+ * Asks each partition in a leader's {@link DeliveryDependencies} where a fork has resumed it, and
  * logs the verification if none is behind. Otherwise the partition stays unavailable.
  */
 final class ForkVerifier {
@@ -30,40 +30,41 @@ final class ForkVerifier {
   }
 
   /** Does nothing unless the partition is unverified. */
-  void verifyRemainingReceivers() {
+  void verifyRemainingDependencies() {
     if (!leadership.isActive() || !leadership.isForkUnverified()) {
       return;
     }
-    Map.Entry<Integer, Long> receiver = dependencies.findReceiver(nextSlot);
+    Map.Entry<Integer, Long> dependency = dependencies.findDependency(nextSlot);
     if (!dependencies.hasAppliedFork(leadership.getContext().policy().get())) {
       scheduleRetry();
     } else if (!dependencies.isVerifiable()) {
       logRefusal("it was forked again before it had been verified");
-    } else if (receiver == null) {
+    } else if (dependency == null) {
       leadership.getProposer().enqueueForkVerification();
     } else {
       Query query =
           Query.newBuilder()
-              .setRunId(Slots.findRunId(receiver.getKey()))
+              .setRunId(Slots.findRunId(dependency.getKey()))
               .setDescribe(DescribeRun.newBuilder().setForkPositionOnly(true))
               .build();
-      router.query(query, result -> checkReceiver(receiver.getKey(), receiver.getValue(), result));
+      router.query(
+          query, result -> checkDependency(dependency.getKey(), dependency.getValue(), result));
     }
   }
 
-  private void checkReceiver(int slot, long requiredPosition, QueryResult result) {
+  private void checkDependency(int slot, long requiredPosition, QueryResult result) {
     if (!result.hasForkPosition()) {
       scheduleRetry();
     } else if (result.getForkPosition() < requiredPosition) {
-      logRefusal("the copy of slot " + slot + " is older than a delivery that it has completed");
+      logRefusal("the copy of slot " + slot + " is older than a delivery between the two");
     } else {
       nextSlot = slot + 1;
-      leadership.getContext().loop().execute(this::verifyRemainingReceivers);
+      leadership.getContext().loop().execute(this::verifyRemainingDependencies);
     }
   }
 
   private void scheduleRetry() {
-    leadership.getContext().loop().schedule(RETRY_DELAY_NANOS, this::verifyRemainingReceivers);
+    leadership.getContext().loop().schedule(RETRY_DELAY_NANOS, this::verifyRemainingDependencies);
   }
 
   private void logRefusal(String reason) {

@@ -71,9 +71,10 @@ final class OutboxService extends DueIndexService {
       return;
     }
     Map<String, CommandResult> answersByRunId = new LinkedHashMap<>();
+    int firstSlot = leadership.getReplica().getSlots().firstSlot();
     for (Attempt attempt : attempts) {
       router.submit(
-          attempt.command(),
+          leadership.getDependencies().addPosition(attempt.command(), firstSlot),
           answer -> {
             answersByRunId.put(attempt.command().getRunId(), answer);
             addTokensInFlight(attempt.group(), -attempt.tokenCount());

@@ -167,7 +167,10 @@ public final class Partition implements StateMachine.Reloadable {
           prefetch == null
               ? engine.apply(run, command)
               : prefetch.callWithItems(() -> engine.apply(run, command));
-      if (command.hasCompleteDelivery()) {
+      boolean isDelivery = CommandValidator.isOutboxCommand(command);
+      if (isDelivery) {
+        dependencies.recordDelivery(command);
+      } else if (command.hasCompleteDelivery()) {
         dependencies.recordCompletion(command.getCompleteDelivery());
       }
       if (leadership != null) {
@@ -178,7 +181,7 @@ public final class Partition implements StateMachine.Reloadable {
             .callbacks
             .get(position)
             .accept(
-                CommandValidator.isOutboxCommand(command)
+                isDelivery
                     ? dependencies.addPosition(effects.result(), replica.getSlots().firstSlot())
                     : effects.result());
       }

@@ -71,7 +71,7 @@ public final class Partitions implements StateMachine.Factory {
           leadership.addService(new OutboxService(leadership, router, destinations));
           leadership.addService(new RetentionService(leadership));
           leadership.addService(new FormatSweep(leadership));
-          new ForkVerifier(leadership, router).verifyRemainingReceivers();
+          new ForkVerifier(leadership, router).verifyRemainingDependencies();
         });
     context.turns().addStage(Phase.APPLY, () -> context.time().sample(clock));
     context.turns().addStage(Phase.PROPOSE, () -> pollLeaderships(clock));

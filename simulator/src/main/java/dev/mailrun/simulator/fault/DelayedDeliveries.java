@@ -43,7 +43,9 @@ public final class DelayedDeliveries {
     if (message instanceof ClientFrame frame) {
       for (Request request : frame.getRequestsList()) {
         Command command = request.getCommand();
-        if (CommandValidator.isOutboxCommand(command) && repeatedCommands.add(command)) {
+        if (CommandValidator.isOutboxCommand(command)
+            && repeatedCommands.add(
+                command.toBuilder().clearSenderSlot().clearSenderPosition().build())) {
           DELAYS.forEach(
               delay -> scheduler.schedule(delay.draw(random), () -> submitCommand(command)));
         }
