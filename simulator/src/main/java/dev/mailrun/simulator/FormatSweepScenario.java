@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Restores long runs that an earlier state machine version wrote, and leaves them idle while faults
@@ -71,6 +72,7 @@ final class FormatSweepScenario {
     for (int index = 0; index < RUN_COUNT; index++) {
       scenario.createSourceRun("long-" + index);
     }
+    scenario.createEqualDeadLetterAndEvent();
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
     simulation.faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
@@ -82,6 +84,7 @@ final class FormatSweepScenario {
         () -> simulation.faults.listMembers().stream().allMatch(scenario::isSwept),
         Simulation.PROGRESS_TIMEOUT);
     scenario.checkRuns(operator);
+    scenario.checkResend(operator, sourceVersion);
     scenario.checkUpgradedTasks();
     operator.executeCommands(
         scenario.historiesByRunId.keySet().stream().map(RestoreScenario::createTermination));
@@ -113,6 +116,39 @@ final class FormatSweepScenario {
     historiesByRunId.put(
         runId, sourceEngine.query(run, createHistoryQuery(runId)).getHistoryList());
     run.unpin();
+  }
+
+  /** Leaves what a re-send of version 1 leaves if its acknowledgement is lost. */
+  private void createEqualDeadLetterAndEvent() {
+    Command.Builder send = Command.newBuilder();
+    send.getSendBuilder()
+        .setName(EVENT_NAME)
+        .setReferenceId("scan")
+        .getStartBuilder()
+        .setWorkflow("without-worker");
+    applyToSource(send.setRunId("closed").build());
+    applyToSource(RestoreScenario.createTermination("closed"));
+    sourceEngine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(sourceEngine.getLogTime() + 1).build());
+    applyToSource(send.setRunId("target").build());
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private void applyToSource(Command command) {
+    RunHandle run = sourceEngine.pinRun(command.getRunId());
+    sourceEngine.apply(run, command);
+    run.unpin();
+  }
+
+  private void checkResend(Operator operator, int sourceVersion) {
+    Command.Builder resend = Command.newBuilder().setRunId("closed");
+    resend.getResendDeadLetterBuilder().setSequence(1).setTargetRunId("target").setRequestToken(1);
+    operator.executeCommands(Stream.of(resend.build()));
+    long eventCount = operator.describeRun("target").getEventCount();
+    if (eventCount != (sourceVersion == 1 ? 1 : 2)) {
+      throw new Violation("DEAD-7", "the target of a re-send has " + eventCount + " events");
+    }
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination("target")));
   }
 
   private List<RunRow> readSourceRows() {
