@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 99ee0a30.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -29,7 +29,17 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/suspensions-with-running
 - `MajorityClock.onWitnessedTime` sees that the worker's bound is 20 s ahead, but only asks the peers again, and reports no possible lag.
   When the wall clocks step, the same bound confirms the step at once, and the wait has no `possible_lag_ms` by which to move.
 
-## Proposed fix
+## Fix
 
-- Let a deadline move with a catch-up if its run read `currentTime()` during that lag, or end a witnessed lag of any length at once.
-- Count the excess of a worker's bound as a possible lag. It costs nothing unless cluster time later catches up.
+- A witness [ends short lags](bug-new-short-pause-disables-witness.md) too.
+- While a worker's bound is ahead of all clocks, the excess is a possible lag, so a later catch-up moves the deadlines.
+
+## Test
+
+`WitnessTest.witnessEndsAShortLag` and `possibleLagCoversAWitnessWhileAllClocksAreSlow` failed without the fix. Both cases
+of the tester's script exit with 0.
+
+## What remains
+
+A worker gives up its bound after a minute of contradiction, so wall clocks that stay slow for longer are a wrong majority.
+Without a witness, `currentTime()` lags with cluster time: `WitnessTest.lagEndsWithinFiveSecondsWithoutAWitness`.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075. It is a regression of 8cfaa4c2.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -39,7 +39,14 @@ interval, which is large after the slow first round trips of a cold JVM. In a bu
 after an outage raised the gap by up to 102 ms although no clock had moved. A rise of 60 ms counted as a catch-up of
 25 s, and one of 17 ms as none. Before 8cfaa4c2, the catch-up was at most the fall of the gap.
 
-## Proposed fix
+## Fix
 
-Compare gaps with a tolerance that includes the uncertainty of both entries, also that of the wall clocks' range.
-Alternatively, let a restarted leader stamp no entry until its bounds are narrower than the tolerance, for a bounded time.
+The gap counts as changed only beyond 50 ms plus twice the width of the entry's interval.
+
+## Test
+
+`CatchUpCounterTest.wideIntervalOfARestartedLeaderIsNoChangeOfTheLag` failed without the fix.
+
+## Cost
+
+The [open case](bug-clock-catch-ups.md) of a further suspension that equals the catch-up is wider by as much.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 99ee0a30.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,15 @@ correction and adopts the lagging time, as does any worker that starts meanwhile
 1.5 s behind the wall clock. That exceeds the tolerance of 1 s, so the node discards all the evidence.
 A suspension within 60 s after a correction of time was missed too, because the bound is then ahead.
 
-## Proposed fix
+## Fix
 
-A bound between the steady clock and the wall clock proves that much of the lag. Step to it, and keep the rest as a possible lag.
+A node steps as far as the worker's bound proves, if that is over 100 ms and the wall clocks have gained as much. The rest
+stays a possible lag. So the first suspension ends too.
+
+## Test
+
+`WitnessTest.witnessEndsAShortLag` and `witnessEndsTheLagThatItProves` failed without the fix. The tester's script exits with 0.
+
+## Cost
+
+While a wrong forward step of most wall clocks is ignored, cluster time depends on the workers' monotonic clocks too.

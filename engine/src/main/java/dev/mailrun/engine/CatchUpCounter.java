@@ -73,8 +73,9 @@ final class CatchUpCounter {
             ? Math.max(pendingMillis + advanceMillis - batch.getElapsedMs(), 0)
             : TOLERANCE_MILLIS + advanceMillis;
     // A restarted leader cannot tell its outage from a catch-up. Only an unchanged gap excludes
-    // one.
-    boolean hasGapChanged = isLagPossible() && Math.abs(reductionMillis) > TOLERANCE_MILLIS;
+    // one. Its slow first round trips widen both its interval and its range of the wall clocks.
+    long jitterMillis = TOLERANCE_MILLIS + 2 * (newGapMillis - possibleLagMillis);
+    boolean hasGapChanged = isLagPossible() && Math.abs(reductionMillis) > jitterMillis;
     boolean countsWholeJump =
         (batch.getElapsedIsComplete() || (batch.hasElapsedMs() && hasGapChanged))
             && advanceMillis - batch.getElapsedMs() > TOLERANCE_MILLIS;

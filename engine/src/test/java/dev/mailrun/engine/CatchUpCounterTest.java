@@ -4,10 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.format.CatchUpState;
 import dev.mailrun.protocol.CommandBatch;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CatchUpCounterTest {
+  @Test
+  void wideIntervalOfARestartedLeaderIsNoChangeOfTheLag() {
+    var counter = new CatchUpCounter(CatchUpState.newBuilder().setGapMs(3_600_000).build());
+
+    counter.recordEntry(
+        CommandBatch.newBuilder().setElapsedMs(2_000).build(), 20_000, 3_600_102, 3_600_040);
+
+    assertThat(counter.getTotalMillis()).isZero();
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "a wrong clock is outvoted, 3600000, 69, 106, 106, true, 0",

@@ -77,6 +77,11 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private long nextWarningTime;
   private long nextWitnessCheckTime;
 
+  /** Until {@code witnessExpiryTime}: the highest witnessed offset that no wall clock confirms. */
+  private long unconfirmedOffset;
+
+  private long witnessExpiryTime;
+
   /** Creates a clock that is unconfirmed until started. */
   public MajorityClock(
       int selfNodeId,
@@ -118,7 +123,14 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     return new Interval(
         Math.floorDiv(now + range.lower(), NANOS_PER_MILLI),
         Math.ceilDiv(now + range.upper() + coveredLag, NANOS_PER_MILLI),
-        Math.ceilDiv(lag - coveredLag, NANOS_PER_MILLI));
+        Math.ceilDiv(
+            Math.max(lag, computeUnconfirmedLag(range, now)) - coveredLag, NANOS_PER_MILLI));
+  }
+
+  /** Wall clocks that stopped with their machines may later be set to the time of the witness. */
+  private long computeUnconfirmedLag(OffsetRange range, long now) {
+    long lag = unconfirmedOffset - range.upper();
+    return now < witnessExpiryTime && lag > 0 ? lag + steadyClock.getWitnessTolerance(lag) : 0;
   }
 
   @Override
@@ -137,9 +149,18 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     if (steadyClock.catchUpIfWitnessed(witnessedOffset, wallRange)) {
       resample();
     } else if (agreement != null
-        && witnessedOffset > agreement.getRange(now).upper() + agreement.possibleLag()
-        && now >= nextWitnessCheckTime) {
-      // Both clocks may have stopped. The limit keeps a faulty worker from withholding time.
+        && witnessedOffset > agreement.getRange(now).upper() + agreement.possibleLag()) {
+      recordUnconfirmedOffset(witnessedOffset, now);
+    }
+  }
+
+  /** Handles a witness that is ahead of both clocks, which may both have stopped. */
+  private void recordUnconfirmedOffset(long witnessedOffset, long now) {
+    unconfirmedOffset =
+        now < witnessExpiryTime ? Math.max(unconfirmedOffset, witnessedOffset) : witnessedOffset;
+    witnessExpiryTime = now + settings.getSampleLifetimeNanos();
+    // The limit keeps a faulty worker from withholding time.
+    if (now >= nextWitnessCheckTime) {
       nextWitnessCheckTime = now + settings.sampleInterval().toNanos();
       resample();
     }

@@ -27,6 +27,9 @@ final class SteadyClock {
   /** More than the wall clock gains by drift between two reads. */
   private static final long GAIN_THRESHOLD_NANOS = NANOS_PER_MILLI / 2;
 
+  /** A shorter lag is within the 100 ms by which a healthy cluster's timeouts may be late. */
+  private static final long MIN_WITNESSED_LAG_NANOS = 100 * NANOS_PER_MILLI;
+
   /** The year 2096, which keeps sums of nanoseconds from overflowing. */
   private static final long MAX_WALL_MILLIS = 4_000_000_000_000L;
 
@@ -122,20 +125,20 @@ final class SteadyClock {
   }
 
   /**
-   * Steps forward, and returns true, if another machine's monotonic clock has counted what the wall
-   * clock gained. That was then a suspension, which needs no quarantine.
+   * Steps forward, and returns true, if another machine's monotonic clock has counted some of what
+   * the wall clock gained. That part was then a suspension, which needs no quarantine.
    *
    * @param wallRange the range of a majority of wall clocks, if one is known
    */
   boolean catchUpIfWitnessed(long witnessedOffset, @Nullable OffsetRange wallRange) {
     long lagNanos = getWallError();
     long maxSkew = settings.maxSkew().toNanos();
-    // The witness subtracts its largest drift, and may have drifted the other way.
-    long tolerance = maxSkew + 2 * MachineClocks.getMaxDrift(lagNanos);
+    long tolerance = getWitnessTolerance(lagNanos);
+    long provenLagNanos = Math.min(lagNanos, witnessedOffset - offset);
     boolean witnessed =
-        lagNanos > 2 * maxSkew
-            && unexplainedWallGain > lagNanos - maxSkew
-            && Math.abs(wallOffset.lower() - witnessedOffset) <= tolerance
+        provenLagNanos > MIN_WITNESSED_LAG_NANOS
+            && unexplainedWallGain > Math.max(provenLagNanos - maxSkew, provenLagNanos / 2)
+            && witnessedOffset - wallOffset.lower() <= tolerance
             && (wallRange == null || wallRange.widen(maxSkew).overlaps(wallOffset));
     if (witnessed) {
       // A wall clock beyond the witness's own error may be fast, and would make timeouts early.
@@ -143,11 +146,16 @@ final class SteadyClock {
       boolean wallMayBeFast = isStep(Math.max(0, excessNanos - (tolerance - maxSkew)));
       offset = wallMayBeFast ? witnessedOffset : wallOffset.lower();
       wallGain = getWallError();
-      unexplainedWallGain = 0;
+      unexplainedWallGain = Math.max(unexplainedWallGain - provenLagNanos, 0);
       // Two clocks support this one, so it outranks a peer whose clocks may both have stopped.
       status = CLOCK_STATUS_SYNCHRONIZED;
     }
     return witnessed;
+  }
+
+  /** The witness subtracts its largest drift over {@code lagNanos}, and may have drifted back. */
+  long getWitnessTolerance(long lagNanos) {
+    return settings.maxSkew().toNanos() + 2 * MachineClocks.getMaxDrift(lagNanos);
   }
 
   /** Returns a message with the current reading. */

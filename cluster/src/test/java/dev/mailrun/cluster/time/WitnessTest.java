@@ -100,6 +100,44 @@ class WitnessTest {
   }
 
   @Test
+  void witnessEndsTheLagThatItProves() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.suspend(cluster.nodes, ofMillis(1_500));
+    cluster.advance(ofSeconds(70));
+    cluster.suspend(cluster.nodes, ofSeconds(20));
+
+    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ofMillis(-1_500)));
+
+    cluster.assertLagCoveredFor(ofSeconds(3));
+    assertThat(cluster.nodes).allMatch(node -> node.clock.getWallClockErrorMillis() < 1_520);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 1_800})
+  void witnessEndsAShortLag(long suspensionMillis) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.suspend(cluster.nodes, ofMillis(suspensionMillis));
+
+    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO));
+
+    cluster.assertLagCoveredFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
+  }
+
+  @Test
+  void possibleLagCoversAWitnessWhileAllClocksAreSlow() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.suspend(cluster.nodes, ofSeconds(20));
+    cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(-20)));
+    cluster.advance(ofSeconds(3));
+
+    for (int frameCount = 0; frameCount < 5; frameCount++) {
+      cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO));
+      cluster.assertLagCoveredFor(ofSeconds(1));
+    }
+  }
+
+  @Test
   void witnessOutweighsAPeerWhoseClocksBothStopped() {
     ClockSimulation cluster = suspendBesidePeerWithSlowWallClock();
 
