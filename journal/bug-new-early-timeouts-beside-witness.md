@@ -33,6 +33,8 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/suspensions-with-running
 
 - A witness [ends short lags](bug-new-short-pause-disables-witness.md) too.
 - While a worker's bound is ahead of all clocks, the excess is a possible lag, so a later catch-up moves the deadlines.
+  A first version counted any bound, and `corrected-clocks` failed: one from before a correction of time kept partitions from
+  setting their time back. Each frame now has the time that the bound derives from, which must not be in the future.
 
 ## Test
 

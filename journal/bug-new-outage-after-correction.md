@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 99ee0a30.
 
-Status: open
+Status: partly fixed
 
 ## Promise
 
@@ -25,6 +25,16 @@ Until log time reaches its earlier maximum, `CatchUpCounter.recordRewoundEntry` 
 catch-up, in case the corrected clocks were the wrong ones. From reading: so it counts each failover, and after an error of a year
 it does so for a year. A real catch-up in that time is counted by `recordEntry` too, and so twice.
 
-## Proposed fix
+## Fix
 
-Subtract the entry's `elapsed_ms`, which covers a failover. For a restart, compare the boot ID and uptime, or a worker's bound.
+Only the part of an advance that the leader has not measured counts, and a catch-up counts once.
+
+## Test
+
+`RewindTest.outageThatTheNextLeaderMeasuredDoesNotExtendANewTimeout` failed without the fix.
+
+## What remains
+
+The time until the next leader's process started still counts, so the tester's script still fails. A restart is also how
+slow clocks are corrected, and the entries are equal in both cases. Late is then safer than early. Without a reboot, a stored
+uptime could measure that time; this was not tried. `RewindTest.outageBeforeARestartDoesNotExtendANewTimeout` is expected to fail.

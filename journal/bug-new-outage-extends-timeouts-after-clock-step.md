@@ -45,7 +45,7 @@ The gap counts as changed only beyond 50 ms plus twice the width of the entry's 
 
 ## Test
 
-`CatchUpCounterTest.wideIntervalOfARestartedLeaderIsNoChangeOfTheLag` failed without the fix.
+`CatchUpCounterTest.wideIntervalOfARestartedLeaderIsNoChangeOfTheLag` failed without the fix. The tester's script exits with 0.
 
 ## Cost
 

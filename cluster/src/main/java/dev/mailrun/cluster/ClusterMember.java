@@ -160,9 +160,9 @@ public final class ClusterMember {
       }
 
       @Override
-      public void onWitnessedTime(long earliestMillis) {
+      public void onWitnessedTime(long earliestMillis, long receivedMillis) {
         if (joined != null) {
-          joined.getClock().onWitnessedTime(earliestMillis);
+          joined.getClock().onWitnessedTime(earliestMillis, receivedMillis);
         }
       }
     };

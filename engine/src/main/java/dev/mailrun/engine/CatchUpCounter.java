@@ -49,10 +49,18 @@ final class CatchUpCounter {
     return gapMillis > 0;
   }
 
-  /** Records an entry in rewound time, where an outage cannot be told from a forward correction. */
-  void recordRewoundEntry(long advanceMillis) {
-    if (advanceMillis > MAX_ENTRY_INTERVAL_MILLIS) {
-      totalMillis += advanceMillis;
+  /**
+   * Follows {@link #recordEntry} in rewound time, where an advance that the leader has not measured
+   * may be a forward correction. Before version 3 nothing is measured, and both methods count a
+   * jump.
+   */
+  void recordRewoundEntry(CommandBatch batch, long advanceMillis, long previousTotalMillis) {
+    long jumpMillis = advanceMillis - batch.getElapsedMs();
+    if (jumpMillis > MAX_ENTRY_INTERVAL_MILLIS) {
+      totalMillis =
+          batch.hasElapsedMs()
+              ? Math.max(totalMillis, previousTotalMillis + jumpMillis)
+              : totalMillis + jumpMillis;
     }
   }
 

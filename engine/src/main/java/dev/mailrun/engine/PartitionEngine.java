@@ -131,8 +131,6 @@ public final class PartitionEngine {
     if (batch.getEarliest() > 0 && isRewindDue(upperBound)) {
       now = batch.getEarliest();
       rewinds = Rewinds.addRewind(context, now, upperBound);
-    } else if (context.getRewoundMillis() > 0) {
-      catchUp.recordRewoundEntry(now - context.now());
     }
     // An absent policy has version 0. Any other older one is from a leader with an outdated map.
     PartitionPolicy policy =
@@ -142,6 +140,9 @@ public final class PartitionEngine {
     long latest = Math.max(now, batch.getLatest());
     long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
     catchUp.recordEntry(batch, now - context.now(), latest + lagMillis - now, lagMillis);
+    if (context.getRewoundMillis() > 0) {
+      catchUp.recordRewoundEntry(batch, now - context.now(), context.totalCatchUpMillis());
+    }
     boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
     if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
       context = context.withEarlierRuns(followsVersion1);

@@ -4,7 +4,9 @@ import static dev.mailrun.engine.Commands.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.CommandBatch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster time goes back by a day. */
 class RewindTest extends EngineTestBase {
@@ -49,6 +51,27 @@ class RewindTest extends EngineTestBase {
     moveTime(-DAY_MILLIS);
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
     moveTime(DAY_MILLIS);
+
+    assertTimeoutAfter(TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void outageThatTheNextLeaderMeasuredDoesNotExtendANewTimeout() {
+    assertOutageDoesNotExtendTimeout(20_000);
+  }
+
+  @Test
+  @ExpectedToFail("A restarted leader cannot tell its outage from the correction of slow clocks")
+  void outageBeforeARestartDoesNotExtendANewTimeout() {
+    assertOutageDoesNotExtendTimeout(0);
+  }
+
+  private void assertOutageDoesNotExtendTimeout(long measuredMillis) {
+    moveTime(-DAY_MILLIS);
+    run.openWait(createWait("a").setTimeoutMs(20_000 + TIMEOUT_MILLIS));
+    partition.now += 20_000;
+    partition.engine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(partition.now).setElapsedMs(measuredMillis).build());
 
     assertTimeoutAfter(TIMEOUT_MILLIS);
   }

@@ -13,10 +13,11 @@ public interface ClusterClock {
   }
 
   /**
-   * Takes a lower bound on true time that a worker has carried forward on its monotonic clock. By
-   * itself it moves nothing: it has the bounds confirmed again, or supports this node's wall clock.
+   * Takes a lower bound on true time that a worker has carried forward from {@code receivedMillis}
+   * on its monotonic clock. By itself it moves nothing: it has the bounds confirmed again, or
+   * supports this node's wall clock.
    */
-  default void onWitnessedTime(long earliestMillis) {}
+  default void onWitnessedTime(long earliestMillis, long receivedMillis) {}
 
   /**
    * Milliseconds since the epoch, rounded outward: earliest ≤ true time ≤ latest +

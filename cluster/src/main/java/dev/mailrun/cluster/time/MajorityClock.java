@@ -139,7 +139,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   @Override
-  public void onWitnessedTime(long earliestMillis) {
+  public void onWitnessedTime(long earliestMillis, long receivedMillis) {
     if (nextRound == null) {
       return;
     }
@@ -150,19 +150,19 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       resample();
     } else if (agreement != null
         && witnessedOffset > agreement.getRange(now).upper() + agreement.possibleLag()) {
-      recordUnconfirmedOffset(witnessedOffset, now);
-    }
-  }
-
-  /** Handles a witness that is ahead of both clocks, which may both have stopped. */
-  private void recordUnconfirmedOffset(long witnessedOffset, long now) {
-    unconfirmedOffset =
-        now < witnessExpiryTime ? Math.max(unconfirmedOffset, witnessedOffset) : witnessedOffset;
-    witnessExpiryTime = now + settings.getSampleLifetimeNanos();
-    // The limit keeps a faulty worker from withholding time.
-    if (now >= nextWitnessCheckTime) {
-      nextWitnessCheckTime = now + settings.sampleInterval().toNanos();
-      resample();
+      // Both clocks may have stopped, unless the bound derives from time that was since corrected.
+      if (SteadyClock.toNanos(receivedMillis) - now <= agreement.getRange(now).upper()) {
+        unconfirmedOffset =
+            now < witnessExpiryTime
+                ? Math.max(unconfirmedOffset, witnessedOffset)
+                : witnessedOffset;
+        witnessExpiryTime = now + settings.getSampleLifetimeNanos();
+      }
+      // The limit keeps a faulty worker from withholding time.
+      if (now >= nextWitnessCheckTime) {
+        nextWitnessCheckTime = now + settings.sampleInterval().toNanos();
+        resample();
+      }
     }
   }
 

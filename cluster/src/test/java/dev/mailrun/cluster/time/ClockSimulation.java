@@ -213,7 +213,7 @@ final class ClockSimulation {
 
     /** Delivers a worker's bound on true time, which is ahead by {@code error}. */
     void receiveWitnessedTime(Duration error) {
-      clock.onWitnessedTime(getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis());
+      clock.onWitnessedTime(getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis(), 0);
     }
 
     /** Returns the middle of the interval minus true time. */

@@ -160,7 +160,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     lastFrameMillis = service.getExpiryClock().readMillis(service.getNanoTime());
     service.onProbeFields(frame);
     if (worker != null && frame.getEarliestMillis() != 0) {
-      service.getClock().onWitnessedTime(frame.getEarliestMillis());
+      service
+          .getClock()
+          .onWitnessedTime(frame.getEarliestMillis(), frame.getReceivedEarliestMillis());
     }
     if (worker == null && clientHello.getNodeHello().isEmpty()) {
       service.getReachability().recordFrame(clientHello.getRelayed(), lastFrameNanos);

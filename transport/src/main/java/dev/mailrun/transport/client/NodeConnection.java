@@ -210,6 +210,7 @@ public final class NodeConnection {
         long nowNanos = context.loop().getNanoTime();
         frame.setSentNanos(nowNanos);
         frame.setEarliestMillis(context.timeWitness().getEarliestMillis(nowNanos));
+        frame.setReceivedEarliestMillis(context.timeWitness().getReceivedEarliestMillis());
       }
       connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
     }

@@ -37,6 +37,10 @@ public final class TimeWitness {
     }
   }
 
+  long getReceivedEarliestMillis() {
+    return earliestMillis;
+  }
+
   /** Returns 0 until a node has sent a bound. */
   long getEarliestMillis(long nowNanos) {
     long elapsedNanos = nowNanos - receiveNanos;
