@@ -54,8 +54,7 @@ public final class Listings {
                 new OverdueListing(store, query.getListRuns(), times, result)
                     .fillPage(keys, startKey);
             case LISTING ->
-                new RunListing(store, query.getListRuns(), times.getContext(), result)
-                    .fillPage(keys, startKey);
+                new RunListing(store, query.getListRuns(), times, result).fillPage(keys, startKey);
             default ->
                 new DeadLetterListing(store, query.getListDeadLetters(), result)
                     .fillPage(keys, startKey);

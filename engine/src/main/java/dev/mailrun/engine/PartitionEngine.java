@@ -285,7 +285,10 @@ public final class PartitionEngine {
     Run run = handle.getRun();
     return run == null || !run.isVisible()
         ? Results.toQueryResult(RunResults.RUN_NOT_FOUND)
-        : TimeoutHolds.addHolds(RunQueries.answerQuery(run, query), run, context);
+        : TimeoutHolds.addHolds(
+            RunQueries.adjustOpenWait(RunQueries.answerQuery(run, query), run, context),
+            run,
+            context);
   }
 
   /**

@@ -25,16 +25,19 @@ final class RunListing {
 
   private final KeyValueReader store;
   private final ListRuns filter;
+  private final TimeAdjustment times;
   private final LogContext context;
   private final QueryResult.Builder page;
 
   private long pageBytes;
   private int seekCount;
 
-  RunListing(KeyValueReader store, ListRuns filter, LogContext context, QueryResult.Builder page) {
+  RunListing(
+      KeyValueReader store, ListRuns filter, TimeAdjustment times, QueryResult.Builder page) {
     this.store = store;
     this.filter = filter;
-    this.context = context;
+    this.times = times;
+    this.context = times.getContext();
     this.page = page;
   }
 
@@ -120,6 +123,7 @@ final class RunListing {
       return seekKey;
     }
     Run run = Listings.readRun(store, RunKeys.encodeRunKey(entry.runId()));
+    times.adjustCopy(run.record);
     RunDescription description = RunQueries.describeRun(run, false).build();
     page.addRuns(description);
     pageBytes += description.getSerializedSize();

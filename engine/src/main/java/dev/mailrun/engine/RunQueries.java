@@ -41,6 +41,22 @@ final class RunQueries {
     return result.build();
   }
 
+  /** Gives the open wait in {@code result} the deadline that the run's next command will store. */
+  static QueryResult adjustOpenWait(QueryResult result, Run run, LogContext context) {
+    if (!result.getRun().hasOpenWait()) {
+      return result;
+    }
+    RunRecord.Builder copy =
+        RunRecord.newBuilder()
+            .setOpenWait(result.getRun().getOpenWait())
+            .setTotalRewindMs(run.record.getTotalRewindMs());
+    return TimeAdjustment.adjustRecord(copy, context)
+        ? result.toBuilder()
+            .setRun(result.getRun().toBuilder().setOpenWait(copy.getOpenWait()))
+            .build()
+        : result;
+  }
+
   static int getPageSize(int requestedLimit) {
     return requestedLimit <= 0 ? DEFAULT_PAGE_SIZE : Math.min(requestedLimit, MAX_PAGE_SIZE);
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.SlotRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,23 @@ class TimeAdjustmentTest extends EngineTestBase {
 
     moveTime(HOUR_MILLIS / 2);
     assertThat(listOverdueRunIds()).containsExactly(run.runId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void descriptionAndListingShowTheCorrectedDeadline(long correctionMillis) {
+    partition.possibleLagMillis = Math.max(correctionMillis, 0);
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    partition.possibleLagMillis = 0;
+    moveTime(correctionMillis);
+    partition.writeCheckpoint();
+    Query query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance()).build();
+    QueryResult page =
+        Listings.list(partition.store, SlotRange.ALL, query, partition.engine.getTimeAdjustment());
+
+    assertThat(List.of(run.describe(), page.getRuns(0)))
+        .map(description -> description.getOpenWait().getDeadline())
+        .containsOnly(partition.now + TIMEOUT_MILLIS);
   }
 
   private List<String> listOverdueRunIds() {
