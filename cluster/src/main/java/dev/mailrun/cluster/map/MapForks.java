@@ -40,10 +40,10 @@ public final class MapForks {
         .collect(Collectors.toMap(NodeInfo::getId, NodeAddresses::of));
   }
 
-  /** Returns the placement of {@code original} with the identity and settings of {@code fork}. */
+  /** Returns {@code original} with the identity and the timeout hold of {@code fork}. */
   static ClusterMap translateMap(ClusterMap original, ClusterMap fork) {
     return replaceIdentity(original, fork.getClusterId(), indexAddresses(fork)).toBuilder()
-        .setSettings(fork.getSettings())
+        .setSettings(SettingsEdits.mergeIntoFork(original.getSettings(), fork.getSettings()))
         .setStateMachineVersion(
             Math.max(original.getStateMachineVersion(), fork.getStateMachineVersion()))
         .build();

@@ -38,6 +38,22 @@ public final class SettingsEdits {
         map.getSettings().getRevision() + COPY_REVISION_INCREMENT);
   }
 
+  /** Gives {@code fork} the retention and quota of {@code original}, if it has later changes. */
+  static ClusterSettings mergeIntoFork(ClusterSettings original, ClusterSettings fork) {
+    long missedChangeCount =
+        original.getRevision() % COPY_REVISION_INCREMENT
+            - fork.getRevision() % COPY_REVISION_INCREMENT;
+    if (missedChangeCount <= 0 || !isInitialized(original)) {
+      return fork;
+    }
+    return fork.toBuilder()
+        .setRunRetentionMs(original.getRunRetentionMs())
+        .setHistoryRetentionMs(original.getHistoryRetentionMs())
+        .setRunQuotaBytes(original.getRunQuotaBytes())
+        .setRevision(fork.getRevision() + missedChangeCount)
+        .build();
+  }
+
   public static boolean isInitialized(ClusterSettings settings) {
     return settings.getRunRetentionMs() > 0;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.wire.MapUpdate;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.SplittableRandom;
@@ -32,6 +33,23 @@ class MapHistoryTest {
     history.apply(createDeltaUpdate(createRandomMap(random, 6), createRandomMap(random, 7)));
 
     assertThat(history.getTopology().getMap()).isEqualTo(current);
+  }
+
+  @Example
+  void forkAdoptsARetentionThatWasRaisedAfterItsMapWasCopied() {
+    var settings = ClusterSettings.newBuilder().setRunRetentionMs(30).setRevision(1);
+    var original =
+        ClusterMap.newBuilder().setClusterId("original").setVersion(1).setSettings(settings);
+    ClusterMap fork =
+        SettingsEdits.holdTimeoutsOfCopy(original.clone().setClusterId("fork").build(), true);
+    ClusterMap later =
+        original.setVersion(2).setSettings(settings.setRunRetentionMs(90).setRevision(2)).build();
+    var history = new MapHistory(new Topology(fork));
+
+    history.apply(MapUpdate.newBuilder().setMap(later).build());
+
+    assertThat(history.getTopology().getMap().getSettings())
+        .isEqualTo(SettingsEdits.holdTimeoutsOfCopy(later, true).getSettings());
   }
 
   @Example
