@@ -62,6 +62,15 @@ final class DeliveryFence {
     return context.latest() + context.possibleLagMillis();
   }
 
+  /**
+   * Returns whether a run may have stored the delivery with {@code stamp} and been purged since. A
+   * renewed stamp is up to half of the retention ahead of its first attempt.
+   */
+  static boolean mayHaveOutlivedReceiver(long stamp, LogContext context) {
+    return context.isVersionAtLeast(3)
+        && context.latest() - stamp >= context.policy().getRunRetentionMs() / 2;
+  }
+
   static boolean isFenced(CommandResult answer) {
     return answer.getRenewedStamp() != 0;
   }

@@ -53,11 +53,18 @@ final class Lifecycle {
     if (!isRetry && isUnstampedChild && isAboutToExpire(run, context)) {
       return Results.create(RESULT_CODE_UNAVAILABLE, "A run with this ID is about to expire");
     }
-    return isRetry
-        ? createStarted(run, start)
-        : RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
-            .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start))
-            .build();
+    if (isRetry) {
+      return createStarted(run, start);
+    }
+    CommandResult.Builder result =
+        RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
+            .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start));
+    if (run.isClosed() && start.getParentRunId().isEmpty() && context.isVersionAtLeast(3)) {
+      long elapsedMillis = Math.max(context.now() - run.record.getClosedAt(), 0);
+      result.setRemainingRetentionMs(
+          Math.max(context.policy().getRunRetentionMs() - elapsedMillis, 0));
+    }
+    return result.build();
   }
 
   /**

@@ -2,7 +2,9 @@ package dev.mailrun.engine;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.RunRecord;
@@ -14,6 +16,7 @@ import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SendEventEntry;
@@ -98,7 +101,7 @@ final class Outbox {
       record.setDeliveryStamp(Math.max(record.getDeliveryStamp(), answer.getRenewedStamp()));
       completedCount = 0;
     } else if (record.hasOpenDelivery()) {
-      resolveSend(run, entry.toBuilder(), answer, context.now());
+      resolveSend(run, entry.toBuilder(), answer, context);
     } else if (record.getParentNotificationPending()) {
       record.clearParentNotificationPending();
     } else {
@@ -122,13 +125,22 @@ final class Outbox {
   }
 
   private static void resolveSend(
-      Run run, HistoryEntry.Builder entry, CommandResult answer, long now) {
+      Run run, HistoryEntry.Builder entry, CommandResult answer, LogContext context) {
+    long now = context.now();
     entry
         .getSendEventBuilder()
-        .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
+        .setResult(getSendResult(run, answer, context))
         .setSequence(answer.getSequence());
     run.history.resolveDelivery(entry, now);
     run.record.setDispatchAt(now);
+  }
+
+  private static ResultCode getSendResult(Run run, CommandResult answer, LogContext context) {
+    if (answer.getCode() == RESULT_CODE_RUN_NOT_FOUND
+        && DeliveryFence.mayHaveOutlivedReceiver(run.record.getDeliveryStamp(), context)) {
+      return RESULT_CODE_UNKNOWN;
+    }
+    return isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode();
   }
 
   private static Command.Builder buildSend(Run run, SendEventEntry entry) {

@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.protocol.Limits.HOLD_TOKEN_RETENTION_MILLIS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
 import dev.mailrun.protocol.CommandResult;
@@ -17,9 +18,6 @@ import java.util.List;
  * steps, are never held, because no event can end them.
  */
 final class TimeoutHolds {
-  /** A token is kept this long, so that a delayed attempt of its request undoes no later one. */
-  private static final long TOKEN_RETENTION_MILLIS = 600_000;
-
   /** The last tokens are kept at any age. Before state machine version 3, no others are. */
   private static final int MIN_TOKEN_COUNT = 8;
 
@@ -64,14 +62,14 @@ final class TimeoutHolds {
     times.addAll(0, Collections.nCopies(tokens.size() - times.size(), now));
     int expiredCount = 0;
     while (tokens.size() - expiredCount >= MIN_TOKEN_COUNT
-        && (!keepsTimes || now - times.get(expiredCount) >= TOKEN_RETENTION_MILLIS)) {
+        && (!keepsTimes || now - times.get(expiredCount) >= HOLD_TOKEN_RETENTION_MILLIS)) {
       expiredCount++;
     }
     if (tokens.size() - expiredCount >= MAX_TOKEN_COUNT) {
       return Results.create(
           RESULT_CODE_OVERLOADED,
           "The run has had %d holds and releases within %d ms"
-              .formatted(MAX_TOKEN_COUNT, TOKEN_RETENTION_MILLIS));
+              .formatted(MAX_TOKEN_COUNT, HOLD_TOKEN_RETENTION_MILLIS));
     }
     List<Long> retained = List.copyOf(tokens.subList(expiredCount, tokens.size()));
     run.record

@@ -156,30 +156,6 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail("The start of a client has no stamp for the fence")
-  void delayedStartOfAClientDoesNotStartARunAfterThePurge() {
-    var attempt = Commands.createStart("shipment").setRequestToken(7);
-    assertThat(run.start(attempt).getCode()).isEqualTo(RESULT_CODE_ALREADY_EXISTS);
-    closeAndPurge(run);
-    run.start(attempt);
-
-    assertThat(run.exists()).as("the delayed attempt has started a run").isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("Cancellations and terminations carry no instance ID")
-  void delayedTerminationDoesNotCloseALaterRunWithTheSameId() {
-    run.terminate();
-    partition.now += RETENTION_MILLIS;
-    partition.runBackgroundWork();
-    assertThat(run.exists()).isFalse();
-    TestRun laterRun = partition.startRun("order-17");
-    run.terminate();
-
-    assertThat(laterRun.describe().getClosedAt()).isZero();
-  }
-
-  @Test
   @ExpectedToFail("Times from before a rewind do not order a send and a start")
   void receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend() {
     run.sendToRun("receiver", "a");
@@ -190,8 +166,17 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail("A purged run leaves no record of the deliveries that it took")
-  void sendIsReportedAsDeliveredIfItsAnswerIsLostForTheWholeRetention() {
+  void clientStartOfAClosedRunReportsItsRemainingRetention() {
+    var attempt = Commands.createStart("shipment").setRequestToken(7);
+    assertThat(run.start(attempt).hasRemainingRetentionMs()).isFalse();
+    run.complete();
+    partition.now += RETENTION_MILLIS - 5;
+
+    assertThat(run.start(attempt).getRemainingRetentionMs()).isEqualTo(5);
+  }
+
+  @Test
+  void sendIsReportedAsUnknownIfItsAnswerIsLostForTheWholeRetention() {
     TestRun receiver = partition.startRun("receiver");
     receiver.openWait(Commands.createWait("a"));
     run.sendToRun("receiver", "a");
@@ -205,7 +190,7 @@ class DeliveryFenceTest extends EngineTestBase {
     partition.runBackgroundWork();
 
     assertThat(run.readHistory().getLast().getSendEvent().getResult())
-        .isNotEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+        .isEqualTo(ResultCode.RESULT_CODE_UNKNOWN);
   }
 
   private ResultCode deliverAndGetResult() {

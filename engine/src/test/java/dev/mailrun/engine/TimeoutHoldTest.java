@@ -12,7 +12,6 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.SetTimeoutHold;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class TimeoutHoldTest extends EngineTestBase {
   @Test
@@ -101,19 +100,6 @@ final class TimeoutHoldTest extends EngineTestBase {
     partition.now += 600_000;
     setRunHold(false, 2_049);
     assertThat(run.describe().getTimeoutsHeld()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("A run keeps a token for 10 minutes, whatever the timeout of its request")
-  void releaseThatIsDelayedForOverTenMinutesEndsNoLaterHold() {
-    setRunHold(false, 1);
-    partition.now += 600_000;
-    for (int token = 2; token <= 9; token++) {
-      setRunHold(true, token);
-    }
-    setRunHold(false, 1);
-
-    assertThat(run.describe().getTimeoutsHeld()).isTrue();
   }
 
   private void setRunHold(boolean held, long requestToken) {

@@ -35,5 +35,8 @@ public final class Limits {
   /** The most sends that one request carries after its first. */
   public static final int MAX_FOLLOWING_SENDS = 767;
 
+  /** A run recognizes the request token of a hold or release for at least this long. */
+  public static final long HOLD_TOKEN_RETENTION_MILLIS = 600_000;
+
   private Limits() {}
 }

@@ -2,10 +2,12 @@ package dev.mailrun.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
@@ -27,7 +29,7 @@ class Version1ResendTest {
       ResultCode sendCode, boolean isConflict, ResultCode acknowledgeCode, int expectedStatus)
       throws Exception {
     try (var harness = new HttpHarness()) {
-      serveDeadLetter(harness);
+      serveDeadLetter(harness, "r1");
       harness.nextResults.add(
           CommandResult.newBuilder().setCode(sendCode).setConflict(isConflict).build());
       if (acknowledgeCode != null) {
@@ -49,7 +51,7 @@ class Version1ResendTest {
   @ExpectedToFail("At version 1 the source records nothing before the send")
   void letterWhoseAcknowledgementFailedGoesToNoSecondRun() throws Exception {
     try (var harness = new HttpHarness()) {
-      serveDeadLetter(harness);
+      serveDeadLetter(harness, "r1");
       harness.nextResults.add(
           CommandResult.newBuilder().setCode(ResultCode.RESULT_CODE_ACCEPTED).build());
       harness.nextResults.add(
@@ -65,11 +67,24 @@ class Version1ResendTest {
     }
   }
 
-  private static void serveDeadLetter(HttpHarness harness) {
+  @Test
+  @ExpectedToFail(
+      "Only a node may send a reserved reference ID, and 0.1.0 deduplicates by no other")
+  void letterFromAnotherRunIsSentAsAValidCommand() throws Exception {
+    try (var harness = new HttpHarness()) {
+      serveDeadLetter(harness, OutboxReferenceIds.formatPrefix(7) + 1);
+
+      requestResend(harness, "target");
+
+      assertThat(CommandValidator.validate(harness.commands.getFirst())).isNull();
+    }
+  }
+
+  private static void serveDeadLetter(HttpHarness harness, String referenceId) {
     var letter =
         MailboxEvent.newBuilder()
             .setName("payment")
-            .setReferenceId("r1")
+            .setReferenceId(referenceId)
             .setPayload(Payload.getDefaultInstance())
             .setState(EventState.EVENT_STATE_DEAD_LETTER);
     harness.isAtVersion1 = true;

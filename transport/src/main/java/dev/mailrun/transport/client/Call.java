@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -27,6 +28,14 @@ interface Call {
   /** Returns whether a node must refuse an attempt that arrives after the call's deadline. */
   default boolean expiresAtDeadline() {
     return false;
+  }
+
+  /**
+   * Returns for how long after one attempt was applied a further one has no effect, or {@link
+   * Long#MAX_VALUE} if the attempts need no limit other than the deadline.
+   */
+  default long getDeduplicationMillis(long runRetentionMillis) {
+    return Long.MAX_VALUE;
   }
 
   /** Returns whether a lost attempt that is applied after the answer could take effect again. */
@@ -58,6 +67,18 @@ interface Call {
     @Override
     public boolean expiresAtDeadline() {
       return true;
+    }
+
+    /** The start of a child is excluded, because its delivery stamp fences its attempts. */
+    @Override
+    public long getDeduplicationMillis(long runRetentionMillis) {
+      return switch (command.getKindCase()) {
+        case START ->
+            command.getStart().getParentRunId().isEmpty() ? runRetentionMillis : Long.MAX_VALUE;
+        case CANCEL, TERMINATE -> runRetentionMillis;
+        case SET_TIMEOUT_HOLD -> Math.min(runRetentionMillis, Limits.HOLD_TOKEN_RETENTION_MILLIS);
+        default -> Long.MAX_VALUE;
+      };
     }
 
     /** A resume has no request token, and could end a later parking of the run. */

@@ -247,6 +247,13 @@ public final class ClusterClient {
     }
   }
 
+  /** Returns {@link Long#MAX_VALUE} while the map has no settings. */
+  long getRunRetentionMillis() {
+    RoutingTable table = router.getTable();
+    long retentionMillis = table == null ? 0 : table.getMap().getSettings().getRunRetentionMs();
+    return retentionMillis == 0 ? Long.MAX_VALUE : retentionMillis;
+  }
+
   private long computeDeadline(long timeoutNanos) {
     return loop.getNanoTime() + Math.clamp(timeoutNanos, 0, MAX_TIMEOUT_NANOS);
   }
@@ -367,6 +374,9 @@ public final class ClusterClient {
             && operation.inDoubt
             && operation.call.mayApplyTwice()) {
           operation.deferredResponse = response;
+        } else if (operation.mayArriveAfterPurge(response.getResult())) {
+          operation.lastFailure = "A run with this ID is about to expire";
+          backOff(operation);
         } else if (operation.call.isFinal(response, operation.inDoubt)) {
           operation.resultPending &= Results.isRetryable(response.getResult());
           complete(operation, response);
@@ -432,8 +442,8 @@ public final class ClusterClient {
       complete(operation, operation.deferredResponse);
       return;
     }
-    if (loop.getNanoTime() - operation.deadlineNanos < 0) {
-      timers.setTimer(operation, operation.deadlineNanos);
+    if (loop.getNanoTime() - operation.getDeadlineNanos() < 0) {
+      timers.setTimer(operation, operation.getDeadlineNanos());
       router.dispatch(operation);
       return;
     }
@@ -461,7 +471,8 @@ public final class ClusterClient {
   private void backOff(Operation operation) {
     long limitNanos = MIN_BACKOFF_NANOS << Math.min(operation.attemptCount, MAX_BACKOFF_DOUBLINGS);
     long nowNanos = loop.getNanoTime();
-    long delayNanos = Math.min(random.nextLong(limitNanos), operation.deadlineNanos - nowNanos);
+    long delayNanos =
+        Math.min(random.nextLong(limitNanos), operation.getDeadlineNanos() - nowNanos);
     timers.setTimer(operation, nowNanos + delayNanos);
   }
 

@@ -1,5 +1,7 @@
 package dev.mailrun.transport.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -13,9 +15,14 @@ import org.jspecify.annotations.Nullable;
  * and to the deadline otherwise.
  */
 final class Operation extends TimerQueue.Timer implements NodeConnection.ResponseHandler {
+  /** With a shorter validity, ordinary latency would make every attempt expire. */
+  private static final long MIN_VALIDITY_MILLIS = 1_000;
+
+  /** Half of a retention period is the margin for clock error and for queues in a node. */
+  private static final int RETENTION_DIVISOR = 2;
+
   final Call call;
   final int slot;
-  final long deadlineNanos;
 
   /** Whether some attempt may have been applied, or may still be, without a known result. */
   boolean inDoubt;
@@ -31,6 +38,14 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
   String lastFailure = "";
 
   private final ClusterClient client;
+  private final long deadlineNanos;
+
+  /** When the last attempt expires, and with it all that are in doubt. */
+  private long expiryNanos;
+
+  /** The time to {@code expiryNanos} from the first attempt that has this expiry. */
+  private long validityNanos;
+
   private @Nullable Set<Operation> waitQueue;
   private @Nullable NodeConnection connection;
   private long requestId;
@@ -40,10 +55,38 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
     this.call = call;
     this.slot = call.computeSlot();
     this.deadlineNanos = deadlineNanos;
+    this.expiryNanos = deadlineNanos;
+  }
+
+  /** Returns when the retries end. A later retry could repeat the effect of an attempt in doubt. */
+  long getDeadlineNanos() {
+    return inDoubt ? expiryNanos : deadlineNanos;
+  }
+
+  /**
+   * Returns whether an attempt in doubt may arrive after the purge of the run of {@code result}.
+   */
+  boolean mayArriveAfterPurge(CommandResult result) {
+    return inDoubt
+        && result.hasRemainingRetentionMs()
+        && MILLISECONDS.toNanos(result.getRemainingRetentionMs() / RETENTION_DIVISOR)
+            < validityNanos;
+  }
+
+  private void renewExpiry(long nowNanos) {
+    long validityMillis =
+        Math.max(
+            call.getDeduplicationMillis(client.getRunRetentionMillis()) / RETENTION_DIVISOR,
+            MIN_VALIDITY_MILLIS);
+    validityNanos = Math.min(MILLISECONDS.toNanos(validityMillis), deadlineNanos - nowNanos);
+    expiryNanos = nowNanos + validityNanos;
   }
 
   void sendAttempt(Route route, NodeConnection target, long nowNanos) {
     detach();
+    if (!inDoubt) {
+      renewExpiry(nowNanos);
+    }
     attemptCount++;
     lastNodeId = route.targetNodeId;
     connection = target;
@@ -79,7 +122,7 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
 
   @Override
   public OptionalLong getExpiryNanos() {
-    return call.expiresAtDeadline() ? OptionalLong.of(deadlineNanos) : OptionalLong.empty();
+    return call.expiresAtDeadline() ? OptionalLong.of(expiryNanos) : OptionalLong.empty();
   }
 
   @Override

@@ -85,6 +85,10 @@ final class FakeCluster implements Network {
     return nodes.get(nodeId - 1);
   }
 
+  long getNodeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime());
+  }
+
   int countRequests() {
     return nodes.stream().mapToInt(node -> node.requests.size()).sum();
   }
@@ -126,7 +130,7 @@ final class FakeCluster implements Network {
       if (isClosed() || node.paused) {
         return;
       }
-      var reply = NodeFrame.newBuilder();
+      var reply = NodeFrame.newBuilder().setNodeMillis(getNodeMillis());
       if (node.rejection != null) {
         reply.setRejection(node.rejection);
       } else if (!List.of("", map.getClusterId()).contains(frame.getHello().getClusterId())) {

@@ -159,6 +159,11 @@ final class RunMessenger implements ScopedState {
       throw cursor.diverge(recorded, Failures.describeCall(attempted));
     }
     cursor.advance();
+    if (send.getResult() == ResultCode.RESULT_CODE_UNKNOWN) {
+      throw new TerminalException(
+          "run \"%s\" does not exist, but may have stored event \"%s\" before its retention ended"
+              .formatted(runId, eventName));
+    }
     if (send.getResult() != ResultCode.RESULT_CODE_ACCEPTED) {
       throw new SendRefusedException(runId, eventName, formatCode(send.getResult()));
     }
