@@ -33,6 +33,7 @@ class ForkTest {
   private Simulation simulation;
   private NodeCopies copies;
   private List<SimulatedNode> nodes;
+  private int lastForkedGroupId;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -57,21 +58,48 @@ class ForkTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void forkFollowsItsMapIfOneCopyHasASplitWhoseMapIsInNone(long seed) {
+    List<SimulatedNode> fork = forkAndCauseSplits(seed);
+    int index = runUntilSplit(fork.size());
+    simulation.scheduler.runFor(Duration.ofMillis(200));
+    verifyForkWithCurrentCopy(fork, index);
+  }
+
+  @Test
+  @ExpectedToFail("The poll of a fork shows only applied splits")
+  void forkFollowsItsMapIfOneCopyHasLoggedASplitButNotAppliedIt() {
+    for (long seed = 1; seed <= 5; seed++) {
+      int index = runUntilSplit(forkAndCauseSplits(seed).size());
+      long copyNanos = simulation.scheduler.getNowNanos() - 1;
+      // The same seed repeats the split at the same time.
+      List<SimulatedNode> fork = forkAndCauseSplits(seed);
+      simulation.scheduler.runFor(Duration.ofNanos(copyNanos - simulation.scheduler.getNowNanos()));
+      verifyForkWithCurrentCopy(fork, index);
+    }
+  }
+
+  private List<SimulatedNode> forkAndCauseSplits(long seed) {
     startCluster(seed);
     new Operator(simulation.scheduler, simulation.cluster, simulation.random)
         .executeCommands(RUN_IDS.stream().map(ForkTest::createStart));
     simulation.scheduler.runFor(Duration.ofSeconds(2));
     List<SimulatedNode> fork = forkAllNodes();
-    int lastGroupId = getMap(nodes.getFirst()).getPartitionsCount();
+    lastForkedGroupId = getMap(nodes.getFirst()).getPartitionsCount();
     simulation.cluster.addNode();
     simulation.cluster.addNode();
     // The joins cause splits. No replica may move to a node that the fork lacks.
     runUntil(() -> getMap(nodes.getFirst()).getNodesCount() == fork.size() + 2);
     simulation.cluster.getNodes().stream().skip(fork.size()).forEach(SimulatedNode::kill);
-    Predicate<ReplicaStatus> isNewGroup = replica -> replica.groupId() > lastGroupId;
-    runUntil(() -> findNodeWithReplica(isNewGroup, fork.size()) >= 0);
-    int index = findNodeWithReplica(isNewGroup, fork.size());
-    simulation.scheduler.runFor(Duration.ofMillis(200));
+    return fork;
+  }
+
+  /** Returns the index of a node that has applied the split. */
+  private int runUntilSplit(int nodeCount) {
+    Predicate<ReplicaStatus> isNewGroup = replica -> replica.groupId() > lastForkedGroupId;
+    runUntil(() -> findNodeWithReplica(isNewGroup, nodeCount) >= 0);
+    return findNodeWithReplica(isNewGroup, nodeCount);
+  }
+
+  private void verifyForkWithCurrentCopy(List<SimulatedNode> fork, int index) {
     replaceAllButMembership(fork.get(index), nodes.get(index));
 
     fork.forEach(SimulatedNode::start);

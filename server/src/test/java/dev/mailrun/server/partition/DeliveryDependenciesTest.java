@@ -8,6 +8,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.PartitionPolicy;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveryDependenciesTest {
   @Test
@@ -24,5 +25,29 @@ class DeliveryDependenciesTest {
     dependencies.beginEntry(header, policy.setStateMachineVersion(3).build(), 2);
 
     assertThat(dependencies.isUnverified(policy.build())).isFalse();
+  }
+
+  @Test
+  void forkMustVerifyADelivery() {
+    assertForkNeedsVerification(3);
+  }
+
+  @Test
+  @ExpectedToFail("Before state machine version 3, an answer has no log position")
+  void forkMustVerifyADeliveryOfVersion2() {
+    assertForkNeedsVerification(2);
+  }
+
+  private static void assertForkNeedsVerification(int deliveryVersion) {
+    var policy = PartitionPolicy.newBuilder().setStateMachineVersion(deliveryVersion);
+    var receiver = new DeliveryDependencies(ByteString.EMPTY);
+    var sender = new DeliveryDependencies(ByteString.EMPTY);
+    receiver.beginEntry(CommandBatch.getDefaultInstance(), policy.build(), 1);
+    CommandResult answer = receiver.addPosition(CommandResult.getDefaultInstance(), 0);
+    sender.beginEntry(CommandBatch.getDefaultInstance(), policy.build(), 2);
+    sender.recordCompletion(CompleteDelivery.newBuilder().setResult(answer).build());
+
+    policy.setStateMachineVersion(3).setSettingsRevision(1L << 32);
+    assertThat(sender.isUnverified(policy.build())).isTrue();
   }
 }

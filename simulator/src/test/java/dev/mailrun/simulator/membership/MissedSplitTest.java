@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 17, on nodes 5 to 7, splits while one of its followers is down. */
 class MissedSplitTest {
@@ -74,6 +75,24 @@ class MissedSplitTest {
     cluster.scheduler.runFor(Duration.ofMillis(powerLossMillis));
     survivor.losePower();
     survivor.start();
+
+    recoverAndVerifyKeys();
+  }
+
+  @Test
+  @ExpectedToFail("A replica keeps a missed child only if its map shows the loss of the majority")
+  void childSurvivesIfItsLastReplicaIsLostJustBeforeTheParentIsDiscarded() {
+    cluster.scheduler.runUntil(() -> getChild().getTargetNodeIdsCount() > 0, Duration.ofMinutes(2));
+    MemberNode childTarget = cluster.getNodeById(getChild().getTargetNodeIdsList().getLast());
+    cluster.network.partition(
+        List.of(childTarget.machine), otherReplicas.stream().map(node -> node.machine).toList());
+    cluster.scheduler.runUntil(() -> hasSpareReplica(PARENT_ID), Duration.ofMinutes(2));
+    cluster.runSeconds(3);
+    otherReplicas.getFirst().losePower();
+    cluster.runSeconds(120);
+    otherReplicas.getLast().losePower();
+    survivor.start();
+    cluster.runSeconds(15);
 
     recoverAndVerifyKeys();
   }

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
@@ -24,6 +26,7 @@ import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -203,6 +206,34 @@ final class CodecVersionTest implements TaskOwner {
                     "act", String.class, options, step -> "" + callCount.incrementAndGet()));
 
     assertThat(callCount).hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail("A commit of the rules would repeat the announced step")
+  void rulesAreCommittedBeforeAStepInParallelWithOneThatAnEarlierWorkerAnnounced() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    history.add(MarkerRecorder.createEntry(MarkerKind.MARKER_KIND_STEP_START, "charge", 0));
+    var callCount = new AtomicInteger();
+    var charge = new Step<>("charge", Integer.class, StepOptions.DEFAULT.atMostOnce(), step -> 0);
+    var ship =
+        new Step<>("ship", Integer.class, StepOptions.DEFAULT, step -> callCount.incrementAndGet());
+
+    Command first =
+        runUntilDecision(
+            Void.class,
+            (context, input) -> context.parallel(List.of(charge, ship)).toString(),
+            false);
+
+    assertThat(first.getCommit().hasCodec()).isTrue();
+    assertThat(callCount).as("executions of ship before the first commit").hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail("The input is compared only with its value by the rules of the second release")
+  void rulesAreCommittedBeforeAStepIfOnlyTheFirstReleaseDecodesTheInputDifferently() {
+    // A worker of 0.1.0 may get this run, and decodes the price as 1.1.
+    task.setKeyScheme(KeyScheme.KEY_SCHEME_POSITION).setInput(createPayload("{\"price\":1.10}"));
+    assertRulesAreCommittedFirst(JsonNode.class, CodecVersionTest::failInStep);
   }
 
   private <I> void assertRulesAreCommittedFirst(Class<I> inputType, Workflow<I, String> handler) {
