@@ -31,7 +31,4 @@ the fix. The tester's script exits with 0.
 
 After a lost attempt, a refused re-send is reported as an unknown outcome.
 
-**Still open.** If a run is purged before a lost attempt expires, that attempt can start or close another run with the
-ID. It needs a run retention below the request timeout, or for a start, a retention that is just ending. Expected to
-fail: `DeliveryFenceTest.delayedStartOfAClientDoesNotStartARunAfterThePurge` and
-`delayedTerminationDoesNotCloseALaterRunWithTheSameId`.
+For an attempt that arrives after the purge of its run, see [bug-attempt-outlives-run.md](bug-attempt-outlives-run.md).

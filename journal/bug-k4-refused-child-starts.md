@@ -29,5 +29,4 @@ fail at version 2. The simulator repeats outbox commands after up to 30 s.
 
 A child stores nine more bytes.
 
-**Still open.** If the sender records no answer until the receiver is purged, a delivered send gets `run_not_found`.
-Expected to fail: `DeliveryFenceTest.sendIsReportedAsDeliveredIfItsAnswerIsLostForTheWholeRetention`.
+For a send whose answer is lost until the receiver is purged, see [bug-delivered-send-not-found.md](bug-delivered-send-not-found.md).

@@ -47,5 +47,4 @@ tester's script exits with 0.
 
 A token takes 14 bytes of the run's record, until a later hold or release finds it expired.
 
-**Still open.** A request may have a timeout above 10 minutes. Expected to fail:
-`TimeoutHoldTest.releaseThatIsDelayedForOverTenMinutesEndsNoLaterHold`.
+For a timeout above 10 minutes, see [bug-attempt-outlives-run.md](bug-attempt-outlives-run.md).

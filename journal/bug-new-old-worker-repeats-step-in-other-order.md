@@ -53,3 +53,5 @@ These tests replace a `DispatcherTest` case that was expected to fail. It requir
 
 From reading: there is no such commit before a parallel round in which a lost task of an earlier SDK has announced an
 at-most-once step, since that step would then be repeated. The input is not compared with its value by the rules of 0.1.0.
+Expected to fail: `CodecVersionTest.rulesAreCommittedBeforeAStepInParallelWithOneThatAnEarlierWorkerAnnounced` and
+`rulesAreCommittedBeforeAStepIfOnlyTheFirstReleaseDecodesTheInputDifferently`.

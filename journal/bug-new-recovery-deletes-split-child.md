@@ -45,7 +45,9 @@ core and applies its whole log, since the last acknowledged entries may lie beyo
 it knows. One batch then stores the children as dormant replicas and the parent as stateless.
 
 The decision uses the node's map. A snapshot that arrives before the map shows the loss still replaces the
-slots. That needs a parent that has kept its majority on other nodes than the child's.
+slots. That needs a parent that has kept its majority on other nodes than the child's. The simulator shows
+the loss for a replica that was removed from the parent. Expected to fail:
+`MissedSplitTest.childSurvivesIfItsLastReplicaIsLostJustBeforeTheParentIsDiscarded`.
 
 ## Test
 

@@ -19,3 +19,4 @@ about 10 in a partition's metadata for each receiving partition. Deliveries from
 only the receiver has: its sender repeats it once the clients have repeated theirs.
 
 **Test.** The scenario `fork-across-deliveries`. The tester's script: exit status 2, which its description gives for a refusal.
+Expected to fail: `DeliveryDependenciesTest.forkMustVerifyADeliveryOfVersion2`.
