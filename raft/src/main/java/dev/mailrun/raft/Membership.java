@@ -60,11 +60,6 @@ public record Membership(List<Integer> voters, List<Integer> learners, List<Inte
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
-  /** Returns a majority of all voters. A joint configuration also has smaller quorums. */
-  public int getQuorumSize() {
-    return voters.size() / 2 + 1;
-  }
-
   /** Returns the sets of voters of which a quorum needs a majority each. */
   List<List<Integer>> listVoterSets() {
     return jointVoters.isEmpty()
@@ -73,7 +68,7 @@ public record Membership(List<Integer> voters, List<Integer> learners, List<Inte
   }
 
   /** Returns whether the voters that pass {@code test} are a quorum. */
-  boolean isQuorum(IntPredicate test) {
+  public boolean isQuorum(IntPredicate test) {
     return listVoterSets().stream().allMatch(nodeIds -> isMajority(nodeIds, test));
   }
 

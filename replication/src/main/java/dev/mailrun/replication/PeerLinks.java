@@ -1,6 +1,7 @@
 package dev.mailrun.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.PeerBatch;
@@ -90,17 +91,17 @@ final class PeerLinks {
     if (diskNearlyFull || nearlyFullPeerCount == 0) {
       return !diskNearlyFull;
     }
-    boolean hasNearlyFullVoter = false;
-    int usableCount = 1;
-    for (int voterId : leader.getMembership().voters()) {
-      Link link = links.get(voterId);
-      if (link != null && link.diskNearlyFull) {
-        hasNearlyFullVoter = true;
-      } else if (leader.isFollowerResponsive(voterId)) {
-        usableCount++;
-      }
-    }
-    return !hasNearlyFullVoter || usableCount >= leader.getMembership().getQuorumSize();
+    Membership membership = leader.getMembership();
+    return membership.voters().stream().noneMatch(this::isPeerNearlyFull)
+        || membership.isQuorum(
+            id ->
+                id == leader.getLeaderId()
+                    || (!isPeerNearlyFull(id) && leader.isFollowerResponsive(id)));
+  }
+
+  private boolean isPeerNearlyFull(int nodeId) {
+    Link link = links.get(nodeId);
+    return link != null && link.diskNearlyFull;
   }
 
   /** Holds all output, since a peer discards its evidence once this node confirms it. */

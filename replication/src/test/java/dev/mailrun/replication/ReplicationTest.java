@@ -76,6 +76,24 @@ class ReplicationTest {
     assertThat(leader.hasDiskSpace()).isFalse();
   }
 
+  @Test
+  void votersThatAreNotJointAreAQuorumWithDiskSpace() {
+    var cluster = new TestCluster(1, 4);
+    cluster.bootstrap(GROUP_ID, new SlotRange(0, Slots.COUNT), List.of(1, 2, 3));
+    cluster.write(1);
+    cluster.requestOnLeader(GROUP_ID, host -> host.addLearner(GROUP_ID, 4));
+    cluster.requestOnLeader(GROUP_ID, host -> host.replaceVoter(GROUP_ID, 4, 3));
+    Replica leader = cluster.getNode(1).machines.get(GROUP_ID).replica;
+
+    cluster.getNode(4).kill();
+    cluster.getNode(3).host.setDiskNearlyFull(true);
+    cluster.runFor(5_000);
+    assertThat(leader.hasDiskSpace()).isTrue();
+
+    cluster.getNode(2).host.setDiskNearlyFull(true);
+    cluster.waitUntil(() -> !leader.hasDiskSpace());
+  }
+
   /** A partition pins the runs of an announced entry. */
   @Test
   void entryThatANewLeaderOverwritesWithoutACommandIsNoLongerAnnounced() {
