@@ -65,7 +65,8 @@ final class OutboxService extends DueIndexService {
     }
     job.holdTokens(0, 0);
     List<Attempt> attempts = admitCommands(delivery, reservation);
-    reservation.shrinkTo(attempts.stream().mapToInt(Attempt::getSizeBytes).sum());
+    reservation.shrinkTo(
+        destinations.isExhausted() ? attempts.stream().mapToInt(Attempt::getSizeBytes).sum() : 0);
     if (attempts.isEmpty()) {
       job.deferToGroup(run, getDestinationGroup(delivery.command()));
       return;

@@ -53,14 +53,15 @@ class OutboxServiceTest {
     harness.advanceMillis(10_000);
     harness.router.unavailablePartitions.remove(0);
 
-    long maxReservedBytes = 0;
+    long maxHeldBytes = 0;
     for (int sample = 0; sample < 70; sample++) {
       harness.advanceMillis(100);
-      maxReservedBytes = Math.max(maxReservedBytes, harness.readBudget.getReservedBytes());
+      maxHeldBytes = Math.max(maxHeldBytes, harness.readBudget.getReservedBytes());
+      maxHeldBytes = Math.max(maxHeldBytes, harness.router.unansweredBytes);
     }
 
     long shareBytes = LeaderHarness.READ_BUDGET_BYTES / 8;
-    assertThat(maxReservedBytes).isBetween(1L, shareBytes / 2 + 1_000_000);
+    assertThat(maxHeldBytes).isBetween(1L, shareBytes / 2 + 1_000_000);
     assertThat(harness.router.deliveredRunIds).containsExactly("0/0");
   }
 
@@ -102,18 +103,50 @@ class OutboxServiceTest {
     assertThat(harness.router.deliveredRunIds).hasSize(1 + 12 * 256).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 4", "16, 2", "30, 1"})
+  void largestStuckDeliveriesDoNotDelayReads(int partitionCount, int childCount) {
+    assertReadsAreNotDelayed(partitionCount, childCount);
+  }
+
   @Test
   @ExpectedToFail("Each destination may hold one delivery, however many are unavailable")
   void manyUnavailablePartitionsLeaveRoomInTheReadBudget() {
-    ReadBudget.Share share = harness.readBudget.getShare(ReadBudget.Purpose.DELIVERY);
-    var budget = new DestinationBudget(share);
-    long heldBytes = 0;
-    for (int group = 0; group < 16 && budget.hasRoom(group); group++) {
-      budget.addHeldBytes(group, 1 << 20);
-      heldBytes += 1 << 20;
-    }
+    assertReadsAreNotDelayed(90, 1);
+  }
 
-    assertThat(heldBytes).isLessThan(share.getCapacityBytes());
+  @Test
+  void stuckDeliveriesOccupyABoundedHeap() {
+    storeStuckDeliveries(90, 1);
+
+    for (int sample = 0; sample < 40; sample++) {
+      harness.advanceMillis(100);
+      assertThat(harness.router.unansweredBytes)
+          .isLessThanOrEqualTo(5 * LeaderHarness.READ_BUDGET_BYTES / 8);
+    }
+  }
+
+  private void assertReadsAreNotDelayed(int partitionCount, int childCount) {
+    storeStuckDeliveries(partitionCount, childCount);
+    ReadBudget.Share share = harness.readBudget.getShare(ReadBudget.Purpose.DELIVERY);
+    for (int sample = 0; sample < 40; sample++) {
+      harness.advanceMillis(100);
+      ReadBudget.Reservation reservation = share.createEmptyReservation();
+      assertThat(share.hasWaiters()).isFalse();
+      assertThat(reservation.tryGrowTo(4 << 20)).isTrue();
+      reservation.releaseBytes();
+    }
+  }
+
+  /** The new leadership must read each payload from the store. */
+  private void storeStuckDeliveries(int partitionCount, int childCount) {
+    for (int partitionIndex = 1; partitionIndex <= partitionCount; partitionIndex++) {
+      harness.router.unavailablePartitions.add(partitionIndex);
+      startChildren(partitionIndex, childCount, 1_000_000);
+    }
+    harness.advanceMillis(1_000);
+    harness.reelect();
+    harness.advanceMillis(10_000);
   }
 
   /** Starts {@code childCount} runs, and commits the start of one child in each. */

@@ -24,6 +24,9 @@ final class RecordingRouter implements CommandRouter {
 
   CommandResult unavailableAnswer = NodeResults.UNAVAILABLE;
 
+  /** The size of the commands that are waiting for their timeout. */
+  long unansweredBytes;
+
   private final EventLoop loop;
 
   RecordingRouter(EventLoop loop) {
@@ -33,7 +36,13 @@ final class RecordingRouter implements CommandRouter {
   @Override
   public void submit(Command command, Consumer<CommandResult> callback) {
     if (unavailablePartitions.contains(getPartitionIndex(command.getRunId()))) {
-      loop.schedule(MILLISECONDS.toNanos(3_000), () -> callback.accept(unavailableAnswer));
+      unansweredBytes += command.getSerializedSize();
+      loop.schedule(
+          MILLISECONDS.toNanos(3_000),
+          () -> {
+            unansweredBytes -= command.getSerializedSize();
+            callback.accept(unavailableAnswer);
+          });
     } else {
       deliveredRunIds.add(command.getRunId());
       loop.schedule(
