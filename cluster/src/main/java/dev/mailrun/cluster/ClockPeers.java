@@ -17,13 +17,28 @@ final class ClockPeers {
   /**
    * Chooses the nodes that share a partition with {@code nodeId}, plus successors if too few do. A
    * banned node stays in the map until its replicas are rebuilt, but never votes again.
+   *
+   * <p>The only voter of all groups does not count dead nodes, so that it can establish time
+   * without them. The other nodes then count only it, so that they establish no time of their own.
    */
   static ClockMembers choosePeers(Topology topology, int nodeId) {
+    List<Integer> voterIds =
+        topology.listGroups().stream()
+            .flatMap(group -> group.getReplicaNodeIdsList().stream())
+            .distinct()
+            .limit(2)
+            .toList();
+    boolean hasOneVoter = voterIds.size() == 1;
+    if (hasOneVoter && !voterIds.contains(nodeId)) {
+      return new ClockMembers(voterIds, voterIds, /* isOnlyVoter= */ false);
+    }
+    boolean isOnlyVoter = false;
     SortedSet<Integer> peers = new TreeSet<>();
     for (PartitionInfo partition : topology.getMap().getPartitionsList()) {
       List<Integer> nodeIds = Topology.listInvolvedNodeIds(partition);
       if (nodeIds.contains(nodeId)) {
         peers.addAll(nodeIds);
+        isOnlyVoter |= partition.getReplicaNodeIdsList().equals(List.of(nodeId));
       }
     }
     peers.remove(nodeId);
@@ -32,7 +47,7 @@ final class ClockPeers {
     List<Integer> nodeIds =
         topology.getMap().getNodesList().stream()
             .map(NodeInfo::getId)
-            .filter(id -> !bannedIds.contains(id))
+            .filter(id -> !bannedIds.contains(id) && (!hasOneVoter || topology.isAlive(id)))
             .toList();
     int ownIndex = nodeIds.indexOf(nodeId);
     for (int distance = 1; distance <= nodeIds.size() && peers.size() < MIN_PEERS; distance++) {
@@ -42,6 +57,6 @@ final class ClockPeers {
       }
     }
     return new ClockMembers(
-        nodeIds.stream().filter(id -> id != nodeId).toList(), List.copyOf(peers));
+        nodeIds.stream().filter(id -> id != nodeId).toList(), List.copyOf(peers), isOnlyVoter);
   }
 }

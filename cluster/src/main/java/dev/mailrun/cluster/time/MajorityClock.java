@@ -64,7 +64,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** Null from a discontinuity of this node's clocks until the next confirmation. */
   private @Nullable Agreement agreement;
 
-  /** Whether there is an agreement, and a peer with time answers or none exists. */
+  /** Whether there is an agreement, and a peer with time answers or none is needed. */
   private boolean confirmed;
 
   private long availableUntilTime;
@@ -346,7 +346,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     } else if (now >= voteExpiryTime && (hasPeer || offered != null)) {
       holdAgreement(offered, clocks, now);
     }
-    confirmed = counted != null || (agreement != null && hasPeer);
+    confirmed = counted != null || (agreement != null && (hasPeer || members.get().isOnlyVoter()));
     if (confirmed) {
       availableUntilTime = now + settings.getPauseThresholdNanos();
     }

@@ -163,7 +163,7 @@ final class ClockSimulation {
     void startProcess() {
       List<Integer> peerIds =
           IntStream.range(0, nodes.size()).filter(other -> other != id).boxed().toList();
-      var members = new ClockMembers(peerIds, peerIds);
+      var members = new ClockMembers(peerIds, peerIds, /* isOnlyVoter= */ false);
       clock =
           new MajorityClock(
               id,

@@ -55,6 +55,29 @@ class ControllerTest {
   }
 
   @Test
+  void onlyVoterKeepsClusterTimeIfAJoinerDies() {
+    var cluster = MemberCluster.form(1, 1, 1);
+    MemberNode founder = cluster.getNode(0);
+    cluster.addNodes(1);
+    cluster.waitUntil("the join", () -> cluster.getMap().getNodesCount() == 2);
+    cluster.getNode(1).losePower();
+
+    for (int second = 0; second < 30; second++) {
+      cluster.runSeconds(1);
+      assertThat(founder.member.getClock().getInterval()).isNotNull();
+    }
+    founder.losePower();
+    founder.start();
+    cluster.runSeconds(5);
+    assertThat(founder.member.getClock().getInterval()).isNotNull();
+
+    cluster.getNode(1).start();
+    cluster.waitUntilSettled();
+    assertThat(cluster.nodes).allMatch(node -> node.member.getClock().getInterval() != null);
+    cluster.verifyKeys();
+  }
+
+  @Test
   void oneNodeGrowsToTheReplicationFactor() {
     var cluster = MemberCluster.form(1, 1, 1);
 
