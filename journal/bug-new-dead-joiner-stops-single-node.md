@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,7 +32,23 @@ From reading, `ClockPeers.choosePeers` counts every node of the map that is not 
 from the join on. `MajorityClock.updateAgreement` confirms a held agreement only while a peer answers, even on a node
 that is the only voter of its groups.
 
-## Proposed fix
+## Fix
 
-Count a node's clock only once it is a voter of some group, or let an only voter hold its time without a peer.
-Permit the removal of a node that is no voter, whatever the replication factor.
+- The only voter of a partition holds its agreement without a peer. A held interval only widens, so no timeout is early.
+- The only voter of all groups does not count dead nodes, so it also establishes time after a restart or a pause.
+- While the map has one voter, the other nodes count only its clock. So joiners cannot establish a time of their own.
+
+`remove` is still refused, as MEMBER-7 promises. It is no longer needed to restore service.
+
+## Test
+
+`ControllerTest.onlyVoterKeepsClusterTimeIfAJoinerDies` failed without the fix. `ClockPeersTest` checks the members.
+The script exits with 0.
+
+## Cost
+
+If the voter restarts before it has marked the joiner dead, it has no time until it does: 20 s in one measurement.
+While all joiners are dead, its wall clock alone decides, as before their join.
+
+From reading: if the dead node is a voter of only some partitions, the others keep time until the first node restarts or
+is paused. It then has no majority of clocks, and waits as TIME-7 says.

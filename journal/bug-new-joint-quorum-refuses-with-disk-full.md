@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,22 @@ Killing the nearly full node ends the refusals, so the partition does not depend
 Since 2e89a0af, the two voters that are not joint voters are a quorum by themselves. Without a spare node, the move gets
 no other target, so the joint configuration lasts until the receiver returns.
 
-## Proposed fix
+## Fix
 
-Use `Membership.isQuorum` there, and delete `getQuorumSize`.
+`PeerLinks.hasQuorumWithSpace` uses `Membership.isQuorum`. `getQuorumSize` had no other caller, and is deleted.
+
+The other counts of a majority were read and left:
+
+- `Reconfiguration.leaveJointConfiguration` needs the majority of all four, which is the quorum of the next configuration.
+- `Topology.hasLiveMajority` and `Controller.markUnelectableGroup` count the former voters, of which every joint quorum
+  has a majority. So they never call an available group unavailable.
+- `GroupRecovery.refuseIfMajorityExists` counts all four, but also refuses if any replica leads. Only during an election
+  can it permit a needless recovery, which then keeps the most complete log of a quorum.
+
+## Test
+
+`ReplicationTest.votersThatAreNotJointAreAQuorumWithDiskSpace` failed without the fix. The script exits with 0.
+
+## Cost
+
+None.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075. It remains of [an earlier bug](bug-new-stuck-deliveries-exhaust-read-budget.md).
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,7 +32,21 @@ to two deliveries each leave under 2 MB of the 16 MiB. `ItemRead.Loader` repeats
 refused size. That reservation cannot be granted until a stuck attempt times out, and `ReadBudget.Share` serves its
 waiters in order, so small reads wait behind it.
 
-## Proposed fix
+## Fix
 
-Keep room for the largest reservation free of unanswered deliveries, or hold no payload for a destination whose route
-has no leader. The latter would also cover sixteen or more unavailable partitions.
+A delivery releases its reservation of the read budget when it is sent. `DestinationBudget` alone then limits its bytes,
+by the same rule as before. Each destination may hold one delivery, so to bound the heap, a delivery keeps its
+reservation once all together hold over four times the share.
+
+## Test
+
+`OutboxServiceTest.largestStuckDeliveriesDoNotDelayReads` failed without the fix, with 8, 16 and 30 partitions.
+`stuckDeliveriesOccupyABoundedHeap` checks the bound. `unavailablePartitionDoesNotExhaustTheReadBudgetOfTheNode` now
+applies its limit to the unanswered bytes too. The script exits with 0: re-sends took at most 0.03 s.
+
+## Cost
+
+Deliveries that were read from the store can occupy five times their share: 80 MiB, and at most a sixteenth of the heap.
+
+**Still open.** Deliveries of 1 MiB to over fifty unavailable partitions can still fill the share, and fewer do with a
+heap under 1.25 GiB. Expected to fail: `OutboxServiceTest.manyUnavailablePartitionsLeaveRoomInTheReadBudget`.
