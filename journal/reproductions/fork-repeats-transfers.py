@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""CHILD-1, FORK-1: after a fork, a repeated delivery between runs must be deduplicated.
+"""CHILD-1, FORK-1: a fork must not store a delivery between runs twice.
 
 Four nodes are stopped, copied and restarted one at a time. Before the last copy, 40 orders start and
 each sends one entry to a ledger run. The copies are forked, and the client repeats its requests, as
 docs/operations.md advises. CONTROL=1 starts the orders before the first copy.
-Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
+Exit status: 0 if each entry is stored once or the ledger's partition gives the documented refusal,
+1 if the bug showed, 2 if undecided.
 """
 
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -214,14 +216,32 @@ def complete_orders(node):
     return node.require_success("GET", "/v1/runs/ledger/events?pageSize=1000")["events"]
 
 
+def find_ledger_partition(status):
+    return next(partition for partition in status["partitions"]
+                if partition["firstSlot"] <= compute_slot("ledger") < partition["endSlot"])
+
+
+def get_ledger_state(copies):
+    """Returns "served", "refused" or None. The 503 also precedes a verification, so a refusal needs the log line."""
+    status, document = copies[0].send_request("GET", "/v1/runs/ledger")
+    if status == 200:
+        return "served"
+    partition_id = find_ledger_partition(copies[0].get_cluster_status())["id"]
+    refusal = re.search(rf"Partition {partition_id} stays unavailable, because the copy of slot \d+ is older than a delivery "
+                        "between the two", "".join(node.read_log() for node in copies))
+    if refusal and status == 503 and "may have lost deliveries between runs" in json.dumps(document):
+        log_message(f"fork: {refusal.group()}")
+        return "refused"
+    return None
+
+
 def find_violations():
     nodes = [Node(f"node{index}", index, [0, 1, 2], options=NODE_OPTIONS) for index in range(4)]
     form_cluster(nodes, partition_count=8)
     worker = start_worker(nodes)
     nodes[0].require_success("PUT", "/v1/runs/ledger", {"workflow": "ledger", "input": ""})
     status = nodes[0].get_cluster_status()
-    replica_ids = next(partition["replicaNodeIds"] for partition in status["partitions"]
-                       if partition["firstSlot"] <= compute_slot("ledger") < partition["endSlot"])
+    replica_ids = find_ledger_partition(status)["replicaNodeIds"]
     last_name = next(node["name"] for node in status["nodes"] if node["id"] in replica_ids)
     last_node = next(node for node in nodes if node.name == last_name)
     if IS_CONTROL:
@@ -242,6 +262,8 @@ def find_violations():
         run_command(MAILRUN_HOME / "bin/mailrun", "fork", "drill", "--data-dir", node.data_directory, "--nodes", addresses)
         node.start()
     wait_until_settled(copies[0])
+    if wait_until(lambda: get_ledger_state(copies)) == "refused":
+        return []
     start_worker(copies)
     entries = [copies[0].require_success("GET", f"/v1/runs/ledger/events/{event['sequence']}/payload")
                for event in complete_orders(copies[0])]
