@@ -101,6 +101,7 @@ final class RepairPlanner {
             .min(
                 Comparator.comparingInt(this::computeViolation)
                     .thenComparing(Move::pairsControllers)
+                    .thenComparing(move -> move.destination().impaired)
                     .thenComparing(move -> move.destination().isBusyReceiving())
                     .thenComparing(move -> move.exceedsPeerLimit(peerLimit))
                     .thenComparing(move -> move.destination().replicaWeight > meanWeight)

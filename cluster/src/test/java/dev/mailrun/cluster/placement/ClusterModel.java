@@ -28,6 +28,7 @@ final class ClusterModel {
   final double[] slotLoads = new double[Slots.COUNT + 1];
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
+  final Set<Integer> impairedNodeIds = new HashSet<>();
   final Set<Integer> silentNodeIds = new HashSet<>();
   final Set<Integer> stalledGroupIds = new HashSet<>();
 
@@ -96,13 +97,15 @@ final class ClusterModel {
     map.getNodesList()
         .forEach(n -> freeBytes.put(n.getId(), fullNodeIds.contains(n.getId()) ? 0 : 1L << 40));
     freeBytes.keySet().removeAll(silentNodeIds);
+    Set<Integer> unfitNodeIds = new HashSet<>(fullNodeIds);
+    unfitNodeIds.addAll(impairedNodeIds);
     return Planner.plan(
         topology,
         new Observations(
             reports,
             ratios,
             freeBytes,
-            fullNodeIds,
+            unfitNodeIds,
             lostNodeIds,
             stalledGroupIds,
             true,

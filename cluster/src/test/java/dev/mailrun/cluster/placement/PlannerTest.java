@@ -91,6 +91,18 @@ class PlannerTest {
   }
 
   @Example
+  void drainAvoidsAnUnfitDestination() {
+    var cluster = new ClusterModel(3, 1, 3);
+    cluster.addNodes(2);
+    cluster.impairedNodeIds.add(4);
+
+    cluster.drain(1);
+    cluster.runUntilIdle();
+
+    assertThat(cluster.listHolderIds()).containsExactlyInAnyOrder(2, 3, 5);
+  }
+
+  @Example
   void oneHotRunCausesBoundedSplits() {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.slotLoads[77] = 1e9;
