@@ -87,6 +87,7 @@ enum Scenario {
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
+                  .filter(scenario -> scenario != FORK_ACROSS_TRANSFER)
                   .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();
 
