@@ -3,7 +3,7 @@
 
 Four nodes are stopped, copied and restarted one at a time. Before the last copy, 40 orders start and
 each sends one entry to a ledger run. The copies are forked, and the client repeats its requests, as
-docs/operations.md advises. CONTROL=1 starts the orders before the first copy.
+docs/operations.md advises. CONTROL=1 completes the orders before the first copy, so the fork must serve.
 Exit status: 0 if each entry is stored once or the ledger's partition gives the documented refusal,
 1 if the bug showed, 2 if undecided.
 """
@@ -245,7 +245,7 @@ def find_violations():
     last_name = next(node["name"] for node in status["nodes"] if node["id"] in replica_ids)
     last_node = next(node for node in nodes if node.name == last_name)
     if IS_CONTROL:
-        start_orders(last_node)
+        complete_orders(last_node)
     for node in nodes:
         if node is not last_node:
             stop_and_copy(node)
@@ -263,7 +263,7 @@ def find_violations():
         node.start()
     wait_until_settled(copies[0])
     if wait_until(lambda: get_ledger_state(copies)) == "refused":
-        return []
+        return ["the fork refuses consistent copies"] if IS_CONTROL else []
     start_worker(copies)
     entries = [copies[0].require_success("GET", f"/v1/runs/ledger/events/{event['sequence']}/payload")
                for event in complete_orders(copies[0])]
