@@ -52,3 +52,19 @@ although neither was seen to fail:
 - `OverloadTest`: one batch had to exceed 500 refusals a second in a cold JVM. It now has up to ten batches.
 
 Five JVMs on two cores repeated the tests of worker threads, HTTP, sockets and RocksDB for 200 s: 7,314 executions, no failure.
+
+## Later changes, up to 8edfeafe
+
+Another independent checker, a model, read these. Where a row has a count, it ran the test against broken code.
+
+| Change | Verdict |
+|---|---|
+| Scenario `fork` (05015034) | Accepted, but weaker. Any missing entry excuses a refusal, not only a delivery. A verifier that refuses every dependency fails 2 of 12 seeds. |
+| `MissedSplitTest` (a6cdf033) | As strict. The cut only establishes the precondition that the test already asserted. |
+| `SplitTest` (d8741b83) | As strict. With the repeated removal, its 1 changed case still fails without the wait for the sync. |
+| `StaleDiskTest` (d8741b83) | Stricter: three delays, one leader, and a later write. It gives the catch-up 4 s more. All 3 cases fail without the only voter's wait. |
+| `RecoveryRuleTest` (27f0185a) | Stricter. The node must start trusted, so only a peer's evidence can satisfy the unchanged assertions. |
+| `resetSupersededMember` in `unreached-methods.txt` | Accepted. It needs a cluster that began with one node. It also ran on real processes, which converged. No random fault reaches it. |
+| `Version1RunTest.resendThatVersion1Delivered*` (3b4856de) | Accepted. The assertions are unchanged. The added millisecond drops one case: a re-send stamped no later than its source's close, which the new rule stores twice. |
+| `ForkDeliveryScenario` (dd4dac0b) | The old checks are unchanged. `fork-across-transfer` fails 7 of 24 seeds without the receiver's record. It accepts any refusal: 6 of 6 pass if every dependency is refused. |
+| `FormatSweepScenario` (9e3f8a67) | Stricter: it gained a check, and 1 s before the restore. 6 of 6 seeds fail if no earlier re-send is recognized. |
