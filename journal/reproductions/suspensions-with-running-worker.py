@@ -7,6 +7,10 @@ The argument selects the case:
                  CONTROL=1 uses a relative timeout.
   wall-clock     Both clocks stop for 20 s, a relative timeout starts, and NTP then steps the wall clocks.
                  CONTROL=1 stops only the monotonic clocks.
+  late-step      Both clocks stop for 20 s. 70 s later a relative timeout starts, NTP steps the wall clocks, and all
+                 nodes restart to end the lag. CONTROL=1 waits 5 s instead of 70 s.
+  corrected      Cluster time is set back, a relative timeout starts, and two nodes pause for 15 s with running
+                 clocks. CONTROL=1 restarts the nodes without setting time back.
 A preloaded library shifts the clocks of the node processes. It needs cc and glibc 2.34.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
@@ -266,6 +270,15 @@ def suspend_nodes(nodes, seconds, stops_wall_clock=False):
         node.process.send_signal(signal.SIGCONT)
 
 
+def restart_nodes(nodes, wall_step_seconds):
+    for node in nodes:
+        stop_process(node.process)
+    shift_clocks(wall_step_seconds, 0)
+    CHILD_ENVIRONMENT.update(LD_PRELOAD=str(WORK_DIRECTORY / "clocks.so"))
+    for node in nodes:
+        node.start()
+
+
 def start_waits(node, workflow, duration_millis):
     for run_id in RUN_IDS:
         node.require_success("PUT", f"/v1/runs/{run_id}", {"workflow": workflow, "input": duration_millis})
@@ -309,6 +322,24 @@ def find_violations():
         time.sleep(5)
         duration_millis = start_waits(nodes[0], "relative", 30_000)
         shift_clocks(0 if IS_CONTROL else 20, 0)
+    elif sys.argv[1] == "late-step":
+        suspend_nodes(nodes, 20, stops_wall_clock=True)
+        for index in range(10 if IS_CONTROL else 140):
+            nodes[0].require_success("PUT", f"/v1/runs/load-{index}", {"workflow": "relative", "input": 100})
+            time.sleep(0.5)
+        duration_millis = start_waits(nodes[0], "relative", 40_000)
+        shift_clocks(20, 0)
+        time.sleep(5)
+        restart_nodes(nodes, wall_step_seconds=0)
+    elif sys.argv[1] == "corrected":
+        restart_nodes(nodes, wall_step_seconds=0 if IS_CONTROL else -3_600)
+        time.sleep(8)
+        duration_millis = start_waits(nodes[0], "relative", 30_000)
+        for node in nodes[:2]:
+            node.process.send_signal(signal.SIGSTOP)
+        time.sleep(15)
+        for node in nodes[:2]:
+            node.process.send_signal(signal.SIGCONT)
     else:
         raise ValueError(f"unknown case {sys.argv[1]}")
     errors_millis = [wait_for_result(nodes[0], run_id) - duration_millis for run_id in RUN_IDS]
