@@ -16,6 +16,9 @@ lost handlers depends on the moment of the fault, so one run that passes proves 
 | 8 | 2 | Stop | 36 |
 | 8 | 1 | Stop | 16 |
 | 8 | 1 | Kill | 18 |
+| 2 | 2 | Stop | 0 |
+| 2 | 2 | Stop | 16 |
+| 2 | 2 | Kill | 0 |
 | 1 | 1 | Kill | 0 |
 | 8, ordinary steps (control) | 2 | Stop | 75 |
 | 8, ordinary steps (control) | 1 | Stop | 119 |

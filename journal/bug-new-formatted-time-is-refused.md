@@ -1,0 +1,16 @@
+# A time with more digits than its pattern can be neither sent nor returned
+
+Found by an independent tester, a model, at 8edfeafe. Promise: a program that worked with ea95f00 keeps working.
+
+Status: open
+
+**How it showed.** The type is `record Receipt(@JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss") LocalDateTime createdAt)`, and the
+time has a fraction of a second, as `LocalDateTime.now()` does. `MailrunClient.start` throws, and a run that returns it parks.
+
+**Runs.** `journal/reproductions/formatted-time-is-refused.py` showed both, twice. Both work at ea95f00, and without the
+fraction (`CONTROL=1`).
+
+**Cause.** The check of [values between runs](bug-handlers-21-value-between-runs.md) takes the precision that the pattern
+declares for a change. CHANGELOG.md announces that check, but does not name this case.
+
+**Proposed fix.** In `Mode.TRANSFERRED`, take two times of a field with a pattern as equal if their JSON is.
