@@ -68,3 +68,17 @@ Another independent checker, a model, read these. Where a row has a count, it ra
 | `Version1RunTest.resendThatVersion1Delivered*` (3b4856de) | Accepted. The assertions are unchanged. The added millisecond drops one case: a re-send stamped no later than its source's close, which the new rule stores twice. |
 | `ForkDeliveryScenario` (dd4dac0b) | The old checks are unchanged. `fork-across-transfer` fails 7 of 24 seeds without the receiver's record. It accepts any refusal: 6 of 6 pass if every dependency is refused. |
 | `FormatSweepScenario` (9e3f8a67) | Stricter: it gained a check, and 1 s before the restore. 6 of 6 seeds fail if no earlier re-send is recognized. |
+
+## Later changes to tests of the SDK and of webhooks
+
+An independent tester, a model that wrote none of them, read these at 8edfeafe, and ran the first four rows.
+
+| Change | Verdict |
+|---|---|
+| `HandlerThreadPoolTest` (30311981) | Stricter. The same 5,000 jobs, with four kinds of `ThreadLocal`, and it must now pass. |
+| `ScopeReplayTest`, rewritten loops (7417d653) | As strict. The retried step has the same workload and assertion, and must now pass. The new expected failure fails on two different keys. |
+| `WebhookRoutesTest` (93c59e6c) | As strict. The same requests and assertion fail on two reference IDs. A new test requires those two, so the expected failure can never pass. |
+| `json-node-is-refused.py` (ed967414) | Weaker in one of nine cases, and accepted: a null tree in a step result must now park. VALUE-8 requires that, and ea95f00 did it. The script does not check why the run parks. |
+| `CodecVersionTest`, `RestoredBuildsTest` (7417d653) | A renamed field, with the same expected values. |
+| `BuildIdsTest`, `WorkerHarness` | Extracted helpers and new cases. |
+| `AnnotatedClassTest`, `CustomCodecTest`, `SecuredClusterTest` | Stricter. They lost only `@ExpectedToFail` marks. |
