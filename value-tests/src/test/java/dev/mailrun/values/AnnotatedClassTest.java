@@ -230,6 +230,54 @@ final class AnnotatedClassTest {
         .hasMessageContaining("field /intact");
   }
 
+  static class Offers {
+    private List<Integer> priceList = List.of();
+    private int mLimit;
+
+    public List<Integer> getPrices() {
+      return new ArrayList<>(priceList);
+    }
+
+    public void setPrices(List<Integer> prices) {
+      priceList = prices;
+    }
+
+    public int getLimit() {
+      return mLimit;
+    }
+
+    public void setLimit(int limit) {
+      mLimit = limit;
+    }
+
+    public List<Integer> getAffordable() {
+      return priceList.stream().filter(price -> price <= mLimit).toList();
+    }
+  }
+
+  static final class AnnotatedOffers extends Offers {
+    private final List<String> noteList = new ArrayList<>();
+
+    public List<String> getNotes() {
+      return new ArrayList<>(noteList);
+    }
+  }
+
+  @Test
+  void collectionIsDerivedIfSettersAssignEveryField() throws IOException {
+    String json = "{\"prices\": [900, 2000], \"limit\": 1000, \"affordable\": []}";
+
+    assertThat(decodeJson(json, Offers.class).getAffordable()).containsExactly(900);
+  }
+
+  @Test
+  void setterAccountsForOnlyOneOfTwoEqualFields() {
+    String json = "{\"prices\": [], \"limit\": 0, \"affordable\": [], \"notes\": [\"a\"]}";
+
+    assertThatThrownBy(() -> decodeJson(json, AnnotatedOffers.class))
+        .hasMessageContaining("field /notes");
+  }
+
   record Quote(@Nullable JsonNode details) {}
 
   @Test

@@ -28,6 +28,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +88,15 @@ final class SetterlessProperties {
     if (!Collection.class.isAssignableFrom(type) && !Map.class.isAssignableFrom(type)) {
       return null;
     }
-    if (hasUnmappedField(description)) {
-      List<AnnotatedMember> accessors = listSettableAccessors(description);
+    List<Field> unmappedFields = listUnmappedFields(description);
+    if (!unmappedFields.isEmpty()) {
+      List<AnnotatedMember> accessors = listSettableAccessors(description, property -> true);
+      List<AnnotatedMember> unmappedAccessors =
+          listSettableAccessors(description, property -> !hasNamedField(description, property));
+      Predicate<Object> mayStoreElements =
+          bean -> hasUnassignedField(bean, unmappedFields, unmappedAccessors);
       return (context, property, bean, json) ->
-          fillUnmappedCollection(context, property, bean, json, accessors);
+          fillUnmappedCollection(context, property, bean, json, accessors, mayStoreElements);
     }
     return TransientProperties.hasAnnotatedGetter(definition)
             && InstanceFields.listWithTransient(description.getBeanClass())
@@ -179,7 +185,8 @@ final class SetterlessProperties {
 
   /**
    * Fills the getter's collection if it is in a field that no other property sets, or in an object
-   * in such a field. A view or a copy must already have the size of {@code json}.
+   * in such a field. A view or a copy must already have the size of {@code json}, unless {@code
+   * mayStoreElements} is false for {@code bean}, in which case it is derived.
    */
   @SuppressWarnings("ReferenceEquality")
   private static void fillUnmappedCollection(
@@ -187,17 +194,12 @@ final class SetterlessProperties {
       SettableBeanProperty property,
       Object bean,
       TokenBuffer json,
-      List<AnnotatedMember> settableAccessors)
+      List<AnnotatedMember> settableAccessors,
+      Predicate<Object> mayStoreElements)
       throws IOException {
     Object target = property.getMember().getValue(bean);
     Set<Object> assignedValues = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (AnnotatedMember accessor : settableAccessors) {
-      try {
-        assignedValues.add(accessor.getValue(bean));
-      } catch (IllegalArgumentException e) {
-        // A getter may throw while its field is null.
-      }
-    }
+    assignedValues.addAll(readAccessors(bean, settableAccessors));
     if (json.firstToken() == JsonToken.VALUE_NULL
         || (target != null && assignedValues.contains(target))) {
       return;
@@ -211,7 +213,8 @@ final class SetterlessProperties {
       return;
     }
     try (JsonParser parser = json.asParserOnFirstToken()) {
-      if (context.readValue(parser, JsonNode.class).size() != countElements(target)) {
+      if (context.readValue(parser, JsonNode.class).size() != countElements(target)
+          && mayStoreElements.test(bean)) {
         throw createError(context, property);
       }
     }
@@ -247,11 +250,12 @@ final class SetterlessProperties {
         .flatMap(field -> Stream.ofNullable(InstanceFields.getValue(field, owner)));
   }
 
-  private static List<AnnotatedMember> listSettableAccessors(BeanDescription description) {
+  private static List<AnnotatedMember> listSettableAccessors(
+      BeanDescription description, Predicate<BeanPropertyDefinition> filter) {
     List<AnnotatedMember> accessors = new ArrayList<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
       AnnotatedMember accessor = property.hasField() ? property.getField() : property.getGetter();
-      if (accessor != null && property.getMutator() != null) {
+      if (accessor != null && property.getMutator() != null && filter.test(property)) {
         accessor.fixAccess(false);
         accessors.add(accessor);
       }
@@ -259,15 +263,50 @@ final class SetterlessProperties {
     return accessors;
   }
 
-  private static boolean hasUnmappedField(BeanDescription description) {
+  /** Returns the stored fields that do not have the name of a settable property. */
+  private static List<Field> listUnmappedFields(BeanDescription description) {
     return InstanceFields.listDeclared(description.getBeanClass()).stream()
         .filter(field -> !InstanceFields.isExcluded(field))
-        .anyMatch(
+        .filter(
             field ->
                 description.findProperties().stream()
                     .filter(property -> property.getMutator() != null)
                     .noneMatch(
-                        property -> InstanceFields.hasName(field, property.getInternalName())));
+                        property -> InstanceFields.hasName(field, property.getInternalName())))
+        .toList();
+  }
+
+  private static boolean hasNamedField(
+      BeanDescription description, BeanPropertyDefinition property) {
+    return InstanceFields.listWithTransient(description.getBeanClass())
+        .anyMatch(field -> InstanceFields.hasName(field, property.getInternalName()));
+  }
+
+  /**
+   * Returns whether one of {@code fields} is left after each accessor claims one with its value.
+   */
+  private static boolean hasUnassignedField(
+      Object bean, List<Field> fields, List<AnnotatedMember> accessors) {
+    List<@Nullable Object> values = readAccessors(bean, accessors);
+    for (Field field : fields) {
+      if (!values.remove(InstanceFields.getValue(field, bean))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<@Nullable Object> readAccessors(
+      Object bean, List<AnnotatedMember> accessors) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (AnnotatedMember accessor : accessors) {
+      try {
+        values.add(accessor.getValue(bean));
+      } catch (IllegalArgumentException e) {
+        // A getter may throw while its field is null.
+      }
+    }
+    return values;
   }
 
   @SuppressWarnings("unchecked") // Both have the getter's type.

@@ -7,14 +7,12 @@ import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.sdk.internal.replay.Decision;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +58,14 @@ final class HandlerScheduler {
   private final Map<StepPacer, SequencedMap<ActiveTask, Long>> awaitingPacer =
       new LinkedHashMap<>();
 
-  /** The tasks that keep their handler after an announcement, since no other may start the step. */
-  private final Set<ActiveTask> handlerHolders = new HashSet<>();
+  /**
+   * The tasks that keep their handler after an announcement, since no other may start the step.
+   * Each maps to the time at which its handler stopped.
+   */
+  private final Map<ActiveTask, Long> handlerHolders = new HashMap<>();
+
+  /** Ready tasks with an announced step and no handler. They start first, and are never overdue. */
+  private final SequencedSet<ActiveTask> announcedTasks = new LinkedHashSet<>();
 
   private final SequencedSet<ActiveTask> readyHandlerHolders = new LinkedHashSet<>();
   private final SuspectQueue suspects = new SuspectQueue();
@@ -119,7 +123,7 @@ final class HandlerScheduler {
 
   void onTaskEnded(ActiveTask task) {
     dequeue(task);
-    if (handlerHolders.remove(task)) {
+    if (handlerHolders.remove(task) != null) {
       addRunningCount(task.workflow, -1);
     }
     task.finishSteps(List.of());
@@ -137,8 +141,10 @@ final class HandlerScheduler {
       suspects.remove(task);
     }
     StepPacer pacer = task.getRefusingPacer();
-    if (handlerHolders.contains(task)) {
+    if (handlerHolders.containsKey(task)) {
       readyHandlerHolders.add(task);
+    } else if (task.handler.hasAnnouncedStep()) {
+      announcedTasks.add(task);
     } else if (pacer == null) {
       ready.put(task, nowNanos);
     } else {
@@ -154,6 +160,7 @@ final class HandlerScheduler {
     removeTask(overLimit, task);
     removeTask(awaitingMemory, task);
     ready.remove(task);
+    announcedTasks.remove(task);
     readyHandlerHolders.remove(task);
     suspects.remove(task);
   }
@@ -173,6 +180,11 @@ final class HandlerScheduler {
     }
     if (runningCount >= maxRunningCount) {
       return null;
+    }
+    for (ActiveTask task : announcedTasks) {
+      if (!isAtLimit(task.workflow)) {
+        return task;
+      }
     }
     if (!awaitingPacer.isEmpty()) {
       admitPacedTasks(nowNanos);
@@ -245,26 +257,39 @@ final class HandlerScheduler {
   }
 
   void onHandlerStarting(ActiveTask task, long nowNanos) {
-    if (handlerHolders.remove(task)) {
+    if (handlerHolders.remove(task) != null) {
       readyHandlerHolders.remove(task);
       return;
     }
     addRunningCount(task.workflow, 1);
     if (suspects.isUnstartedSuspect(task)) {
       suspects.markStarted(task, nowNanos);
-    } else if (ready.remove(task) == null) {
+    } else if (ready.remove(task) == null && !announcedTasks.remove(task)) {
       removeTask(awaitingMemory, task);
     }
   }
 
-  void onHandlerStopped(ActiveTask task, Decision decision) {
+  void onHandlerStopped(ActiveTask task, Decision decision, long nowNanos) {
     if (decision.commands().isEmpty()
         ? task.handler.hasAnnouncedStep()
         : decision.announcesStep()) {
-      handlerHolders.add(task);
+      handlerHolders.put(task, nowNanos);
     } else {
       addRunningCount(task.workflow, -1);
     }
+  }
+
+  /** Frees the handler that {@code task} has kept idle for too long, and returns whether it did. */
+  boolean freeOverdueHandler(ActiveTask task, long nowNanos) {
+    Long stopNanos = handlerHolders.get(task);
+    if (stopNanos == null
+        || nowNanos - stopNanos <= QUEUE_TIMEOUT_NANOS
+        || readyHandlerHolders.contains(task)) {
+      return false;
+    }
+    handlerHolders.remove(task);
+    addRunningCount(task.workflow, -1);
+    return true;
   }
 
   private void addRunningCount(HostedWorkflow workflow, int count) {

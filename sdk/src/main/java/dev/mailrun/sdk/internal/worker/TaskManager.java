@@ -144,6 +144,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       if (assignment != null && assignment.session().isSilent() && task.hasUnrecordedWork()) {
         reclaimer.add(task);
       }
+      // A reclaim has no timeout, and must not take handlers from other partitions.
+      if (reclaimer.contains(task) && scheduler.freeOverdueHandler(task, loop.getNanoTime())) {
+        turns.requestTurn();
+      }
     }
   }
 
@@ -308,7 +312,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   private void onDecision(ActiveTask task, Decision decision) {
-    scheduler.onHandlerStopped(task, decision);
+    scheduler.onHandlerStopped(task, decision, loop.getNanoTime());
     task.handler.acceptDecision(decision, commitIds);
     if (task.getState() == State.ABORTING) {
       end(task);

@@ -7,7 +7,9 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.transport.Connection;
@@ -36,6 +38,7 @@ class CreditTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final Random random = new Random(1);
   private final List<FakeNode> nodes = new ArrayList<>();
+  private int nextPartitionId;
 
   @Test
   void nodesKeepGettingCreditsAfterRevocationsCrossedTasks() {
@@ -143,17 +146,62 @@ class CreditTest {
     assertThat(startCount).hasValue(blockedCount + 10);
   }
 
+  @Test
+  void announcedStepsWithoutALeaderFreeTheirHandlers() {
+    var startCount = new AtomicInteger();
+    Workflow<Integer, ?> handler =
+        (context, input) -> {
+          startCount.incrementAndGet();
+          return context.step("charge", Integer.class, StepOptions.DEFAULT.atMostOnce(), step -> 0);
+        };
+    int handlerCount = 8;
+    startWorker(
+        HandlerEnvironment.createInline(loop::getNanoTime, random),
+        new WorkerSettings(List.of("host-0:1"), "", "worker", "build", handlerCount, 1 << 28, 0),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    deliverTasks(WORKFLOW, handlerCount);
+    loop.advance(MILLISECONDS.toNanos(1_000));
+    deliverTasks(WORKFLOW, 1);
+    assertThat(startCount).hasValue(handlerCount);
+    var frame = NodeFrame.newBuilder();
+    for (int index = 0; index < handlerCount; index++) {
+      frame
+          .addTaskNoticesBuilder()
+          .setKind(TaskNotice.Kind.KIND_LEADER_CHANGED)
+          .getTokenBuilder()
+          .setPartitionId(index);
+    }
+    nodes.getFirst().deliver(frame);
+    loop.advance(MILLISECONDS.toNanos(1_000));
+
+    deliverTasks(WORKFLOW, handlerCount);
+
+    assertThat(startCount).hasValue(2 * handlerCount);
+  }
+
+  /** Each task has its own partition, so that its token is unique. */
   private void deliverTasks(String workflow, int count) {
     var frame = NodeFrame.newBuilder();
     for (int index = 0; index < count; index++) {
-      frame.addTasksBuilder().setWorkflow(workflow);
+      frame
+          .addTasksBuilder()
+          .setWorkflow(workflow)
+          .getTokenBuilder()
+          .setPartitionId(nextPartitionId++);
     }
     nodes.getFirst().deliver(frame);
     loop.advance(MILLISECONDS.toNanos(50));
   }
 
   private void startWorker(HandlerEnvironment environment, List<WorkflowDefinition<?>> workflows) {
-    var settings = WorkerSettings.of(List.of("host-0:1"), "worker", "build");
+    startWorker(environment, WorkerSettings.of(List.of("host-0:1"), "worker", "build"), workflows);
+  }
+
+  private void startWorker(
+      HandlerEnvironment environment,
+      WorkerSettings settings,
+      List<WorkflowDefinition<?>> workflows) {
     new WorkerCore(loop, new FakeNetwork(), environment, settings, workflows).start(() -> {});
   }
 

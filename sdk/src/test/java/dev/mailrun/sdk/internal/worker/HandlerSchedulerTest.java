@@ -75,12 +75,34 @@ final class HandlerSchedulerTest {
     assertThat(scheduler.listOverdueTasks(SECONDS.toNanos(1))).containsExactly(first);
   }
 
+  @Test
+  void announcedStepWhoseHandlerWasFreedStartsFirstAndIsNeverOverdue() {
+    long nowNanos = SECONDS.toNanos(1);
+    scheduler.enqueue(first, 0);
+    commitInFirstTask(ANNOUNCEMENT);
+    scheduler.enqueue(second, 0);
+    assertThat(scheduler.freeOverdueHandler(first, 0)).isFalse();
+    assertThat(scheduler.freeOverdueHandler(first, nowNanos)).isTrue();
+    assertThat(scheduler.findStartableTask(nowNanos)).isSameAs(second);
+    scheduler.onHandlerStarting(second, nowNanos);
+    ActiveTask third = createTask();
+    scheduler.enqueue(third, nowNanos);
+
+    scheduler.enqueue(first, nowNanos);
+
+    assertThat(scheduler.findStartableTask(nowNanos)).isNull();
+    assertThat(scheduler.listOverdueTasks(2 * nowNanos)).containsExactly(third);
+    scheduler.onHandlerStopped(second, new Decision(List.of(), 0, false), nowNanos);
+    commitInFirstTask(STEP);
+    assertThat(scheduler.findStartableTask(nowNanos)).isSameAs(third);
+  }
+
   private void commitInFirstTask(HistoryEntry entry) {
     assertThat(scheduler.findStartableTask(0)).isSameAs(first);
     scheduler.onHandlerStarting(first, 0);
     var command = Command.newBuilder().setCommit(CommitTask.newBuilder().addEntries(entry));
     var decision = new Decision(List.of(command.build()), 0, false);
-    scheduler.onHandlerStopped(first, decision);
+    scheduler.onHandlerStopped(first, decision, 0);
     first.handler.acceptDecision(decision, () -> 1);
     first.handler.onCommitted(CommandResult.getDefaultInstance(), true);
   }
