@@ -43,5 +43,5 @@ of the tester's script exit with 0.
 
 ## What remains
 
-A worker gives up its bound after a minute of contradiction, so wall clocks that stay slow for longer are a wrong majority.
+A worker gives up its bound after [20 minutes](bug-new-late-clock-step-shortens-timeouts.md) of contradiction, so wall clocks that stay slow for longer are a wrong majority.
 Without a witness, `currentTime()` lags with cluster time: `WitnessTest.lagEndsWithinFiveSecondsWithoutAWitness`.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8edfeafe.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,7 +28,17 @@ From reading: `TimeWitness.recordBound` takes 60 s of contradiction for a correc
 [the earlier fix](bug-new-early-timeouts-beside-witness.md) then ends, so a later wait records none, and the catch-up does not move it.
 NTP clients commonly poll every 64 s or less often.
 
-## Proposed fix
+## Fix
 
-A correction sets the nodes' time below a value that they have sent, and a suspension does not. Drop the bound after a minute
-only if a frame showed that. Otherwise keep it for longer than NTP needs.
+The minute applies only while the nodes' time is below the value that they had sent. Otherwise the worker keeps its bound
+for 20 minutes, which exceeds NTP's longest default poll interval.
+
+## Test
+
+`TimeWitnessTest.boundOutlastsTheLongestNtpPollIntervalIfTheNodesTimeDidNotDecrease` failed without the fix. The tester's
+script exits with 0.
+
+## Cost
+
+After a correction by less than about a minute, running workers make the nodes report a possible lag for 20 minutes, which
+adds 50 ms to timeouts.

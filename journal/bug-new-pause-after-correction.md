@@ -31,3 +31,8 @@ forward correction. [The earlier fix](bug-new-outage-after-correction.md) assume
 
 A replica whose clocks have not stepped knows the entry's age when it logs it: its own `earliest` minus the entry's `latest`.
 Add that to `elapsed_ms`.
+
+## Test
+
+That fix was not tried. The entry equals one after a restart, which `RewindTest.outageBeforeARestartDoesNotExtendANewTimeout` shows
+as an expected failure.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8edfeafe.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,7 +27,10 @@ MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=... BASE_PORT=21000 journal/reproductions/res
 [The earlier fix](bug-new-first-release-dead-letter-is-dropped.md) matches events up to `version1EndTime`. `PartitionEngine` sets
 that to the start of every restore, also of a backup at version 3. Each event in the backup then counts as one that 0.1.0 can have re-sent.
 
-## Proposed fix
+## Fix
 
-Store the time in the backup, for example the largest of all partitions in its manifest, and pass it in the first `RestoreStep`.
-Use the time of the restore only for a backup from before version 3. Using 0 would store a repeated re-send of 0.1.0 twice.
+A backup stores that time in each run that existed then. Only a backup from before version 3 takes the time of its restore.
+
+## Test
+
+`Version1RunTest.restoreKeepsWhichEventsVersion1CanHaveResent` failed without the fix. The tester's script exits with 0.

@@ -46,9 +46,9 @@ record LogContext(
   }
 
   /** Returns the context for runs that an upgrade or a restore brings to version 3 now. */
-  LogContext withEarlierRuns(boolean skipped) {
+  LogContext withEarlierRuns(boolean skipped, long endTime) {
     return new LogContext(
-        now, latest, possibleLagMillis, totalCatchUpMillis, rewinds, policy, skipped, now);
+        now, latest, possibleLagMillis, totalCatchUpMillis, rewinds, policy, skipped, endTime);
   }
 
   /** Adds a non-negative duration to a non-negative time, saturating at {@link Long#MAX_VALUE}. */

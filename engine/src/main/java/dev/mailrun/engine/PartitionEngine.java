@@ -145,7 +145,7 @@ public final class PartitionEngine {
     }
     boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
     if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
-      context = context.withEarlierRuns(followsVersion1);
+      context = context.withEarlierRuns(followsVersion1, context.now());
       builds.switchToVersion3();
     }
     context =
@@ -263,7 +263,8 @@ public final class PartitionEngine {
       builds.setBackupVersion(
           step.getStateMachineVersion(), context.now() + getTotalRewindMillis());
       if (context.isVersionAtLeast(3)) {
-        context = context.withEarlierRuns(step.getStateMachineVersion() < 2);
+        int version = step.getStateMachineVersion();
+        context = context.withEarlierRuns(version < 2, version < 3 ? context.now() : 0);
       }
     }
     return result;

@@ -83,6 +83,13 @@ final class Resends {
     }
   }
 
+  /** Stores the end of version 1 in a run that existed then, because a backup has no metadata. */
+  static void exportRecord(RunRecord.Builder record, LogContext context) {
+    if (record.getStartedAt() <= context.version1EndTime()) {
+      record.setVersion1EndTime(context.version1EndTime());
+    }
+  }
+
   /** Returns the delivery ID of the first pending re-send. */
   static long getDeliveryId(Run run) {
     return -run.record.getCompletedResendCount() - 1;

@@ -83,7 +83,7 @@ final class Sends {
       Run run, SendEvent send, long sequence, LogContext context) {
     long acceptedAt = run.mailbox.getEvent(sequence).getAcceptedAt();
     return acceptedAt > send.getSourceClosedAt()
-        && acceptedAt <= context.version1EndTime()
+        && acceptedAt <= Math.max(context.version1EndTime(), run.record.getVersion1EndTime())
         && isIdentical(run, send, sequence);
   }
 

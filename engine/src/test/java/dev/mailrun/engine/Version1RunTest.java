@@ -15,7 +15,9 @@ import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SlotRange;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +161,34 @@ class Version1RunTest extends EngineTestBase {
     target.send("payment", "r1");
 
     assertThat(resend(run, 1).getSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void restoreKeepsWhichEventsVersion1CanHaveResent() {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "delivered");
+    run.send("payment", "later");
+    run.complete();
+    partition.now++;
+    target.send("payment", "delivered");
+    partition.now++;
+    upgradePartition();
+    target.send("payment", "later");
+    restoreBackup();
+    restoreBackup();
+
+    assertThat(resend(partition.getRun("order-17"), 1).getSequence()).isEqualTo(1);
+    assertThat(resend(partition.getRun("order-17"), 2).getSequence()).isEqualTo(3);
+  }
+
+  private void restoreBackup() {
+    partition.writeCheckpoint();
+    var chunk = new RunRowReader(partition.store, List.of(SlotRange.ALL)).readChunk();
+    var rows = partition.engine.getTimeAdjustment().exportChunk(chunk).getRowsList();
+    long restoreTime = partition.now + 1;
+    partition = mode.createPartition(PartitionEngine.STATE_MACHINE_VERSION);
+    partition.now = restoreTime;
+    partition.restoreRows(rows, PartitionEngine.STATE_MACHINE_VERSION);
   }
 
   @Test

@@ -24,7 +24,10 @@ final class DurableGroupState {
 
   private long verifiedIndex;
 
-  /** Whether the replica is suspect only because its directory was remounted or copied. */
+  /**
+   * Whether the replica is, or last was, suspect only because its directory was remounted or
+   * copied.
+   */
   private boolean confirmable;
 
   private @Nullable SlotRange intactSlots;
@@ -54,7 +57,7 @@ final class DurableGroupState {
   }
 
   void setHardState(HardState newState) {
-    confirmable &= newState.trust() == getTrust();
+    confirmable &= newState.trust() == getTrust() || !newState.suspect();
     if (newState.trust() == Trust.LOST) {
       intactSlots = null;
     } else if (getTrust() == Trust.LOST) {
@@ -81,10 +84,11 @@ final class DurableGroupState {
     }
   }
 
-  /** Undoes {@link #lowerTrust}. */
+  /** Undoes {@link #lowerTrust}, also for the groups that will split off. */
   void confirmIntact() {
     if (confirmable) {
       hardState = hardState.withTrust(Trust.TRUSTED);
+      verifiedIndex = 0;
       confirmable = false;
       dirty = true;
     }

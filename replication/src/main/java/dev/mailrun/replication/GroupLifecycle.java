@@ -66,9 +66,11 @@ final class GroupLifecycle {
   void addStatelessGroup(int groupId, SlotRange slots) {
     boolean neverHosted =
         groups.values().stream().anyMatch(group -> group.durable.provesNeverHosted(slots));
-    Group group =
-        addGroup(
-            new DurableGroupState(groupId, context.peers.ledger.getStatelessTrust(neverHosted)));
+    Trust trust = context.peers.ledger.getStatelessTrust(neverHosted);
+    // A disk that never hosted the group leaves only a doubt that the operator can end.
+    var durable = new DurableGroupState(groupId, neverHosted ? Trust.TRUSTED : trust);
+    durable.lowerTrust(trust);
+    Group group = addGroup(durable);
     group.setOnRaftStarted(() -> onGroupStarted.accept(groupId));
     group.restartRaft();
   }

@@ -25,6 +25,33 @@ class DurableGroupStateTest {
   private final DurableGroupState state = new DurableGroupState(GROUP_ID, Trust.TRUSTED);
 
   @Test
+  void confirmationCoversTheChildOfASplitThatArrivedBeforeTheVerification() {
+    state.lowerTrust(Trust.UNVERIFIED);
+    state.resetLog(10, 1);
+    state.setHardState(new HardState(1, 0, Trust.TRUSTED));
+    DurableGroupState earlierChild = state.createChild(8, 10);
+    assertThat(earlierChild.getTrust()).isEqualTo(Trust.UNVERIFIED);
+
+    state.confirmIntact();
+    earlierChild.confirmIntact();
+
+    assertThat(earlierChild.getTrust()).isEqualTo(Trust.TRUSTED);
+    assertThat(state.createChild(9, 10).getTrust()).isEqualTo(Trust.TRUSTED);
+  }
+
+  @Test
+  void confirmationDoesNotCoverTheChildOfAForkedReplica() {
+    state.acceptLoss();
+    state.resetLog(10, 1);
+    state.setHardState(new HardState(1, 0, Trust.TRUSTED));
+    state.confirmIntact();
+    DurableGroupState child = state.createChild(8, 10);
+    child.confirmIntact();
+
+    assertThat(child.getTrust()).isEqualTo(Trust.UNVERIFIED);
+  }
+
+  @Test
   void termAndVoteSurviveAPowerLoss() {
     state.setHardState(new HardState(5, 2, Trust.TRUSTED));
 

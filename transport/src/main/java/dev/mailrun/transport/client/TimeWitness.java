@@ -11,8 +11,11 @@ public final class TimeWitness {
   /** A monotonic clock gains less than 1 in this. */
   private static final long DRIFT_DIVISOR = 2_000;
 
-  /** Nodes that stay behind the bound for this long have had their time corrected. */
+  /** Nodes that stay below a value that they sent for this long have had their time corrected. */
   private static final long CORRECTION_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  /** Other nodes that are behind may have stopped clocks, which NTP sets within 1,024 s. */
+  private static final long STOPPED_CLOCK_TIMEOUT_NANOS = SECONDS.toNanos(1_200);
 
   /** A longer interval between two frames may be a suspension, so the excess does not count. */
   private static final long MAX_FRAME_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -29,8 +32,11 @@ public final class TimeWitness {
     }
     contradictionNanos += Math.min(nowNanos - lastFrameNanos, MAX_FRAME_INTERVAL_NANOS);
     lastFrameNanos = nowNanos;
-    if (nodeEarliestMillis > getEarliestMillis(nowNanos)
-        || contradictionNanos > CORRECTION_TIMEOUT_NANOS) {
+    long timeoutNanos =
+        nodeEarliestMillis < earliestMillis
+            ? CORRECTION_TIMEOUT_NANOS
+            : STOPPED_CLOCK_TIMEOUT_NANOS;
+    if (nodeEarliestMillis > getEarliestMillis(nowNanos) || contradictionNanos > timeoutNanos) {
       earliestMillis = nodeEarliestMillis;
       receiveNanos = nowNanos;
       contradictionNanos = 0;

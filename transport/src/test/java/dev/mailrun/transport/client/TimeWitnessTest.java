@@ -35,6 +35,21 @@ class TimeWitnessTest {
     assertThat(getLagMillis()).isEqualTo(600_000);
   }
 
+  @Test
+  void boundOutlastsTheLongestNtpPollIntervalIfTheNodesTimeDidNotDecrease() {
+    receiveFrame(500, 0);
+    receiveFrame(20_000, 20_000);
+    while (elapsedMillis < 1_100_000) {
+      receiveFrame(500, 20_000);
+    }
+    assertThat(getLagMillis()).isBetween(0L, 560L);
+
+    while (elapsedMillis < 1_230_000) {
+      receiveFrame(500, 20_000);
+    }
+    assertThat(getLagMillis()).isEqualTo(20_000);
+  }
+
   private void receiveFrame(long intervalMillis, long lagMillis) {
     elapsedMillis += intervalMillis;
     witness.recordBound(
