@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8edfeafe. Promise: HANDLER-8, HANDLER-10.
 
-Status: open
+Status: fixed
 
 **How it showed.** A worker has a backlog of runs with one at-most-once step. Two of five nodes are paused or killed, so
 that some partitions lose their majority. The worker then executes the runs of the other partitions slowly, or not at all.
@@ -30,4 +30,10 @@ At ea95f00 the worker stopped too, in both of two runs, with 4 and 8 handlers. I
 a step. Without a majority that commit gets no answer, and `TaskReclaimer` has no timeout. A leader that has lost its
 followers goes on delivering tasks until it notices, and each of them takes another handler.
 
-**Proposed fix.** Free the handler of a holder when it enters the reclaimer. When it is reclaimed, start it before all other tasks.
+**Fix.** A task in the reclaimer frees a handler that it has kept idle for 500 ms. After the reclaim it takes the next
+free handler, and it is never released as overdue.
+
+**Test.** `CreditTest.announcedStepsWithoutALeaderFreeTheirHandlers` failed without the fix, and `HandlerSchedulerTest` checks
+the order. The script passed 3 of 3 runs: 8 handlers with each signal, at about 80 steps a second, and 1 handler with a kill.
+
+**Cost.** Such a step may wait for a handler. If its worker closes before one is free, it fails without having started.

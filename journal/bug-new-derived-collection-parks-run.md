@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8edfeafe. Promise: VALUE-2, and a program that worked with ea95f00 keeps working.
 
-Status: open
+Status: fixed
 
 **How it showed.** A bean has a field `deadlineList` behind `getDeadlines` and `setDeadlines`, and a derived
 `getExpired()`. Three runs parked with "the property has no setter, and its getter returns no modifiable collection of its own":
@@ -17,5 +17,9 @@ Status: open
 **Cause.** `SetterlessProperties.hasUnmappedField` goes by names, so `deadlineList` counts as unmapped although a setter
 assigns it. `fillUnmappedCollection` then requires that each derived collection has the size of its JSON.
 
-**Proposed fix.** Compare the sizes only if some field that could hold the elements is left: one that no property names, and
-whose value is not among `assignedValues`.
+**Fix.** Each settable property without a field of its name accounts for one field that equals its value. Another size
+is an error only if a stored field is left, which could hold the elements.
+
+**Test.** `AnnotatedClassTest.collectionIsDerivedIfSettersAssignEveryField` failed without the fix. The script exits with 0.
+
+**Cost.** None. Beside a field that is left, a derived collection cannot be told from a copy, so its size must still match.

@@ -13,4 +13,10 @@ fraction (`CONTROL=1`).
 **Cause.** The check of [values between runs](bug-handlers-21-value-between-runs.md) takes the precision that the pattern
 declares for a change. CHANGELOG.md announces that check, but does not name this case.
 
-**Proposed fix.** In `Mode.TRANSFERRED`, take two times of a field with a pattern as equal if their JSON is.
+**Failed attempt.** In `Mode.TRANSFERRED`, take two times of a field with a pattern as equal if their JSON is.
+The script then
+passed, but 15 of 400 cases of `GeneratedClassTest` failed: the receiver silently got another time than was sent, which
+breaks VALUE-1. The attempt was undone. Both promises cannot hold: ea95f00 worked only by dropping those digits, and the
+pattern has no room for them.
+
+**Test.** `AnnotatedClassTest.timeIsSentWithThePrecisionOfItsPattern` is expected to fail.

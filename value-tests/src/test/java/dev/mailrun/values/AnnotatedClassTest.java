@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -22,6 +23,7 @@ import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
 import java.sql.Timestamp;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
@@ -335,6 +337,31 @@ final class AnnotatedClassTest {
   @Test
   void mapOfAnAnyGetterIsNotRequired() throws IOException {
     assertThat(decodeJson("{\"a\": 1}", Notification.class).extra).isEqualTo(Map.of("a", 1));
+  }
+
+  record Receipt(
+      @JsonProperty("created_at") @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss")
+          LocalDateTime createdAt,
+      @JsonFormat(pattern = "yyyyMMddHHmm", timezone = "UTC") List<Instant> printTimes,
+      @JsonFormat(pattern = "yyyy-MM-dd") Date dueDate) {}
+
+  @Test
+  @ExpectedToFail("journal/bug-new-formatted-time-is-refused.md")
+  void timeIsSentWithThePrecisionOfItsPattern() {
+    Instant time = Instant.parse("2026-01-01T12:00:05.123Z");
+    var receipt =
+        new Receipt(LocalDateTime.parse("2026-01-01T12:00:05.123"), List.of(time), Date.from(time));
+
+    assertThat(ValueComparison.findTransferDifference(CODEC, receipt)).isNull();
+  }
+
+  record WeekYearDate(@JsonFormat(pattern = "YYYY-MM-dd") Date date) {}
+
+  @Test
+  void timeThatItsPatternParsesAsAnotherIsNotSent() {
+    var value = new WeekYearDate(Date.from(Instant.parse("2026-06-15T00:00:00Z")));
+
+    assertThat(ValueComparison.findTransferDifference(CODEC, value)).contains(".date");
   }
 
   record Scan(Timestamp time) {}
