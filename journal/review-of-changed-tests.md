@@ -82,3 +82,16 @@ An independent tester, a model that wrote none of them, read these at 8edfeafe, 
 | `CodecVersionTest`, `RestoredBuildsTest` (7417d653) | A renamed field, with the same expected values. |
 | `BuildIdsTest`, `WorkerHarness` | Extracted helpers and new cases. |
 | `AnnotatedClassTest`, `CustomCodecTest`, `SecuredClusterTest` | Stricter. They lost only `@ExpectedToFail` marks. |
+
+## Later changes, 007ccbc8 and 3865a730 to da364e6e
+
+A developer who wrote none of them, a model, read these. Where a row has a count, it ran the test against broken code.
+
+| Change | Verdict |
+|---|---|
+| `OutboxServiceTest.unavailablePartitionDoesNotExhaust*` (007ccbc8) | As strict. The same bound applies to the reserved and to the unanswered bytes. Before and after the change, 0 cases of the class fail if `hasRoom` lets each destination hold the whole capacity. |
+| `OutboxServiceTest.manyUnavailablePartitions*` (007ccbc8) | As strict about reads: the case of 16 partitions now runs through the service and passes. The accepted heap grew to five shares. 90 partitions are expected to fail. |
+| `AttemptExpiryTest` (3a375a50) | Accepted. The three engine tests that it replaces were expected to fail, and each has a case. 7 of 10 cases fail if an attempt expires at its deadline. It checks only the client's stamp, and leaves the node's refusal to `ClientSessionTest`. The attempts of an earlier SDK still last until their deadline, which no test shows any more. |
+| `DeliveryFenceTest.sendIsReportedAsUnknown*` (3a375a50) | Stricter: one code, in place of any but `RUN_NOT_FOUND`. Its former name promised "delivered". 2 of 2 cases fail with `ACCEPTED`. |
+| `ForkTest` (947e8b69) | As strict. Extracted helpers with the same seeds, delays and assertions, and a new case. |
+| 3865a730, d6e8b107, e26f06da, da364e6e | Only new tests or documents. |
