@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at dfe7d841. 9535366c brought it back. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,10 @@ and the `SetterlessProperties` from before 9535366c.
 `SetterlessProperties.hasUnassignedField` matches fields to accessors by `equals`. The null of `getZip` claims the null of `itemList`,
 so `items` counts as derived. From reading, two empty lists match likewise.
 
-## Proposed fix
+## Fix
 
-Let an accessor claim only a field of a compatible type, and no collection or map that is merely equal to its value while empty.
+An accessor claims only a field of a compatible type, and none if the collection or map of another property has its value.
+
+## Test
+
+`AnnotatedClassTest.delegatingPropertyAccountsForNoFieldThatIsAlsoNull` failed without the fix. The tester's script exits with 0.

@@ -36,3 +36,7 @@ follow-up run again. `Resends.completeResend` records `RUN_NOT_FOUND` as a refus
 
 Apply that check before a stamp is renewed and before a re-send is recorded as refused. Keep such an event as a dead letter
 with an unknown outcome, which needs force to be re-sent.
+
+## Test
+
+That fix was not tried. `DeliveryFenceTest.deadLetterReachesOneRunIfItsAnswerIsLostForTheWholeRetention` is expected to fail.

@@ -30,7 +30,7 @@ NTP clients commonly poll every 64 s or less often.
 
 ## Fix
 
-The minute applies only while the nodes' time is below the value that they had sent. Otherwise the worker keeps its bound
+The minute applies only if the nodes' time has decreased. Otherwise the worker keeps its bound
 for 20 minutes, which exceeds NTP's longest default poll interval.
 
 ## Test
@@ -40,5 +40,5 @@ script exits with 0.
 
 ## Cost
 
-After a correction by less than about a minute, running workers make the nodes report a possible lag for 20 minutes, which
+After [a correction that is shorter than its downtime](bug-new-worker-keeps-corrected-time.md), running workers make the nodes report a possible lag for 20 minutes, which
 adds 50 ms to timeouts.

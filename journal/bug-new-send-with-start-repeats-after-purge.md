@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at dfe7d841.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,6 +28,10 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/send-with-start-repeats-
 `Call.OfCommand.getDeduplicationMillis` has no case for a send, and the call of `SendSequencer` overrides neither that method
 nor `expiresAtDeadline`.
 
-## Proposed fix
+## Fix
 
-Give a client's send with a start the validity of a start, in both calls.
+A client's send with a start has the validity of a start, in both calls.
+
+## Test
+
+The case `SEND` of `AttemptExpiryTest` failed without the fix. The tester's script exits with 0.

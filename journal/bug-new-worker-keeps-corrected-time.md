@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at dfe7d841, which introduced it.
 
-Status: open
+Status: partly fixed
 
 ## Promise
 
@@ -32,8 +32,15 @@ has the `TimeWitness` from before dfe7d841.
 shorter than 60 s plus the downtime, the nodes pass that value first, and the timeout becomes 1,200 s. The nodes count the obsolete
 bound as a possible lag, and as the confirmation of a wall clock step. A longer correction does the same if the downtime is as long.
 
-## Proposed fix
+## Fix
 
-Remember that a node was below a value that the nodes had sent, and keep the short timeout until the bound is replaced.
-That misses a correction that is shorter than the downtime. To cover it, drop the bound when the nodes have established
-time anew from their wall clocks.
+The worker remembers that the nodes' time decreased by over 1 s, and keeps the short timeout until it replaces its bound.
+
+## Test
+
+`TimeWitnessTest.boundFollowsACorrectionOfUnderAMinute` failed without the fix. Both cases of the tester's script exit with 0.
+
+## What remains
+
+A correction that is shorter than the downtime shows no decrease. Dropping the bound when the nodes establish time anew was
+not tried. `boundFollowsACorrectionThatIsShorterThanTheDowntime` is expected to fail.

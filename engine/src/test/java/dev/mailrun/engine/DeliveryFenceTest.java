@@ -7,6 +7,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -191,6 +192,29 @@ class DeliveryFenceTest extends EngineTestBase {
 
     assertThat(run.readHistory().getLast().getSendEvent().getResult())
         .isEqualTo(ResultCode.RESULT_CODE_UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail("A re-send takes RUN_NOT_FOUND for a refusal at any age")
+  void deadLetterReachesOneRunIfItsAnswerIsLostForTheWholeRetention() {
+    TestRun receiver = partition.startRun("receiver");
+    TestRun secondReceiver = partition.startRun("second");
+    receiver.openWait(Commands.createWait("a"));
+    run.send("a", "r1");
+    run.complete();
+    var resend = ResendDeadLetter.newBuilder().setSequence(1);
+    run.resend(resend.setTargetRunId("receiver").setRequestToken(1));
+    partition.apply(run.getNextDelivery().command());
+    receiver.complete();
+    partition.now += RETENTION_MILLIS;
+    for (int purgeCount = 0; purgeCount < 3; purgeCount++) {
+      receiver.purge();
+    }
+    partition.runBackgroundWork();
+    run.resend(resend.setTargetRunId("second").setRequestToken(2));
+    partition.runBackgroundWork();
+
+    assertThat(secondReceiver.listEvents()).isEmpty();
   }
 
   private ResultCode deliverAndGetResult() {

@@ -280,6 +280,41 @@ final class AnnotatedClassTest {
         .hasMessageContaining("field /notes");
   }
 
+  static final class AliasedOrder {
+    public @Nullable String postalCode;
+    public @Nullable List<String> labels;
+    private @Nullable List<String> itemList;
+
+    public @Nullable String getZip() {
+      return postalCode;
+    }
+
+    public void setZip(@Nullable String zip) {
+      postalCode = zip;
+    }
+
+    public @Nullable List<String> getTags() {
+      return labels;
+    }
+
+    public void setTags(@Nullable List<String> tags) {
+      labels = tags;
+    }
+
+    public List<String> getItems() {
+      return itemList == null ? List.of() : List.copyOf(itemList);
+    }
+  }
+
+  @Test
+  void delegatingPropertyAccountsForNoFieldThatIsAlsoNull() {
+    String json =
+        "{\"postalCode\": null, \"labels\": null, \"zip\": null, \"tags\": null, \"items\": [\"a\"]}";
+
+    assertThatThrownBy(() -> decodeJson(json, AliasedOrder.class))
+        .hasMessageContaining("field /items");
+  }
+
   record Quote(@Nullable JsonNode details) {}
 
   @Test

@@ -30,6 +30,11 @@ final class Idempotency {
     return command;
   }
 
+  /** Such a send starts its run again after the purge, because no delivery stamp fences it. */
+  static boolean isClientSendWithStart(Command command) {
+    return command.getSend().hasStart() && command.getSend().getDeliveryStamp() == 0;
+  }
+
   /**
    * Returns whether an answer to a retry is also true of an earlier attempt that is in doubt. That
    * attempt may have been applied before the retry, or may still be applied after it.

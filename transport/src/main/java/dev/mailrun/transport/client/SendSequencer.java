@@ -132,6 +132,15 @@ final class SendSequencer {
     }
 
     @Override
+    public long getDeduplicationMillis(long runRetentionMillis) {
+      return queue.stream()
+              .limit(sendCount)
+              .anyMatch(send -> Idempotency.isClientSendWithStart(send.command))
+          ? runRetentionMillis
+          : Long.MAX_VALUE;
+    }
+
+    @Override
     public boolean isFinal(Response response, boolean inDoubt) {
       return !inDoubt
           || Idempotency.settlesEarlierAttempt(first.command, response.getResult().getCode());

@@ -11,7 +11,7 @@ public final class TimeWitness {
   /** A monotonic clock gains less than 1 in this. */
   private static final long DRIFT_DIVISOR = 2_000;
 
-  /** Nodes that stay below a value that they sent for this long have had their time corrected. */
+  /** Nodes whose time decreased, and that stay behind the bound for this long, were corrected. */
   private static final long CORRECTION_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   /** Other nodes that are behind may have stopped clocks, which NTP sets within 1,024 s. */
@@ -20,10 +20,14 @@ public final class TimeWitness {
   /** A longer interval between two frames may be a suspension, so the excess does not count. */
   private static final long MAX_FRAME_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /** The frames of different nodes may be out of order by this much. */
+  private static final long MAX_SKEW_MILLIS = 1_000;
+
   private long earliestMillis;
   private long receiveNanos;
   private long lastFrameNanos;
   private long contradictionNanos;
+  private boolean hasTimeDecreased;
 
   /** Ignores a {@code nodeEarliestMillis} of 0. */
   void recordBound(long nodeEarliestMillis, long nowNanos) {
@@ -32,14 +36,13 @@ public final class TimeWitness {
     }
     contradictionNanos += Math.min(nowNanos - lastFrameNanos, MAX_FRAME_INTERVAL_NANOS);
     lastFrameNanos = nowNanos;
-    long timeoutNanos =
-        nodeEarliestMillis < earliestMillis
-            ? CORRECTION_TIMEOUT_NANOS
-            : STOPPED_CLOCK_TIMEOUT_NANOS;
+    hasTimeDecreased |= nodeEarliestMillis < earliestMillis - MAX_SKEW_MILLIS;
+    long timeoutNanos = hasTimeDecreased ? CORRECTION_TIMEOUT_NANOS : STOPPED_CLOCK_TIMEOUT_NANOS;
     if (nodeEarliestMillis > getEarliestMillis(nowNanos) || contradictionNanos > timeoutNanos) {
       earliestMillis = nodeEarliestMillis;
       receiveNanos = nowNanos;
       contradictionNanos = 0;
+      hasTimeDecreased = false;
     }
   }
 

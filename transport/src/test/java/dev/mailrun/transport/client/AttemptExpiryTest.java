@@ -41,6 +41,7 @@ class AttemptExpiryTest {
   @CsvSource({
     "START, RESULT_CODE_ALREADY_EXISTS, 8000, 8000",
     "START, RESULT_CODE_STARTED, 8000, 8000",
+    "SEND, RESULT_CODE_ACCEPTED, 8000, 8000",
     "CANCEL, RESULT_CODE_OK, 8000, 8000",
     "TERMINATE, RESULT_CODE_OK, 2000, 2000",
     "SET_TIMEOUT_HOLD, RESULT_CODE_OK, 8000, 8000",
@@ -129,6 +130,9 @@ class AttemptExpiryTest {
     setRetention(retentionMillis);
     Command.Builder command = Command.newBuilder().setRunId("run");
     command.getFieldBuilder(Command.getDescriptor().findFieldByNumber(kind.getNumber()));
+    if (command.hasSend()) {
+      command.getSendBuilder().getStartBuilder();
+    }
     client.submit(command.build(), HOURS.toNanos(1), result -> results.add(result.getCode()));
     cluster.advanceMillis(10);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeWitnessTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -47,6 +48,27 @@ class TimeWitnessTest {
     while (elapsedMillis < 1_230_000) {
       receiveFrame(500, 20_000);
     }
+    assertThat(getLagMillis()).isEqualTo(20_000);
+  }
+
+  @Test
+  void boundFollowsACorrectionOfUnderAMinute() {
+    assertBoundFollowsCorrectionAfter(5_000);
+  }
+
+  @Test
+  @ExpectedToFail("The nodes' time never decreases, as after a suspension that stopped all clocks")
+  void boundFollowsACorrectionThatIsShorterThanTheDowntime() {
+    assertBoundFollowsCorrectionAfter(30_000);
+  }
+
+  private void assertBoundFollowsCorrectionAfter(long downtimeMillis) {
+    receiveFrame(500, 0);
+    receiveFrame(downtimeMillis, 20_000);
+    while (elapsedMillis < downtimeMillis + 62_000) {
+      receiveFrame(500, 20_000);
+    }
+
     assertThat(getLagMillis()).isEqualTo(20_000);
   }
 

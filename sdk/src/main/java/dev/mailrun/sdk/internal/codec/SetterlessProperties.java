@@ -85,7 +85,7 @@ final class SetterlessProperties {
       };
     }
     Class<?> type = definition.getGetter().getRawType();
-    if (!Collection.class.isAssignableFrom(type) && !Map.class.isAssignableFrom(type)) {
+    if (!isContainer(type)) {
       return null;
     }
     List<Field> unmappedFields = listUnmappedFields(description);
@@ -287,13 +287,32 @@ final class SetterlessProperties {
    */
   private static boolean hasUnassignedField(
       Object bean, List<Field> fields, List<AnnotatedMember> accessors) {
-    List<@Nullable Object> values = readAccessors(bean, accessors);
-    for (Field field : fields) {
-      if (!values.remove(InstanceFields.getValue(field, bean))) {
-        return true;
+    List<AnnotatedMember> remaining = new ArrayList<>(accessors);
+    // An accessor that may delegate to the container of another property claims nothing else.
+    InstanceFields.listWithTransient(bean.getClass())
+        .filter(field -> !fields.contains(field) && isContainer(field.getType()))
+        .forEach(field -> removeAccessor(remaining, field, bean));
+    return !fields.stream().allMatch(field -> removeAccessor(remaining, field, bean));
+  }
+
+  /** Removes one accessor with the type and value of {@code field}, and returns whether it did. */
+  private static boolean removeAccessor(List<AnnotatedMember> accessors, Field field, Object bean) {
+    for (AnnotatedMember accessor : accessors) {
+      Class<?> type = accessor.getRawType();
+      if ((type.isPrimitive()
+              || field.getType().isPrimitive()
+              || type.isAssignableFrom(field.getType())
+              || field.getType().isAssignableFrom(type))
+          && readAccessors(bean, List.of(accessor))
+              .contains(InstanceFields.getValue(field, bean))) {
+        return accessors.remove(accessor);
       }
     }
     return false;
+  }
+
+  private static boolean isContainer(Class<?> type) {
+    return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
   }
 
   private static List<@Nullable Object> readAccessors(
