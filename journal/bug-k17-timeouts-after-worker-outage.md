@@ -26,10 +26,24 @@ machine whose other 24 cores and disk were busy:
 
 The first attempt failed because timeouts fall due in bursts, so the turn before a long one often had tokens left.
 
+That was not enough at the default scale, which is twice that load. The backlog's tasks take no tokens, and each opens a wait of
+100 ms, so timeouts fell due faster than the minimum rate. Each live task beyond the live commands of a period now adds the two
+tokens of a timeout to that minimum. Latest timeout in the fault, in seconds:
+
+| Cores and scale | Larger bucket | With the tokens of live tasks |
+|---|---|---|
+| 32 of an idle machine, scale 1 | 0.71, 1.32, 1.02: two failed | 0.25, 0.19, 0.18: all passed |
+| 8, scale 0.5, as above | 0.51, 0.39, 0.59: all passed | 0.63, 0.61, 0.53: all passed |
+| 8, scale 1 | 0.54, 0.52, 0.78 | 0.74, 0.37, 0.62 |
+
+All six runs of the last row [failed other limits](bug-k20-limits-without-spare-cpu.md).
+
 ## Test
 
-`WorkBudgetTest.minimumRateHoldsWhileTurnsAreSlow` failed without the fix.
+`WorkBudgetTest.minimumRateHoldsWhileTurnsAreSlow` and `StormTest.timeoutsKeepUpWithTheBacklogThatOpensThem` failed without
+their parts of the fix.
 
 ## Cost
 
-The first turn of a storm starts up to 500 timeouts instead of 96.
+The first turn of a storm starts up to 500 timeouts instead of 96. While a backlog drains, background work gets more of the loop.
+The effect on throughput under overload was not measured.

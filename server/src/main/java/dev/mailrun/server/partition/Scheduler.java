@@ -114,6 +114,9 @@ public final class Scheduler {
         // Keeps what startItem has charged.
         flow.virtualTime += virtualTime - startTime;
         chargeItems(flow, 1);
+        if (flow.workClass == WorkClass.LIVE_TASK) {
+          budget.recordLiveTask();
+        }
         readyFlows.add(flow);
       }
     }

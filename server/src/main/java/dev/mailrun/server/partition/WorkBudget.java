@@ -23,6 +23,9 @@ final class WorkBudget {
   /** Raises the minimum rate, so that timeouts and purges keep up under any overload. */
   private static final double TOKENS_PER_LIVE_COMMAND = 0.5;
 
+  /** Live tasks beyond the live commands are an unpaced backlog, and each may open a short wait. */
+  private static final double TOKENS_PER_DELAYED_TASK = 2;
+
   private static final double GROWTH_FACTOR = 1.04;
   private static final double SHRINK_FACTOR = 0.88;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(24);
@@ -40,6 +43,7 @@ final class WorkBudget {
   private long latencySumNanos;
   private int entryCount;
   private int liveCommandCount;
+  private int liveTaskCount;
   private boolean wasExhausted;
   private boolean wasCheckpointSlow;
 
@@ -71,6 +75,10 @@ final class WorkBudget {
     wasExhausted |= !hasTokens();
   }
 
+  void recordLiveTask() {
+    liveTaskCount++;
+  }
+
   /** Notes that a checkpoint has been waiting for the store for {@code elapsedNanos}. */
   void recordCheckpointInFlight(long elapsedNanos) {
     wasCheckpointSlow |= elapsedNanos > MAX_CHECKPOINT_NANOS;
@@ -86,6 +94,7 @@ final class WorkBudget {
       periodStartNanos = nowNanos;
       latencySumNanos = 0;
       liveCommandCount = 0;
+      liveTaskCount = 0;
       entryCount = 0;
       wasExhausted = false;
       wasCheckpointSlow = false;
@@ -95,7 +104,11 @@ final class WorkBudget {
   private void adaptRate(double latencyNanos, double elapsedNanos) {
     double delayNanos = latencyNanos - baselineNanos;
     double minRate =
-        Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos);
+        Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos)
+            + TOKENS_PER_DELAYED_TASK
+                * Math.max(liveTaskCount - liveCommandCount, 0)
+                * 1e9
+                / elapsedNanos;
     if (wasCheckpointSlow || delayNanos > TOLERANCE_NANOS) {
       rate *= SHRINK_FACTOR;
     } else if (wasExhausted) {

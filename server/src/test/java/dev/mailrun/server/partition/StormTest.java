@@ -127,6 +127,30 @@ class StormTest {
   }
 
   @Test
+  void timeoutsKeepUpWithTheBacklogThatOpensThem() {
+    worker.addCredits(-CREDIT_COUNT);
+    IntStream.range(0, 4_000)
+        .forEach(index -> harness.submit(TestCommands.createStart("run-" + index)));
+    harness.advanceMillis(2_000);
+    harness.setCheckpointDelayMillis(5_000);
+    for (int index = 0; index < 30; index++) {
+      harness.submit(TestCommands.createStart("other-" + index));
+      harness.advanceMillis(25);
+    }
+
+    for (int step = 0; step < 100; step++) {
+      worker.addCredits(100);
+      for (Task task : worker.takeTasksAfter(10)) {
+        if (task.getHistoryLength() == 0) {
+          worker.commit(TestCommands.createWait(task, harness.getTime() + 100));
+        }
+      }
+    }
+
+    assertThat(countExpiries()).isGreaterThan(3_500);
+  }
+
+  @Test
   void laterTimeoutOvertakesTasksThatWaitForCredits() {
     worker.openWaits(STORM_SIZE, deadline);
     openWaits("later-", 1, deadline + 300);
