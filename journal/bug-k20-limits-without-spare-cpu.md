@@ -1,0 +1,28 @@
+# Time limits are missed while JVMs are cold on a busy machine
+
+Found by fault tests, in [independent runs](fault-tests.md) and in those [for K17](bug-k17-timeouts-after-worker-outage.md). Promises: P7, WAIT-8.
+
+Status: open
+
+## How it showed
+
+Workers without an ahead-of-time cache took 5.5 s for their backlog, a node without one delayed decisions by 1.4 s, and storms
+of 24,000 and 50,000 missed their limits. Those runs were not repeated after the fix of K17, whose cause they may share.
+
+`verify faults --faults stop-all-workers` with three nodes, two workers and the load on 8 cores:
+
+| Build | Decision p99 outside the fault, ms (limit 100) | Longest send in the fault, s (limit 2) |
+|---|---|---|
+| f43d351e | 293, 178, 74 | 1.2, 1.0, 2.9 |
+| With the second part of the fix of K17, on a busier machine | 587, 387, 879 | 3.9, 0.5, 0.4 |
+
+The last run also had sends of over 2 s and a decision of 1.8 s outside the fault. The rows did not alternate, so they do not
+show whether that change costs anything.
+
+## Cause
+
+Probably a lack of CPU while the JVMs compile: the same test passes on 32 cores, and at half the load on 8. It was not profiled.
+
+## Test
+
+None. The delays depend on the speed of the machine, so no test fails every time.
