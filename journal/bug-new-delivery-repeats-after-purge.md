@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at dfe7d841.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,11 +32,19 @@ From reading: the purge fences the retry of a forward, but `Outbox.completeDeliv
 follow-up run again. `Resends.completeResend` records `RUN_NOT_FOUND` as a refusal at any age, and renews the stamp of a re-send with
 `startWorkflow` likewise. Only `resolveSend` calls `DeliveryFence.mayHaveOutlivedReceiver`.
 
-## Proposed fix
+## Fix
 
-Apply that check before a stamp is renewed and before a re-send is recorded as refused. Keep such an event as a dead letter
-with an unknown outcome, which needs force to be re-sent.
+`DeliveryFence.resolveAnswer` turns so late an answer into `UNKNOWN` for every kind of delivery, before a stamp is renewed.
+The event stays a dead letter with the cause `unfinished`, so a re-send needs force. A child start had the same mistake: it
+started a second instance. It is unknown only if the parent holds an outcome of that run ID, without which no child is purged.
+
+A first version also stopped the remaining forwards. That was needless, since a follow-up run's handler waits for the last one.
 
 ## Test
 
-That fix was not tried. `DeliveryFenceTest.deadLetterReachesOneRunIfItsAnswerIsLostForTheWholeRetention` is expected to fail.
+The four tests of `DeliveryFenceTest` for a re-send, a follow-up run and a child whose answer is lost for the whole retention
+failed without the fix. The tester's script exits with 0.
+
+## Cost
+
+So late a delivery can end as unknown although no run has stored it.

@@ -38,12 +38,15 @@ final class ChildStarts {
   }
 
   /** Returns the number of delivery IDs that are complete: none, or all of {@code entry}. */
-  static int recordAnswers(Run run, StartChildEntry entry, CompleteDelivery completion, long now) {
+  static int recordAnswers(
+      Run run, StartChildEntry entry, CompleteDelivery completion, LogContext context) {
+    long now = context.now();
     Map<String, CommandResult> answersByRunId = new HashMap<>();
     answersByRunId.put(entry.getRunId(), completion.getResult());
     for (ChildAnswer answer : completion.getChildAnswersList()) {
       answersByRunId.put(answer.getRunId(), answer.getResult());
     }
+    answersByRunId.replaceAll((runId, answer) -> resolveAnswer(run, runId, answer, context));
     long stamp =
         answersByRunId.values().stream()
             .mapToLong(CommandResult::getRenewedStamp)
@@ -74,6 +77,18 @@ final class ChildStarts {
     }
     run.record.setDispatchAt(now);
     return children.size();
+  }
+
+  /** A child is purged only after {@code parent} has its outcome. */
+  private static CommandResult resolveAnswer(
+      Run parent, String childRunId, CommandResult answer, LogContext context) {
+    CommandResult resolved =
+        DeliveryFence.resolveAnswer(answer, parent.record.getDeliveryStamp(), true, context);
+    boolean isUnknown =
+        answer.getCode() != RESULT_CODE_UNSPECIFIED
+            && !resolved.equals(answer)
+            && Children.hasOutcome(parent, childRunId, 1);
+    return isUnknown ? resolved : answer;
   }
 
   private static List<StartChildEntry> listChildren(StartChildEntry entry) {

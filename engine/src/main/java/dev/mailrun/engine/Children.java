@@ -77,7 +77,7 @@ final class Children {
     return Math.max(parent.record.getOutcomeScanSequence(), parent.record.getReadPrefixLength());
   }
 
-  private static boolean hasOutcome(Run parent, String childRunId, long number) {
+  static boolean hasOutcome(Run parent, String childRunId, long number) {
     long instanceId =
         Identifiers.deriveInstanceId(parent.record.getInstanceId(), childRunId, number);
     return parent.mailbox.findSequence(Identifiers.formatOutcomeReferenceId(instanceId)) != 0;

@@ -125,7 +125,9 @@ final class DeadLetters {
         letter.getState() == EVENT_STATE_READ
             ? !LastReads.getRead(run).getDrainIncomplete()
             : letter.getState() == EVENT_STATE_DEAD_LETTER && run.record.getTerminated();
-    return received ? DEAD_LETTER_CAUSE_UNFINISHED : DEAD_LETTER_CAUSE_UNREAD;
+    return received || letter.getDeliveryUnknown()
+        ? DEAD_LETTER_CAUSE_UNFINISHED
+        : DEAD_LETTER_CAUSE_UNREAD;
   }
 
   static DeadLetterDetail describeDeadLetter(Run run, long sequence, StoredEvent letter) {

@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -28,6 +29,10 @@ final class DeliveryFence {
   private static final CommandResult ABSENCE_NOT_FINAL =
       Results.create(
           RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");
+
+  private static final CommandResult RECEIVER_MAY_BE_PURGED =
+      Results.create(
+          RESULT_CODE_UNKNOWN, "The target may have stored the event before its retention ended");
 
   private long absentRunFence;
 
@@ -63,12 +68,25 @@ final class DeliveryFence {
   }
 
   /**
-   * Returns whether a run may have stored the delivery with {@code stamp} and been purged since. A
-   * renewed stamp is up to half of the retention ahead of its first attempt.
+   * Returns {@code answer}, or UNKNOWN if a run may have stored an earlier attempt with {@code
+   * stamp} and been purged since. A renewed stamp is up to half of the retention ahead of its first
+   * attempt.
+   *
+   * @param startsRun whether the delivery starts an absent run, and so never gets RUN_NOT_FOUND
    */
-  static boolean mayHaveOutlivedReceiver(long stamp, LogContext context) {
-    return context.isVersionAtLeast(3)
-        && context.latest() - stamp >= context.policy().getRunRetentionMs() / 2;
+  static CommandResult resolveAnswer(
+      CommandResult answer, long stamp, boolean startsRun, LogContext context) {
+    boolean mayFollowPurge =
+        switch (answer.getCode()) {
+          case RESULT_CODE_STARTED, RESULT_CODE_ACCEPTED, RESULT_CODE_DUPLICATE -> false;
+          case RESULT_CODE_RUN_NOT_FOUND -> true;
+          default -> startsRun;
+        };
+    return mayFollowPurge
+            && context.isVersionAtLeast(3)
+            && context.latest() - stamp >= context.policy().getRunRetentionMs() / 2
+        ? RECEIVER_MAY_BE_PURGED
+        : answer;
   }
 
   static boolean isFenced(CommandResult answer) {

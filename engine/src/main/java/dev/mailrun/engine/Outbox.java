@@ -2,7 +2,6 @@ package dev.mailrun.engine;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
@@ -16,7 +15,6 @@ import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SendEventEntry;
@@ -84,19 +82,18 @@ final class Outbox {
     if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
       return Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
     }
-    CommandResult answer = completion.getResult();
     if (isResend) {
-      Resends.completeResend(run, answer, context);
+      Resends.completeResend(run, completion.getResult(), context);
       return RunResults.OK;
     }
+    CommandResult answer = resolveAnswer(run, completion.getResult(), context);
     HistoryEntry entry =
         record.hasOpenDelivery()
             ? run.history.getOpenDelivery()
             : HistoryEntry.getDefaultInstance();
     int completedCount = 1;
     if (entry.hasStartChild()) {
-      completedCount =
-          ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context.now());
+      completedCount = ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context);
     } else if (DeliveryFence.isFenced(answer)) {
       record.setDeliveryStamp(Math.max(record.getDeliveryStamp(), answer.getRenewedStamp()));
       completedCount = 0;
@@ -105,6 +102,9 @@ final class Outbox {
     } else if (record.getParentNotificationPending()) {
       record.clearParentNotificationPending();
     } else {
+      if (answer.getCode() == RESULT_CODE_UNKNOWN && context.isVersionAtLeast(3)) {
+        UnreadEvents.markForwardUnknown(run);
+      }
       UnreadEvents.completeForward(run, isStored(answer), context);
     }
     record.setCompletedDeliveryCount(record.getCompletedDeliveryCount() + completedCount);
@@ -129,18 +129,25 @@ final class Outbox {
     long now = context.now();
     entry
         .getSendEventBuilder()
-        .setResult(getSendResult(run, answer, context))
+        .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
         .setSequence(answer.getSequence());
     run.history.resolveDelivery(entry, now);
     run.record.setDispatchAt(now);
   }
 
-  private static ResultCode getSendResult(Run run, CommandResult answer, LogContext context) {
-    if (answer.getCode() == RESULT_CODE_RUN_NOT_FOUND
-        && DeliveryFence.mayHaveOutlivedReceiver(run.record.getDeliveryStamp(), context)) {
-      return RESULT_CODE_UNKNOWN;
+  /** Resolves {@code result} if it answers a run-to-run send or a forward. */
+  private static CommandResult resolveAnswer(Run run, CommandResult result, LogContext context) {
+    if (run.record.hasOpenDelivery()) {
+      return DeliveryFence.resolveAnswer(result, run.record.getDeliveryStamp(), false, context);
     }
-    return isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode();
+    boolean startsRun = !run.record.getForwarding().getFollowUpStarted();
+    return run.record.getParentNotificationPending()
+        ? result
+        : DeliveryFence.resolveAnswer(result, getForwardStamp(run), startsRun, context);
+  }
+
+  private static long getForwardStamp(Run run) {
+    return Math.max(run.record.getClosedAt(), run.record.getDeliveryStamp());
   }
 
   private static Command.Builder buildSend(Run run, SendEventEntry entry) {
@@ -185,7 +192,7 @@ final class Outbox {
             .setPayload(run.payloads.load(event.getPayload()))
             .setRemainingForwardCount(forwarding.getRemainingCount());
     if (context.isVersionAtLeast(3)) {
-      send.setDeliveryStamp(Math.max(run.record.getClosedAt(), run.record.getDeliveryStamp()));
+      send.setDeliveryStamp(getForwardStamp(run));
     }
     if (!forwarding.getFollowUpStarted()) {
       send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());

@@ -7,6 +7,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.PendingResend;
@@ -124,10 +125,13 @@ final class Resends {
     return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
   }
 
-  /** Records the target's {@code answer} to the first pending re-send. */
-  static void completeResend(Run run, CommandResult answer, LogContext context) {
+  /** Records the target's {@code result} for the first pending re-send. */
+  static void completeResend(Run run, CommandResult result, LogContext context) {
     RunRecord.Builder record = run.record;
     PendingResend pending = record.getPendingResends(0);
+    boolean startsRun = !pending.getRequest().getStartWorkflow().isEmpty();
+    CommandResult answer =
+        DeliveryFence.resolveAnswer(result, pending.getDeliveryStamp(), startsRun, context);
     if (DeliveryFence.isFenced(answer)) {
       long stamp = Math.max(pending.getDeliveryStamp(), answer.getRenewedStamp());
       record.setPendingResends(0, pending.toBuilder().setDeliveryStamp(stamp));
@@ -142,6 +146,8 @@ final class Resends {
       recorded.setCode(RESULT_CODE_ACCEPTED);
       record.setResentAt(context.now());
       DeadLetters.markAcknowledged(run, sequence, letter, context);
+    } else if (answer.getCode() == RESULT_CODE_UNKNOWN) {
+      run.mailbox.setEvent(sequence, letter.setDeliveryUnknown(true));
     } else {
       recorded.setMessage("The target refused the event. " + answer.getMessage());
       run.mailbox.setEvent(sequence, letter);
@@ -157,7 +163,7 @@ final class Resends {
     if (!request.getForce() && DeadLetters.getCause(run, letter) != DEAD_LETTER_CAUSE_UNREAD) {
       return RunResults.createRefusal(
           RESULT_CODE_FORCE_REQUIRED,
-          "A handler received the event, so it may have had effects. Check its completed steps, and set force to re-send it",
+          "A handler may have received the event, so it may have had effects. Check its completed steps, and set force to re-send it",
           run);
     }
     if (run.record.getPendingResendsCount() == MAX_PENDING_COUNT) {

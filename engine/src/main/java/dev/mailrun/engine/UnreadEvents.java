@@ -128,6 +128,13 @@ final class UnreadEvents {
     findNextForward(run);
   }
 
+  /** Records that a purged follow-up run may have read the event that is being forwarded. */
+  static void markForwardUnknown(Run run) {
+    long sequence = run.record.getForwarding().getNextSequence();
+    StoredEvent event = run.mailbox.getEvent(sequence);
+    run.mailbox.setEvent(sequence, event.toBuilder().setDeliveryUnknown(true));
+  }
+
   private static void addDeadLetter(Run run, long sequence, StoredEvent event) {
     run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER));
     run.record.setDeadLetterCount(run.record.getDeadLetterCount() + 1);

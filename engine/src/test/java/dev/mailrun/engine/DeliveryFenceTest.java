@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
@@ -195,7 +196,6 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail("A re-send takes RUN_NOT_FOUND for a refusal at any age")
   void deadLetterReachesOneRunIfItsAnswerIsLostForTheWholeRetention() {
     TestRun receiver = partition.startRun("receiver");
     TestRun secondReceiver = partition.startRun("second");
@@ -215,6 +215,75 @@ class DeliveryFenceTest extends EngineTestBase {
     partition.runBackgroundWork();
 
     assertThat(secondReceiver.listEvents()).isEmpty();
+  }
+
+  @Test
+  void resendStartsOneRunIfItsAnswerIsLostForTheWholeRetention() {
+    run.send("a", "r1");
+    run.complete();
+    var resend = ResendDeadLetter.newBuilder().setSequence(1).setRequestToken(1);
+    run.resend(resend.setTargetRunId("receiver").setStartWorkflow("refund"));
+    TestRun receiver = deliverWithoutAnswerAndPurge();
+    run.deliverNext();
+
+    assertThat(receiver.exists()).isFalse();
+    assertThat(run.resend(resend).getCode()).isEqualTo(ResultCode.RESULT_CODE_UNKNOWN);
+    assertThat(run.resend(resend.setRequestToken(2)).getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_FORCE_REQUIRED);
+  }
+
+  @Test
+  void followUpStartsOnceIfItsAnswerIsLostForTheWholeRetention() {
+    run.setUnreadEventPolicy("refund");
+    run.send("payment", "r1");
+    run.complete();
+    TestRun followUp = deliverWithoutAnswerAndPurge();
+    partition.runBackgroundWork();
+
+    assertThat(followUp.exists()).isFalse();
+    assertThat(run.getEvent(1).getDeadLetter().getCause()).isEqualTo(DEAD_LETTER_CAUSE_UNFINISHED);
+  }
+
+  @Test
+  void childStartsOnceIfItsAnswerIsLostForTheWholeRetention() {
+    run.startChild("child");
+    TestRun child = deliverWithoutAnswerAndPurge();
+    run.deliverNext();
+
+    assertThat(child.exists()).isFalse();
+    assertThat(run.readHistory().getLast().getStartChild().getResult())
+        .isEqualTo(ResultCode.RESULT_CODE_UNKNOWN);
+  }
+
+  @Test
+  void fencedChildWithoutAnOutcomeStartsAfterTheWholeRetention() {
+    TestRun parent = partition.startRun("parent");
+    parent.startChild("child");
+    run.sendToRun("absent", "a");
+    run.deliverNext();
+    partition.now += RETENTION_MILLIS;
+    parent.deliverNext();
+
+    assertThat(parent.readHistory().getLast().getStartChild().getResult())
+        .isEqualTo(RESULT_CODE_STARTED);
+  }
+
+  /** Returns the receiver of the next delivery, which has read its events and closed. */
+  private TestRun deliverWithoutAnswerAndPurge() {
+    Command attempt = run.getNextDelivery().command();
+    partition.apply(attempt);
+    TestRun receiver = partition.getRun(attempt.getRunId());
+    receiver.closeMailbox();
+    receiver.complete();
+    if (attempt.hasStart()) {
+      receiver.deliverNext();
+    }
+    partition.now += RETENTION_MILLIS;
+    for (int purgeCount = 0; purgeCount < 3; purgeCount++) {
+      receiver.purge();
+    }
+    assertThat(receiver.exists()).isFalse();
+    return receiver;
   }
 
   private ResultCode deliverAndGetResult() {

@@ -190,7 +190,7 @@ record TestRun(TestPartition partition, String runId) {
     partition.now++;
     CommandResult answer = partition.apply(delivery.command());
     assertThat(completeDelivery(delivery, answer).getCode()).isEqualTo(RESULT_CODE_OK);
-    if (DeliveryFence.isFenced(answer)) {
+    if (DeliveryFence.isFenced(answer) && getNextDelivery() != null) {
       deliverNext();
     }
   }

@@ -26,13 +26,16 @@ public record DeadLetterStatus(
     boolean acknowledged,
     Optional<String> resentToRunId,
     OptionalLong resentSequence) {
-  /** Except for {@link #UNREAD}, a handler received the event, so it may have had effects. */
+  /** Except for {@link #UNREAD}, a handler may have received the event and acted on it. */
   public enum Cause {
     /** The run closed before a handler received the event. */
     UNREAD,
     /** The handler failed to decode the payload. */
     UNDECODABLE,
-    /** The last event wait or closeMailbox returned it, and the run failed or was terminated. */
+    /**
+     * The last event wait or closeMailbox returned it, and the run failed or was terminated. Or the
+     * outcome of its forward or re-send is unknown.
+     */
     UNFINISHED
   }
 

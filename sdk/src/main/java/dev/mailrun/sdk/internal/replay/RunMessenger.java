@@ -81,6 +81,11 @@ final class RunMessenger implements ScopedState {
         refused = start;
       }
     }
+    if (refused != null && refused.getResult() == ResultCode.RESULT_CODE_UNKNOWN) {
+      throw new TerminalException(
+          "child run \"%s\" may have started and closed before its retention ended"
+              .formatted(refused.getRunId()));
+    }
     if (refused != null) {
       throw new TerminalException(
           "child run \"%s\" was not started: %s"

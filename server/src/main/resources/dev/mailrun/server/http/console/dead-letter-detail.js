@@ -5,7 +5,7 @@ import {createElement, createName, createRunLink} from './dom.js';
 const CAUSES = {
   unread: 'No handler received it.',
   undecodable: 'The handler failed to decode it: ',
-  unfinished: 'The run failed or was terminated after reading it.',
+  unfinished: 'The run failed or was terminated after reading it, or a purged run may have received it.',
 };
 
 export function createDeadLetterDetail(letter) {
