@@ -1,6 +1,6 @@
 # A lost attempt of a command outlives its run or its token
 
-Found by a developer, a model, in unit tests. Status: fixed, but for the two cases at the end.
+Found by a developer, a model, in unit tests. Status: fixed, but for the cases at the end.
 
 **How it showed.** A delayed attempt of an answered start or termination arrived after the purge of the run, and started or
 closed a later one. A release that was delayed for over 10 minutes ended a later hold.
@@ -10,11 +10,12 @@ closed a later one. A release that was delayed for over 10 minutes ended a later
 **Fix.** An attempt of a client's start, cancellation, termination or hold is valid for half of that retention. Retries
 keep the expiry of the first attempt that is in doubt. `ALREADY_EXISTS` for a closed run has its remaining retention,
 and settles a lost attempt only if that is twice the attempt's validity. Otherwise the client retries.
+Each attempt names the retention that its expiry needs. A node whose setting is shorter refuses it, and the client fetches the map.
 
 **Test.** `AttemptExpiryTest`. It replaces three engine tests that were expected to fail, since the engine never gets an expired attempt.
 
 **Cost.** With a retention below twice the timeout, a lost attempt ends as unknown sooner. So may a start that loses an attempt at the end of
 a run's retention, or while dead letters keep the run beyond it.
 
-**Still open**, each with a test that is expected to fail. The validity is at least 1 s, or ordinary latency would fail
-every command. A client learns of a shortened retention only with its next map.
+**Still open.** The validity is at least 1 s, or ordinary latency would fail every command; its test is expected to fail.
+A released SDK sets no expiry on these commands, so a node cannot tell a delayed attempt from a new one.

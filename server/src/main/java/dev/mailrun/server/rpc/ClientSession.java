@@ -73,9 +73,15 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return worker;
   }
 
-  /** Returns whether the client may have given up {@code request} and sent its successor. */
+  /**
+   * Returns whether the client may have given up {@code request} and sent its successor, or has
+   * derived its expiry from a run retention that has been shortened.
+   */
   boolean isExpired(Request request) {
-    return request.hasExpiresAtNodeMillis() && lastFrameMillis >= request.getExpiresAtNodeMillis();
+    ClusterMap map = service.getMap();
+    long retentionMillis = map == null ? 0 : map.getSettings().getRunRetentionMs();
+    return (request.hasExpiresAtNodeMillis() && lastFrameMillis >= request.getExpiresAtNodeMillis())
+        || (retentionMillis > 0 && retentionMillis < request.getRequiredRunRetentionMs());
   }
 
   /** Returns when {@code request} expires on the event loop's clock. */

@@ -44,6 +44,7 @@ class ClientSessionTest {
 
   private final LeaderHarness harness = new LeaderHarness();
   private Set<Right> rights = EnumSet.allOf(Right.class);
+  private final ClusterMap.Builder map = ClusterMap.newBuilder();
   private final ClientService service =
       new ClientService(
           harness.partitions.getContext(),
@@ -54,7 +55,7 @@ class ClientSessionTest {
               () -> 0),
           harness.dispatcher,
           _ -> rights,
-          ClusterMap::getDefaultInstance,
+          map::build,
           () -> {
             throw new AssertionError("Only a node may cause a dial back");
           });
@@ -79,6 +80,25 @@ class ClientSessionTest {
             .setExpiresAtNodeMillis(connection.frames.getLast().getNodeMillis() + 1_000);
 
     wallMillis.addAndGet(suspensionMillis);
+    sendFrame(ClientFrame.newBuilder().addRequests(request));
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames.stream().flatMap(frame -> frame.getResponsesList().stream()))
+        .extracting(response -> response.getResult().getCode())
+        .containsExactly(expectedCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, RESULT_CODE_STARTED", "7999, RESULT_CODE_NOT_LEADER"})
+  void requestIsRefusedIfItsExpiryNeedsALongerRetention(
+      long retentionMillis, ResultCode expectedCode) throws Exception {
+    map.getSettingsBuilder().setRunRetentionMs(retentionMillis);
+    sendWorkerHello("worker", "workflow");
+    var request =
+        Request.newBuilder()
+            .setCommand(TestCommands.createStart("run"))
+            .setRequiredRunRetentionMs(8_000);
+
     sendFrame(ClientFrame.newBuilder().addRequests(request));
     harness.advanceMillis(50);
 

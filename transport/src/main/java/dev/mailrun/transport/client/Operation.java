@@ -1,6 +1,7 @@
 package dev.mailrun.transport.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Response;
@@ -93,8 +94,17 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
     requestId =
         target.send(
             call.createRequest(nowNanos, route.suspended)
+                .setRequiredRunRetentionMs(getRequiredRunRetentionMillis())
                 .setUnreachableNodeId(route.unreachableNodeId),
             this);
+  }
+
+  /** Returns 0 if the validity would be the same with any run retention. */
+  private long getRequiredRunRetentionMillis() {
+    long validityMillis = NANOSECONDS.toMillis(validityNanos);
+    return call.getDeduplicationMillis(0) == 0 && validityMillis > MIN_VALIDITY_MILLIS
+        ? validityMillis * RETENTION_DIVISOR
+        : 0;
   }
 
   /** Returns the connection on which attempt {@code attemptNumber} is unanswered, if it is. */

@@ -65,14 +65,24 @@ class AttemptExpiryTest {
   }
 
   @Test
-  @ExpectedToFail("A client asks for a newer map only when a route fails")
   void lostAttemptExpiresWithinARetentionThatWasShortenedAfterTheClientConnected() {
     setRetention(HOURS.toMillis(24));
     client.updateMap(cluster.map);
-    newLeader.answerWith(RESULT_CODE_OK);
+    List<Request> admittedAttempts = new ArrayList<>();
+    oldLeader.responder =
+        request -> {
+          if (request.getRequiredRunRetentionMs() > RETENTION_MILLIS) {
+            return FakeCluster.answer(ResultCode.RESULT_CODE_NOT_LEADER);
+          }
+          admittedAttempts.add(request);
+          return null;
+        };
+    newLeader.responder = oldLeader.responder;
+    submitCommand(Command.KindCase.TERMINATE, RETENTION_MILLIS);
+    cluster.advanceMillis(500);
 
-    assertExpiresWithin(
-        submitWithLostAttempt(Command.KindCase.TERMINATE, RETENTION_MILLIS), RETENTION_MILLIS);
+    assertThat(admittedAttempts).hasSize(1);
+    assertExpiresWithin(admittedAttempts.getFirst(), RETENTION_MILLIS);
   }
 
   @Test
