@@ -1,7 +1,6 @@
 package dev.mailrun.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.ReconfigurationStage;
@@ -12,7 +11,6 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SimulationTest {
@@ -74,12 +72,6 @@ class SimulationTest {
 
     assertThat(Simulation.run(scenario, 7, _ -> {})).isEqualTo(result);
     assertThat(Simulation.run(scenario, 8, null).traceHash()).isNotEqualTo(result.traceHash());
-  }
-
-  @Test
-  @ExpectedToFail("The timestamp of an event is ahead of true time")
-  void successiveDriftsOfTwoWallClocksLeaveClusterTimeBehindTrueTime() {
-    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.RACE, 4_023_268, null));
   }
 
   @Test

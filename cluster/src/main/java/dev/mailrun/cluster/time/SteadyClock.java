@@ -49,6 +49,12 @@ final class SteadyClock {
   private long agreementUncertainty;
   private boolean restarted = true;
 
+  /**
+   * The offsets that no agreement has excluded, or null before the first. Only the wall clock chose
+   * {@code offset} among them, so a backward step within them needs no quarantine.
+   */
+  private @Nullable OffsetRange plausibleOffsets;
+
   /** The forward steps of the wall clock since the last vote, which may have been suspensions. */
   private long wallGain;
 
@@ -201,6 +207,12 @@ final class SteadyClock {
       slewBy(Math.clamp(difference, -maxSlew, maxSlew));
       quarantineStartTime = now;
       unexplainedWallGain = 0;
+    } else if (difference < 0
+        && plausibleOffsets != null
+        && plausibleOffsets.overlaps(wallOffset)) {
+      // Otherwise the errors of wall clocks that were wrong in turn could form a majority.
+      // A gain may be only part of a suspension, so it needs catchUpIfConfirmedBy.
+      slewBy(difference);
     } else if (isStep(wallOffset.lower() - previousWallOffset)) {
       quarantineStartTime = now;
     } else if (now - quarantineStartTime > settings.stepQuarantine().toNanos()
@@ -226,6 +238,11 @@ final class SteadyClock {
     }
     restarted = false;
     wallGain = 0;
+    // They do not widen without votes, since the nodes within reach may then all step wrongly.
+    if (plausibleOffsets != null) {
+      plausibleOffsets =
+          plausibleOffsets.widen(MachineClocks.getMaxDrift(getMonotonicTime() - agreementTime));
+    }
     onAgreement(agreement);
     followWallMajority(agreement);
   }
@@ -304,6 +321,10 @@ final class SteadyClock {
   private void setUncertainty(OffsetRange range) {
     agreementUncertainty = Math.max(offset - range.lower(), range.upper() - offset);
     agreementTime = getMonotonicTime();
+    plausibleOffsets =
+        plausibleOffsets != null && plausibleOffsets.overlaps(range)
+            ? plausibleOffsets.intersect(range)
+            : range;
   }
 
   private static OffsetRange toRange(long reading) {

@@ -120,6 +120,54 @@ class WrongClocksTest {
     cluster.assertAccurateFor(ofSeconds(5), MAX_WIDTH_MILLIS);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, -10, 400, -400})
+  void errorOfACorrectedWallClockDoesNotJoinALaterErrorOfAnother(long errorMillis) {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).stepWallClock(ofMillis(errorMillis));
+    cluster.nodes.subList(0, 2).forEach(Node::start);
+    cluster.assertSafeFor(ofSeconds(3));
+
+    assertSafeAfterErrorMovesToStoppedNode(cluster, ofMillis(errorMillis));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {80_000, -80_000})
+  void slowDriftOfACorrectedWallClockDoesNotJoinALaterErrorOfAnother(long stepNanos) {
+    var cluster = new ClockSimulation(3, 1);
+    cluster.getNode(0).driftPartsPerMillion = 150;
+    cluster.startAll().getNode(2).kill();
+    for (int step = 0; step < 1_000; step++) {
+      cluster.getNode(0).stepWallClock(Duration.ofNanos(stepNanos));
+      cluster.advance(ofMillis(100));
+    }
+
+    assertSafeAfterErrorMovesToStoppedNode(cluster, Duration.ofNanos(1_000 * stepNanos));
+  }
+
+  private static void assertSafeAfterErrorMovesToStoppedNode(
+      ClockSimulation cluster, Duration error) {
+    cluster.getNode(0).stepWallClock(error.negated());
+    cluster.assertSafeFor(ofSeconds(1));
+    cluster.getNode(2).stepWallClock(error);
+    cluster.getNode(2).start();
+
+    cluster.assertSafeFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofSeconds(10), MAX_WIDTH_MILLIS);
+  }
+
+  @Test
+  void slowRepliesDoNotEndTheQuarantineOfAStep() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.nodes.forEach(node -> node.sendDelayNanos = ofMillis(400).toNanos());
+    cluster.nodes.forEach(node -> node.stepWallClock(ofMillis(200)));
+    cluster.assertSafeFor(ofSeconds(5));
+
+    cluster.nodes.forEach(node -> node.sendDelayNanos = 0);
+
+    cluster.assertSafeFor(ofSeconds(5));
+  }
+
   @Test
   void secondStepOfMajorityStartsNewQuarantine() {
     var cluster = new ClockSimulation(3, 1).startAll();
