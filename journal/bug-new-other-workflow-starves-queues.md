@@ -1,0 +1,42 @@
+# An unrelated workflow makes timeouts and whole partitions starve
+
+Found by an independent tester, a model, at c182902c.
+
+Status: open
+
+## Promise
+
+HANDLER-8, HANDLER-10 and END-2, and the weighted fair queuing of docs/architecture.md. The worker has no spare
+capacity, so P7 permits a delay, but the same worker serves each timeout within 1 s without the other workflow.
+
+## How it showed
+
+There is no fault. A worker with 4 tasks executes 60 runs that repeat a step of 50 ms. 20 more runs of that workflow time out.
+Another workflow, on its own worker, has 50 runs that sleep for about 125 ms in a loop.
+
+| Nodes, tasks, step | Timeouts without a handler after 30 s | Steps per run | Longest wait for a task |
+|---|---|---|---|
+| 1, 4, 50 ms, twice | 19 and 19 of 20 | 3 to 106 | 11.4 s |
+| 3, 8, 100 ms | 18 of 20 | 0 to 196 | The whole 30 s |
+| 1, 64, 500 ms, with 200 runs | 0; the latest took 3.0 s | 5 to 53 | 8.6 s |
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/other-workflow-starves-queues.py
+```
+
+## Control run
+
+`CONTROL=1` starts no run of the other workflow. All timeouts reach their handlers within 149 ms, or 989 ms on three nodes,
+and no run waits over 1.6 s for a task.
+
+## Cause
+
+From reading: all flows of a node share `Scheduler.virtualTime`, although they wait for different resources. While the flows of a
+workflow wait for a credit, other flows advance that time, and `offerFlow` raises all waiting flows to it. That erases
+their order. `compareFlows` breaks the tie by class and then by heap position, so the same live flow gets each credit.
+A `BACKLOG_TASK` flow, which holds the timeouts, and the live flows of other partitions get almost none.
+
+## Proposed fix
+
+Keep the order of blocked flows: use a virtual time for each worker pool, or do not raise a flow that was offered in the
+previous turn too. Break ties by the least recent service.
