@@ -6,8 +6,9 @@ Found by an independent tester, a model. Promise: HANDLER-5, HANDLER-8.
 
 **Cause.** A build without an attached worker counted as new, so each restart, and each leader change, retried all parked runs at once.
 
-**Fix.** That early retry skips a run that was parked for killing workers if the build has lost a task since the run became runnable. The build ledger is in the log, so this survives leader changes.
+**Fix.** The recorded failure names the build whose workers died, and no worker of that build gets the run while it is parked.
+A first fix skipped only the early retry, by way of the build ledger. The periodic retry then still killed a worker every 10 to 16 minutes.
 
-**Cost.** A fixed build that loses another task first gets such a run only at its periodic retry, or on `resume`.
+**Cost.** A cause that is removed without a new build, such as a small heap, needs a `resume`.
 
-**Test.** `DispatcherTest.restartedWorkerDoesNotGetTheParkedRunThatKilledIt`, which failed without the fix. The tester's script exits with 0.
+**Test.** `DispatcherTest.restartedWorkerDoesNotGetTheParkedRunThatKilledIt`, which failed without either fix, and the scenario `steps`. The tester's script exits with 0.

@@ -34,6 +34,7 @@ final class StepScenario {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Latency RESTART_DELAY = Latency.ofMillis(100, 1_000);
   private static final Latency PAUSE_DURATION = Latency.ofMillis(0, 6_000);
+  private static final Duration FIRST_PARKED_RETRY = Duration.ofSeconds(20);
   private static final int RUN_COUNT = 12;
 
   /** So many that each leaves some nodes of a small cluster. */
@@ -56,6 +57,7 @@ final class StepScenario {
   private final SteppingWorkflow workflow;
   private final List<ThreadedWorker> workers = new ArrayList<>();
   private final Map<String, RunStatus> statusByRunId = new HashMap<>();
+  private String buildId = "build-1";
   private boolean finished;
 
   private StepScenario(Simulation simulation) {
@@ -165,10 +167,17 @@ final class StepScenario {
         () -> statusByRunId.get(SteppingWorkflow.LETHAL_RUN_ID) == RunStatus.RUN_STATUS_PARKED,
         TIMEOUT);
     workflow.fixLethalRun();
+    simulation.scheduler.runFor(FIRST_PARKED_RETRY);
+    if (statusByRunId.get(SteppingWorkflow.LETHAL_RUN_ID) != RunStatus.RUN_STATUS_PARKED) {
+      throw new Violation("steps", "the parked run returned to the build whose workers it killed");
+    }
+    buildId = "build-2";
+    workers.forEach(worker -> worker.shutDown(TIMEOUT));
   }
 
   private ThreadedWorker startWorker(Machine machine) {
-    return new ThreadedWorker(machine, simulation.cluster.getShape(), workflow::createDefinition);
+    return new ThreadedWorker(
+        machine, simulation.cluster.getShape(), buildId, workflow::createDefinition);
   }
 
   private void superviseWorker(int index) {

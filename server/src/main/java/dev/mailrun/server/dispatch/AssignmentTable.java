@@ -81,12 +81,6 @@ final class AssignmentTable {
     return assignmentsByRunId.containsKey(runId);
   }
 
-  /** Returns whether {@code run} failed by killing workers, possibly of {@code worker}'s build. */
-  boolean mayHaveKilledBuild(RunHandle run, WorkerSession worker) {
-    return run.hasTaskFailure(FailureCommands.WORKER_CRASH)
-        && builds.mayHaveLostTask(run, worker.hello);
-  }
-
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
   Assignment assign(RunHandle run, WorkerSession worker) {
     WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
@@ -289,7 +283,7 @@ final class AssignmentTable {
                   assignment.run.getRunId(),
                   NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()));
       if (isRepeatedLoss && assignment.isExecutingAlone()) {
-        fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run)));
+        fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run, worker.hello)));
       } else {
         revoke(assignment);
       }

@@ -106,12 +106,6 @@ final class BuildTracker {
     return build;
   }
 
-  /** Returns whether the build of {@code worker} may have lost a task of {@code run}. */
-  boolean mayHaveLostTask(RunHandle run, WorkerHello worker) {
-    var key = new Key(run.getWorkflow(), worker.getBuildId(), worker.getProtocolVersion());
-    return getRecord(key).getTaskLostAt() >= engine.getRunnableSince(run);
-  }
-
   private BuildRecord getRecord(Key key) {
     if (isLedgerStale) {
       ledger = engine.getBuilds().createCopy();

@@ -38,7 +38,10 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   Predicate<WorkerSession> createCompatibilityFilter(RunHandle run, WorkerPool pool) {
     int keyVersion = run.expectsOccurrenceKeys() && pool.mixesProtocols() ? 2 : 0;
     int minVersion = Math.max(run.getMinWorkerProtocolVersion(), keyVersion);
-    return worker -> supportsWorker(worker) && worker.hello.getProtocolVersion() >= minVersion;
+    return worker ->
+        supportsWorker(worker)
+            && worker.hello.getProtocolVersion() >= minVersion
+            && !FailureCommands.isParkedForKillingBuild(run, worker.hello);
   }
 
   /**

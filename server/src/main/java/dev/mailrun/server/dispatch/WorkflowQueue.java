@@ -260,9 +260,7 @@ final class WorkflowQueue {
             pool,
             sweepFilter == null
                 ? Objects.requireNonNullElse(router.createUntriedFilter(run, pool), compatible)
-                : compatible
-                    .and(sweepFilter)
-                    .and(next -> !assignments.mayHaveKilledBuild(run, next)));
+                : compatible.and(sweepFilter));
     if (worker == null
         && sweepFilter == null
         && router.mayRetryOnSameBuild(run, run.getDueTime(index))) {
@@ -280,7 +278,10 @@ final class WorkflowQueue {
   }
 
   private void deferRun(Table index, RunHandle run) {
-    pool.markStarved();
+    // Further workers are unlikely to help a run that waits for a deploy, possibly for days.
+    if (pool.hasWorker(worker -> !FailureCommands.isParkedForKillingBuild(run, worker.hello))) {
+      pool.markStarved();
+    }
     DueQueue queue = index == Table.PARKED ? parked : backlog;
     queue.addRun(createEntry(run, leadership.getTime() + DEFERRAL_MILLIS));
   }

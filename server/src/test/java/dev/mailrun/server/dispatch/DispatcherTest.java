@@ -20,6 +20,7 @@ import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.SuspectReport;
@@ -525,7 +526,22 @@ class DispatcherTest {
     assertThat(restarted.takeTasksAfter(3_000)).isEmpty();
     harness.reelect();
     assertThat(restarted.takeTasksAfter(3_000)).isEmpty();
-    assertThat(restarted.takeTasksAfter(10_000)).hasSize(1);
+    assertThat(restarted.takeTasksAfter(60_000)).isEmpty();
+
+    harness.submit(
+        Command.newBuilder().setRunId("run").setResume(ResumeRun.getDefaultInstance()).build());
+    assertThat(restarted.takeTasksAfter(500)).hasSize(1);
+  }
+
+  @Test
+  void newBuildGetsTheParkedRunThatKilledAnother() {
+    harness.submit(createStart("run"));
+    while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
+      crashWorker(true, 0);
+    }
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(20_000)).isEmpty();
+
+    assertThat(new TestWorker(harness, "fixed", 10).takeTasksAfter(500)).hasSize(1);
   }
 
   @Test

@@ -24,6 +24,7 @@ public final class ThreadedWorker {
   public ThreadedWorker(
       Machine machine,
       ClusterShape shape,
+      String buildId,
       Function<ThreadedWorker, WorkflowDefinition<?>> createWorkflow) {
     this.machine = machine;
     process =
@@ -46,7 +47,7 @@ public final class ThreadedWorker {
             NodeConfigs.listClientSeeds(shape),
             "",
             machine.toString(),
-            "build-1",
+            buildId,
             random.nextBoolean() ? 8 : WorkerSettings.DEFAULT_MAX_CONCURRENT_TASKS,
             random.nextBoolean() ? 64 << 10 : 64 << 20,
             random.nextBoolean() ? 2 : WorkerSettings.DEFAULT_MAX_CACHED_HANDLERS);
