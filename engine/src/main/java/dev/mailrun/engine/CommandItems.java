@@ -46,7 +46,7 @@ final class CommandItems {
       RunHandle handle, Command command, LogContext context) {
     return switch (command.getKindCase()) {
       case SEND -> createSendPrefetch(handle, command.getSend());
-      case COMMIT -> createCommitPrefetch(handle, command.getCommit());
+      case COMMIT -> createCommitPrefetch(handle, command.getCommit(), context);
       case TERMINATE ->
           createLongRunPrefetch(
               handle,
@@ -62,7 +62,14 @@ final class CommandItems {
     };
   }
 
-  private static @Nullable ItemPrefetch createCommitPrefetch(RunHandle handle, CommitTask commit) {
+  private static @Nullable ItemPrefetch createCommitPrefetch(
+      RunHandle handle, CommitTask commit, LogContext context) {
+    if (commit.hasFail() || commit.hasContinueAsNew()) {
+      Run run = handle.getRun();
+      return run != null && Version1Reads.isSearchNeeded(run, context)
+          ? createLongRunPrefetch(handle, copy -> Version1Reads.recoverLastRead(copy, context))
+          : null;
+    }
     int entryCount = commit.getEntriesCount();
     HistoryEntry lastEntry =
         entryCount == 0 ? HistoryEntry.getDefaultInstance() : commit.getEntries(entryCount - 1);

@@ -5,6 +5,7 @@ import dev.mailrun.engine.HistoryPageReader.Format;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEntry;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.SkippedRanges;
@@ -111,6 +112,28 @@ final class History {
     return new HistoryPageReader(
             this, groups, items, includePayloads ? Format.WITH_PAYLOADS : Format.WITHOUT_PAYLOADS)
         .readPage(fromPosition, maxEntryCount, SkippedRanges.NONE);
+  }
+
+  boolean isSealed(int position) {
+    return position < groups.getEntryCount();
+  }
+
+  /**
+   * Returns, with payloads, the entry at {@code lastPosition} after the earlier ones of its group.
+   */
+  List<HistoryEntry> readGroupUpTo(int lastPosition) {
+    if (!isSealed(lastPosition)) {
+      return List.of(getEntry(lastPosition, true));
+    }
+    BlockGroup group = groups.getGroup(groups.findGroupNumber(lastPosition, 0));
+    List<HistoryEntry> decoded = new ArrayList<>();
+    group.getBlocksList().forEach(block -> decoded.addAll(HistoryBlocks.decodeBlock(block)));
+    int entryCount = lastPosition + 1 - group.getFirstPosition();
+    if (entryCount > decoded.size()) {
+      decoded.add(
+          resolveEntry(StoredMessages.parse(StoredEntry.parser(), group.getLastEntry()), true));
+    }
+    return decoded.subList(0, entryCount);
   }
 
   /** Like {@link #readPage} with payloads, but omits {@code skipped}, and may return blocks. */

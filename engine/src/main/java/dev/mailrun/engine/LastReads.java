@@ -89,12 +89,15 @@ final class LastReads {
 
   static void recordStep(Run run, StepEntry step) {
     if (run.record.hasLastRead() && step.hasResult()) {
-      CompletedSteps.Builder steps = run.record.getLastReadBuilder().getCompletedStepsBuilder();
-      if (steps.getCount() == 0 || steps.build().getSerializedSize() < MAX_STEP_NAME_BYTES) {
-        steps.addNames(step.getName());
-      }
-      steps.setCount(steps.getCount() + 1);
+      addStep(run.record.getLastReadBuilder().getCompletedStepsBuilder(), step.getName());
     }
+  }
+
+  static void addStep(CompletedSteps.Builder steps, String name) {
+    if (steps.getCount() == 0 || steps.build().getSerializedSize() < MAX_STEP_NAME_BYTES) {
+      steps.addNames(name);
+    }
+    steps.setCount(steps.getCount() + 1);
   }
 
   /** Records that an event in the state READ becomes a dead letter by itself. */

@@ -157,11 +157,10 @@ final class Lifecycle {
     Version1Reads.recoverLastRead(run, context);
     KeySchemes.recordContinueAsNew(run, context);
     if (context.isVersionAtLeast(2)) {
-      LastReads.recordContinueAsNew(run, context);
       Children.recordContinueAsNew(run);
     }
     StartConflicts.retainInputDigest(run, context);
-    run.history.discardAll();
+    discardHistory(run, context);
     run.record
         .clearCodec()
         .setGeneration(run.record.getGeneration() + 1)
@@ -170,6 +169,20 @@ final class Lifecycle {
     if (isCancellationDelivered(run)) {
       run.record.setCancellation(CANCELLATION_REQUESTED);
     }
+  }
+
+  /** Discards the history of a generation that has continued as new, once no search needs it. */
+  static void discardHistory(Run run, LogContext context) {
+    if (run.record.hasReadSearch()) {
+      // The quota is free at once.
+      run.record.clearHistoryBytes().clearReadBytes();
+      run.record.getReadSearchBuilder().setDiscardsHistory(true);
+      return;
+    }
+    if (context.isVersionAtLeast(2)) {
+      LastReads.recordContinueAsNew(run, context);
+    }
+    run.history.discardAll();
   }
 
   /** Closes a run whose handler has finished with every event that it read. */

@@ -35,6 +35,9 @@ final class Retention {
   }
 
   static int estimateItemCount(Run run) {
+    if (run.record.hasReadSearch()) {
+      return Version1Reads.MAX_ITEMS_PER_COMMAND;
+    }
     boolean touchesItems =
         run.isClosed()
             || run.history.hasDiscarded()
@@ -53,6 +56,7 @@ final class Retention {
         && context.now() >= computeExpiryTime(run, true, context)) {
       return true;
     }
+    Version1Reads.continueSearch(run, context);
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
     LastReads.purgeObsoleteDrainedEvents(run, MAX_ITEMS_PER_STAGE);
@@ -80,6 +84,7 @@ final class Retention {
   private static boolean hasUnfinishedWork(Run run) {
     return run.history.hasDiscarded()
         || Sealer.hasDueItems(run)
+        || run.record.hasReadSearch()
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
         || LastReads.hasObsoleteDrainedEvents(run)
@@ -96,7 +101,10 @@ final class Retention {
     PartitionPolicy policy = context.policy();
     long closedAt = Math.max(run.record.getClosedAt(), context.rewinds().getHighestLogTime());
     RunRecord.Builder record = run.record;
-    if (!run.isClosed() || Outbox.hasMessage(run) || UnreadEvents.isSearchingForForward(run)) {
+    if (!run.isClosed()
+        || record.hasReadSearch()
+        || Outbox.hasMessage(run)
+        || UnreadEvents.isSearchingForForward(run)) {
       return Long.MAX_VALUE;
     }
     if (!ofWholeRun) {

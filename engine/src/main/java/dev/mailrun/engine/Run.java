@@ -98,6 +98,9 @@ final class Run {
   }
 
   boolean hasHandlerWork() {
-    return !isClosed() && !history.hasOpenEntry() && !record.getAwaitingForwards();
+    return !isClosed()
+        && !history.hasOpenEntry()
+        && !record.getAwaitingForwards()
+        && !record.hasReadSearch();
   }
 }

@@ -3,87 +3,134 @@ package dev.mailrun.engine;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
 import dev.mailrun.engine.format.LastRead;
+import dev.mailrun.engine.format.ReadSearch;
+import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MailboxEvent;
-import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.StepEntry;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 
-/** Finds in the history the read that {@link LastReads} missed in state machine version 1. */
+/**
+ * Finds in the history the read that {@link LastReads} missed in state machine version 1.
+ *
+ * <p>The command that ends a generation begins a backward search, and purges continue it. Until it
+ * ends, the history stays, and the next generation gets no task.
+ */
 final class Version1Reads {
-  private static final int PAGE_ENTRY_COUNT = 256;
-  private static final int MAX_SCANNED_ENTRIES = 16_384;
-  private static final int MAX_PAGE_COUNT = 16;
+  /** A command ends its search once it has read this many entries and events. */
+  static final int MAX_ITEMS_PER_COMMAND = 4_096;
+
+  private static final int BYTES_PER_ITEM = 1_024;
+
+  /** The reads of the binary search for a block group. */
+  private static final int ITEMS_PER_GROUP = 16;
 
   private Version1Reads() {}
 
-  /** Records the last event wait or closeMailbox as the last read, if the run has none. */
-  static void recoverLastRead(Run run, LogContext context) {
-    if (!context.isVersionAtLeast(3) || run.record.hasLastRead() || !mayHaveUntrackedRead(run)) {
-      return;
-    }
-    List<StepEntry> laterSteps = new ArrayList<>();
-    int minPosition = Math.max(run.history.getLength() - MAX_SCANNED_ENTRIES, 0);
-    for (int end = run.history.getLength(); end > minPosition; end -= PAGE_ENTRY_COUNT) {
-      int position = end;
-      for (HistoryEntry entry :
-          readEntries(run, Math.max(end - PAGE_ENTRY_COUNT, 0), end).reversed()) {
-        position--;
-        if (entry.hasCloseMailbox() || LastReads.isEventWait(entry.getWait())) {
-          recordRead(run, entry, position);
-          laterSteps.reversed().forEach(step -> LastReads.recordStep(run, step));
-          return;
-        }
-        if (entry.hasStep() && !entry.getStep().hasFailure()) {
-          // The page omits results.
-          laterSteps.add(
-              entry.getStep().toBuilder().setResult(Payload.getDefaultInstance()).build());
-        }
-      }
-    }
-  }
-
-  /** The other key schemes are only recorded for a generation that began after version 1. */
-  private static boolean mayHaveUntrackedRead(Run run) {
+  static boolean isSearchNeeded(Run run, LogContext context) {
+    // The other key schemes are only recorded for a generation that began after version 1.
     KeyScheme scheme = run.record.getKeyScheme();
-    return run.record.getReadBytes() > 0
+    return context.isVersionAtLeast(3)
+        && !run.record.hasLastRead()
+        && !run.record.hasReadSearch()
+        && run.record.getReadBytes() > 0
         && (scheme == KeyScheme.KEY_SCHEME_UNSPECIFIED || scheme == KeyScheme.KEY_SCHEME_POSITION);
   }
 
-  private static List<HistoryEntry> readEntries(Run run, int firstPosition, int endPosition) {
-    List<HistoryEntry> entries = new ArrayList<>();
-    while (firstPosition + entries.size() < endPosition) {
-      int position = firstPosition + entries.size();
-      entries.addAll(run.history.readPage(position, endPosition - position, false));
+  /** Begins to make the last event wait or closeMailbox the last read, if the run has none. */
+  static void recoverLastRead(Run run, LogContext context) {
+    if (isSearchNeeded(run, context)) {
+      run.record.getReadSearchBuilder().setEndPosition(run.history.getLength());
+      continueSearch(run, context);
     }
-    return entries;
   }
 
-  /** Records {@code lastEntry}, and the earlier pages of closeMailbox that it continues. */
-  private static void recordRead(Run run, HistoryEntry lastEntry, int position) {
-    List<HistoryEntry> pages = new ArrayList<>(List.of(lastEntry));
-    while (lastEntry.hasCloseMailbox()
-        && pages.size() <= position
-        && pages.size() < MAX_PAGE_COUNT) {
-      HistoryEntry previous = run.history.getEntry(position - pages.size(), false);
-      if (!previous.getCloseMailbox().getHasMore()) {
-        break;
-      }
-      pages.add(previous);
+  static void continueSearch(Run run, LogContext context) {
+    if (!run.record.hasReadSearch()) {
+      return;
     }
-    for (HistoryEntry page : pages.reversed()) {
-      for (MailboxEvent event : History.getEvents(page)) {
-        if (!Mailbox.isChildOutcomeName(event.getName())
-            && run.mailbox.getEvent(event.getSequence()).getState() == EVENT_STATE_READ) {
-          LastRead.Builder read = run.record.getLastReadBuilder();
-          read.addSequences(event.getSequence())
-              .setEventCount(read.getEventCount() + 1)
-              .setDrainIncomplete(lastEntry.getCloseMailbox().getHasMore());
+    ReadSearch.Builder search = run.record.getReadSearch().toBuilder();
+    CompletedSteps.Builder steps = search.getCompletedStepsBuilder();
+    var stepNames = new ArrayDeque<>(steps.getNamesList());
+    long unnamedStepCount = steps.getCount() - stepNames.size();
+    searchEntries(run, search, stepNames);
+    steps.clear();
+    stepNames.forEach(name -> LastReads.addStep(steps, name));
+    steps.setCount(steps.getCount() + unnamedStepCount);
+    if (run.record.hasLastRead()) {
+      run.record.getLastReadBuilder().setCompletedSteps(steps);
+    }
+    if (search.getEndPosition() > 0) {
+      run.record.setReadSearch(search);
+      return;
+    }
+    run.record.clearReadSearch();
+    if (search.getDiscardsHistory()) {
+      Lifecycle.discardHistory(run, context);
+    }
+  }
+
+  /** Lowers the end position of {@code search}, to 0 if the read is complete. */
+  private static void searchEntries(
+      Run run, ReadSearch.Builder search, ArrayDeque<String> stepNames) {
+    for (int itemCount = 0; itemCount < MAX_ITEMS_PER_COMMAND && search.getEndPosition() > 0; ) {
+      int lastPosition = search.getEndPosition() - 1;
+      itemCount += run.history.isSealed(lastPosition) ? ITEMS_PER_GROUP : 0;
+      for (HistoryEntry entry : run.history.readGroupUpTo(lastPosition).reversed()) {
+        if (!visitEntry(run, search, entry, stepNames)) {
+          search.clearEndPosition();
+          return;
         }
+        search.setEndPosition(search.getEndPosition() - 1);
+        itemCount +=
+            1 + History.getEvents(entry).size() + entry.getSerializedSize() / BYTES_PER_ITEM;
       }
     }
-    run.mailbox.unsealPayloads(LastReads.getRead(run).getSequencesList());
+  }
+
+  /** Returns whether the entry before {@code entry} must be visited too. */
+  private static boolean visitEntry(
+      Run run, ReadSearch.Builder search, HistoryEntry entry, ArrayDeque<String> stepNames) {
+    if (search.hasDrainIncomplete() && !entry.getCloseMailbox().getHasMore()) {
+      return false;
+    }
+    if (entry.hasCloseMailbox() && !search.hasDrainIncomplete()) {
+      search.setDrainIncomplete(entry.getCloseMailbox().getHasMore());
+    }
+    if (entry.hasCloseMailbox() || LastReads.isEventWait(entry.getWait())) {
+      addToLastRead(run, entry, search.getDrainIncomplete());
+      return entry.hasCloseMailbox();
+    }
+    if (entry.getStep().hasResult()) {
+      stepNames.addFirst(entry.getStep().getName());
+    }
+    return true;
+  }
+
+  private static void addToLastRead(Run run, HistoryEntry entry, boolean isDrainIncomplete) {
+    List<Long> sequences =
+        History.getEvents(entry).stream()
+            .filter(event -> !Mailbox.isChildOutcomeName(event.getName()))
+            .map(MailboxEvent::getSequence)
+            .filter(sequence -> run.mailbox.getEvent(sequence).getState() == EVENT_STATE_READ)
+            .toList();
+    if (sequences.isEmpty()) {
+      return;
+    }
+    run.mailbox.unsealPayloads(sequences);
+    LastRead.Builder read = run.record.getLastReadBuilder();
+    read.setEventCount(read.getEventCount() + sequences.size());
+    if (entry.hasWait()) {
+      read.addAllSequences(sequences);
+    } else {
+      read.setFirstDrainedSequence(sequences.getFirst()).setDrainIncomplete(isDrainIncomplete);
+      for (long sequence : sequences) {
+        run.mailbox.setEvent(sequence, run.mailbox.getEvent(sequence).toBuilder().setDrained(true));
+      }
+    }
+    if (run.isClosed()) {
+      DeadLetters.addToCount(run, sequences.getFirst(), sequences.size());
+    }
   }
 }

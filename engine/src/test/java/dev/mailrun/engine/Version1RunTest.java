@@ -9,12 +9,14 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetterCause;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import java.util.Collections;
 import java.util.List;
@@ -64,17 +66,109 @@ class Version1RunTest extends EngineTestBase {
     assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
   }
 
-  @Test
-  @ExpectedToFail("The search for the last read of version 1 ends after 16,384 entries")
-  void readEventIsADeadLetterAfterManyLaterEntries() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readEventIsADeadLetterAfterManyLaterEntries(boolean isSealed) {
     readEvent("r1");
+    run.commit(createCommit(createStep("charge", "done")));
+    commitManySteps();
+    partition.setPolicy(
+        PartitionEngine.DEFAULT_POLICY.toBuilder().setHistoryRetentionMs(1).setRunRetentionMs(1));
+    if (isSealed) {
+      run.purge();
+      while (run.getDueTime(Table.RETENTION) <= partition.now) {
+        run.purge();
+      }
+    }
+    run.fail();
+    partition.now += 1_000;
+    partition.runBackgroundWork();
+
+    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
+    assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+    DeadLetterDetail detail = partition.listDeadLetters(10).getFirst().getEvent().getDeadLetter();
+    assertThat(detail.getCompletedSteps().getCount()).isEqualTo(17_001);
+    assertThat(detail.getCompletedSteps().getNamesList()).startsWith("charge", "poll");
+    assertThat(run.describe().getHistoryPurged()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readEventOutlivesAGenerationWithManyLaterEntries(boolean isTerminatedDuringSearch) {
+    readEvent("r1");
+    commitManySteps();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(10_000));
+    run.continueAsNew();
+    assertThat(run.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+    assertThat(run.send("payment", "r2").getSequence()).isEqualTo(2);
+    if (!isTerminatedDuringSearch) {
+      partition.runBackgroundWork();
+      assertThat(partition.findDueRunIds(Table.RUNNABLE)).containsExactly("order-17");
+      assertThat(run.buildTask(0, 0).getHistoryLength()).isZero();
+    }
+    run.terminate();
+    partition.runBackgroundWork();
+
+    assertThat(partition.listDeadLetters(10)).hasSize(2);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(2);
+    assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyPageOfALongCloseMailboxHasDeadLetters(boolean continuesAsNew) {
+    int pageCount = 18;
+    var payload = createPayload("x".repeat(Limits.PAGE_BYTES));
+    for (int index = 0; index < pageCount; index++) {
+      run.send(createSend("payment", "r" + index).setPayload(payload));
+    }
+    while (run.closeMailbox().getResolvedEntry().getCloseMailbox().getHasMore()) {}
+    upgradePartition();
+    if (continuesAsNew) {
+      run.continueAsNew();
+    }
+    run.terminate();
+    partition.runBackgroundWork();
+
+    assertThat(partition.listDeadLetters(100)).hasSize(pageCount);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(pageCount);
+    assertThat(run.getEvent(1).getPayload().getData().size()).isEqualTo(Limits.PAGE_BYTES);
+  }
+
+  @Test
+  void searchReadsNoEventOfAnEarlierWait() {
+    for (int index = 1; index <= 1_000; index++) {
+      run.send("payment", "r" + index);
+      if (index % 10 == 0) {
+        run.openWait(createWait("payment").setMaxEvents(10));
+      }
+    }
+
+    assertThat(countReadsOfContinueAsNew()).isLessThan(100);
+  }
+
+  @Test
+  void oneCommandSearchesABoundedNumberOfBytes() {
+    readEvent("r1");
+    for (int index = 0; index < 40; index++) {
+      run.commit(createCommit(createStep("render", "x".repeat(Limits.PAGE_BYTES))));
+    }
+
+    assertThat(countReadsOfContinueAsNew()).isLessThan(20);
+  }
+
+  private long countReadsOfContinueAsNew() {
+    upgradePartition();
+    partition.restart(SlotRange.ALL);
+    partition.store.readCount = 0;
+    run.continueAsNew();
+    return partition.store.readCount;
+  }
+
+  private void commitManySteps() {
     for (int index = 0; index < 17; index++) {
       run.commit(createCommit().addAllEntries(Collections.nCopies(1_000, createStep("poll", ""))));
     }
-    upgradePartition();
-    run.fail();
-
-    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
   }
 
   @ParameterizedTest
