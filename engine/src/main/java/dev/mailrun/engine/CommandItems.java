@@ -55,9 +55,12 @@ final class CommandItems {
                 UnreadEvents.reclaimUncommittedEvents(copy);
               });
       case PURGE ->
-          createLongRunPrefetch(
-              handle,
-              copy -> Retention.purgeRun(copy, context.advanceTo(Retention.getPurgeTime(copy))));
+          command.getPurge().getConvertsOnly()
+              ? null
+              : createLongRunPrefetch(
+                  handle,
+                  copy ->
+                      Retention.purgeRun(copy, context.advanceTo(Retention.getPurgeTime(copy))));
       default -> null;
     };
   }

@@ -103,7 +103,8 @@ public final class CommandValidator {
         checkSend(command.getSend());
         check(
             !OutboxReferenceIds.isReserved(command.getSend().getReferenceId())
-                || isOutboxCommand(command),
+                || isOutboxCommand(command)
+                || command.getSend().getIsVersion1Resend(),
             "A referenceId that starts with mailrun:<16 hex digits>: is reserved for events between runs");
       }
       case CANCEL -> checkText("reason", command.getCancel().getReason(), MAX_REASON_BYTES);

@@ -2,6 +2,8 @@ package dev.mailrun.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import java.nio.ByteBuffer;
 
 /**
@@ -25,6 +27,12 @@ public final class DueIndex {
   /** Returns a key just below the entries that are due at {@code dueTime} or later. */
   public static byte[] encodeSeekKey(int slot, String workflow, long dueTime) {
     return allocateKey(slot, workflow, Long.BYTES).putLong(Math.max(dueTime, 0)).array();
+  }
+
+  /** Computes from its run's record the group of a TIMERS entry that has no value. It blocks. */
+  public static int readTimerGroup(KeyValueReader store, String runId) {
+    byte[] record = store.get(Table.RUNS, RunKeys.encodeRunKey(runId));
+    return record == null ? 0 : TimerEntry.computeGroup(RecordCodec.decodeRecord(record));
   }
 
   /** Returns the group in the {@code value} of a TIMERS entry, or 0 if it has none. */

@@ -243,7 +243,7 @@ public final class PartitionEngine {
     } else if (restore.isInProgress()) {
       result = Restore.IN_PROGRESS;
     } else if (run != null && command.hasPurge()) {
-      purgeRun(handle, run);
+      purgeRun(handle, run, command.getPurge().getConvertsOnly());
       result = RunResults.OK;
     } else if (run == null || !run.isVisible()) {
       result = applyToAbsentRun(handle, command);
@@ -270,8 +270,8 @@ public final class PartitionEngine {
     return result;
   }
 
-  private void purgeRun(RunHandle handle, Run run) {
-    boolean isDeleted = Retention.purgeRun(run, context);
+  private void purgeRun(RunHandle handle, Run run, boolean convertsOnly) {
+    boolean isDeleted = !convertsOnly && Retention.purgeRun(run, context);
     if (isDeleted) {
       deliveryFence.onRunDeleted(run);
     }

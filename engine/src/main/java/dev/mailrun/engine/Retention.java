@@ -45,7 +45,8 @@ final class Retention {
             || Children.hasObsoleteOutcomes(run);
     long itemCount = run.mailbox.getEventCount() + run.history.getSpilledCount();
     // One history entry, and one scan of the mailbox, can have that many events.
-    return touchesItems ? (int) Math.min(itemCount, Limits.MAX_OUTCOME_EVENTS) : 0;
+    return Sealer.estimateItemCount(run)
+        + (touchesItems ? (int) Math.min(itemCount, Limits.MAX_OUTCOME_EVENTS) : 0);
   }
 
   /** Does the work that is due, and returns whether only the record remains to be deleted. */

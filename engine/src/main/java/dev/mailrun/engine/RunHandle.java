@@ -121,7 +121,10 @@ public final class RunHandle {
   }
 
   public int getTimerGroup() {
-    return Math.max(getIndexEntries().timerGroup(), 0);
+    IndexEntries entries = getIndexEntries();
+    return entries.timerGroup() == TimerEntry.NO_GROUP && entries.timerTime() != IndexEntries.ABSENT
+        ? TimerEntry.computeGroup(requireNonNull(getRun()).record)
+        : Math.max(entries.timerGroup(), 0);
   }
 
   /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. TIMERS may be due sooner. */
@@ -167,7 +170,7 @@ public final class RunHandle {
     return cache.getInlineLimits();
   }
 
-  /** Returns about how many items the next purge of the run scans or deletes, without sealing. */
+  /** Returns about how many items the next purge of the run touches, besides sealed entries. */
   public int estimatePurgedItemCount() {
     return Retention.estimateItemCount(requireNonNull(getRun()));
   }

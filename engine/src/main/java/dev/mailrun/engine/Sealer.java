@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
+import dev.mailrun.engine.format.SealedStateOrBuilder;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.MailboxEvent;
@@ -23,6 +24,11 @@ import java.util.List;
 final class Sealer {
   private static final int MAX_PAGES_PER_COMMAND = 16;
   private static final int MIN_BACKLOG_EVENTS = 4;
+
+  /** Moving an event reads and writes it, and deletes its payload or its REFERENCE key. */
+  private static final int ITEMS_PER_EVENT = 4;
+
+  private static final int BYTES_PER_ITEM = 1_024;
 
   private record LoadedEntry(StoredEntry stored, ByteString entry, List<StoredEvent> events) {
     long computeQuotaBytes() {
@@ -106,14 +112,38 @@ final class Sealer {
     if (!isSealable(run) || !run.history.hasSpilled()) {
       return 0;
     }
+    return (int) Math.min(run.history.getSpilledCount(), estimateBlockEntryCount(run));
+  }
+
+  private static long estimateBlockEntryCount(Run run) {
     SealLimits limits = run.limits.seal();
     long entryBytes =
         1
             + run.record.getSealedOrBuilder().getUnsealedBytes()
                 / Math.max(run.history.countSealableEntries(), 1);
-    long blockEntryCount =
-        Math.min(1 + limits.getMaxBlockBytes() / entryBytes, limits.getMaxEntryCount());
-    return (int) Math.min(run.history.getSpilledCount(), blockEntryCount);
+    return Math.min(1 + limits.getMaxBlockBytes() / entryBytes, limits.getMaxEntryCount());
+  }
+
+  /** Returns the cost, in deleted items, of the events and bytes of {@link #sealStoredItems}. */
+  static int estimateItemCount(Run run) {
+    if (!hasDueItems(run)) {
+      return 0;
+    }
+    SealedStateOrBuilder state = run.record.getSealedOrBuilder();
+    double blockShare =
+        isBlockDue(run, true)
+            ? Math.min(
+                (double) estimateBlockEntryCount(run) / run.history.countSealableEntries(), 1)
+            : 0;
+    long readCount = run.mailbox.getEventCount() - run.record.getUnreadCount();
+    double sealedCount = blockShare * Math.max(readCount - state.getLastSealedSequence(), 0);
+    double pagedCount =
+        Math.min(
+            sealedCount + (double) (state.getLastSealedSequence() - state.getPagedEventCount()),
+            MAX_PAGES_PER_COMMAND * state.getPageEventCount());
+    return (int)
+        (ITEMS_PER_EVENT * (sealedCount + pagedCount)
+            + blockShare * state.getUnsealedBytes() / BYTES_PER_ITEM);
   }
 
   /** Moves a bounded amount of what is due, and reads the store for that. */

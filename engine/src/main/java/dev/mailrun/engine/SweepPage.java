@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Limits;
@@ -29,7 +30,8 @@ public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
           count++) {
         byte[] record = cursor.getValue();
         scannedBytes += record.length;
-        if (Sealer.isConversionDue(RecordCodec.decodeRecord(record), limits)) {
+        RunRecord.Builder decoded = RecordCodec.decodeRecord(record);
+        if (Sealer.isConversionDue(decoded, limits) || TimerEntry.lacksGroup(decoded)) {
           runIds.add(RunKeys.decodeRunId(cursor.getKey()));
         }
         found = cursor.next();

@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.WaitEntry;
 
 /**
@@ -46,8 +47,8 @@ final class TimerEntry {
       run.record.clearTimerGroup().clearTimerHasWorkflowHash();
     } else if (!context.isVersionAtLeast(3)) {
       run.record.setTimerHasWorkflowHash(true);
-    } else if (!isEarly(run)) {
-      run.record.setTimerGroup(computeGroup(run)).clearTimerHasWorkflowHash();
+    } else if (!isEarly(run) || lacksGroup(run.record)) {
+      run.record.setTimerGroup(computeGroup(run.record)).clearTimerHasWorkflowHash();
     }
   }
 
@@ -59,15 +60,22 @@ final class TimerEntry {
     return run.record.getTimerGroup() == 0 ? NO_GROUP : run.record.getTimerGroup();
   }
 
+  /** Returns whether the run has an entry that state machine version 1 wrote. */
+  static boolean lacksGroup(RunRecord.Builder record) {
+    return (record.getEarlyTimerAt() != 0 || record.getOpenWait().hasDeadline())
+        && record.getTimerGroup() == 0
+        && !record.getTimerHasWorkflowHash();
+  }
+
   /**
    * A leader serves the timeouts of all groups in turn. So a storm delays neither other workflows,
    * nor the much shorter or longer waits of its own.
    */
-  private static int computeGroup(Run run) {
-    long durationMillis = Waits.getDeadline(run) - run.record.getOpenWait().getOpenedAt();
+  static int computeGroup(RunRecord.Builder record) {
+    long durationMillis = record.getOpenWait().getDeadline() - record.getOpenWait().getOpenedAt();
     int magnitude = Long.numberOfLeadingZeros(Math.max(durationMillis, 0));
     // The multiplier separates names that differ in their last character from other magnitudes.
-    int hash = run.record.getWorkflow().hashCode() + 0x9E3779B9 * magnitude;
+    int hash = record.getWorkflow().hashCode() + 0x9E3779B9 * magnitude;
     return 1 + Math.floorMod(hash, Integer.MAX_VALUE);
   }
 

@@ -3,12 +3,14 @@ package dev.mailrun.simulator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.InlineLimits;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.RunRowReader;
 import dev.mailrun.engine.SweepPage;
 import dev.mailrun.engine.store.SortedMapStore;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.Command;
@@ -25,6 +27,7 @@ import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.simulator.cluster.SimulatedNode;
@@ -46,6 +49,8 @@ final class FormatSweepScenario {
   private static final int MAX_EVENT_COUNT = 16;
   private static final int MAX_PAYLOAD_BYTES = 600;
   private static final String EVENT_NAME = "scan";
+  private static final String SLEEPING_RUN_ID = "sleeping";
+  private static final int STEP_COUNT = 100;
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(2);
 
   private final Simulation simulation;
@@ -72,6 +77,7 @@ final class FormatSweepScenario {
     for (int index = 0; index < RUN_COUNT; index++) {
       scenario.createSourceRun("long-" + index);
     }
+    scenario.createSleepingRun();
     scenario.createEqualDeadLetterAndEvent();
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
@@ -84,6 +90,10 @@ final class FormatSweepScenario {
         () -> simulation.faults.listMembers().stream().allMatch(scenario::isSwept),
         Simulation.PROGRESS_TIMEOUT);
     scenario.checkRuns(operator);
+    if (sourceVersion == 1) {
+      simulation.faults.listMembers().forEach(scenario::checkTimerGroup);
+    }
+    scenario.checkLastRead(operator);
     scenario.checkResend(operator, sourceVersion);
     scenario.checkUpgradedTasks();
     operator.executeCommands(
@@ -118,20 +128,75 @@ final class FormatSweepScenario {
     run.unpin();
   }
 
+  /** Reads an event, completes enough steps to be sealed, and sleeps for a day. */
+  private void createSleepingRun() {
+    applyToSource(createSendWithStart().setRunId(SLEEPING_RUN_ID).build());
+    commitToSource(HistoryEntry.newBuilder().setWait(WaitEntry.newBuilder().addNames(EVENT_NAME)));
+    var step = StepEntry.newBuilder().setName("poll").setResult(Payload.getDefaultInstance());
+    for (int index = 0; index < STEP_COUNT; index++) {
+      commitToSource(HistoryEntry.newBuilder().setStep(step));
+    }
+    commitToSource(
+        HistoryEntry.newBuilder()
+            .setWait(WaitEntry.newBuilder().setTimeoutMs(Duration.ofDays(1).toMillis())));
+  }
+
+  private void commitToSource(HistoryEntry.Builder entry) {
+    RunHandle run = sourceEngine.pinRun(SLEEPING_RUN_ID);
+    Task.Builder task = requireNonNull(sourceEngine.buildTask(run, 0, 0));
+    run.unpin();
+    var commit =
+        CommitTask.newBuilder()
+            .setInstanceId(task.getInstanceId())
+            .setPosition(task.getHistoryLength())
+            .addEntries(entry);
+    applyToSource(Command.newBuilder().setRunId(SLEEPING_RUN_ID).setCommit(commit).build());
+  }
+
+  /** The sweep stores the group that a leader computes before it. */
+  private void checkTimerGroup(SimulatedNode node) {
+    if (!node.isInMap()) {
+      return;
+    }
+    int expected = DueIndex.readTimerGroup(sourceStore, SLEEPING_RUN_ID);
+    try (var cursor =
+        node.getStore().openCursor(Table.TIMERS, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean valid = cursor.seek(Slots.encodeKeyPrefix(0)); valid; valid = cursor.next()) {
+        if (DueIndex.decodeKey(cursor.getKey()).runId().equals(SLEEPING_RUN_ID)
+            && DueIndex.decodeTimerGroup(cursor.getValue()) != expected) {
+          throw new Violation("WAIT-10", "a converted timer does not have group " + expected);
+        }
+      }
+    }
+  }
+
+  private void checkLastRead(Operator operator) {
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination(SLEEPING_RUN_ID)));
+    long letterCount = operator.describeRun(SLEEPING_RUN_ID).getDeadLetterCount();
+    if (letterCount != 1) {
+      throw new Violation("DEAD-3", "a converted run has " + letterCount + " dead letters");
+    }
+  }
+
   /** Leaves what a re-send of version 1 leaves if its acknowledgement is lost. */
   private void createEqualDeadLetterAndEvent() {
-    Command.Builder send = Command.newBuilder();
-    send.getSendBuilder()
-        .setName(EVENT_NAME)
-        .setReferenceId("scan")
-        .getStartBuilder()
-        .setWorkflow("without-worker");
+    Command.Builder send = createSendWithStart();
     applyToSource(send.setRunId("closed").build());
     applyToSource(RestoreScenario.createTermination("closed"));
     sourceEngine.beginBatch(
         CommandBatch.newBuilder().setEarliest(sourceEngine.getLogTime() + 1).build());
     applyToSource(send.setRunId("target").build());
     simulation.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private static Command.Builder createSendWithStart() {
+    Command.Builder send = Command.newBuilder();
+    send.getSendBuilder()
+        .setName(EVENT_NAME)
+        .setReferenceId("scan")
+        .getStartBuilder()
+        .setWorkflow("without-worker");
+    return send;
   }
 
   private void applyToSource(Command command) {

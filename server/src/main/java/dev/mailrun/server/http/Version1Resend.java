@@ -6,6 +6,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetterCause;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
@@ -31,6 +32,9 @@ record Version1Resend(RunService runs, Exchange exchange, ResendDeadLetter reque
         SendEvent.newBuilder()
             .setName(request.getName().isEmpty() ? letter.getName() : request.getName())
             .setReferenceId(referenceId)
+            .setIsVersion1Resend(
+                referenceId.equals(letter.getReferenceId())
+                    && OutboxReferenceIds.isReserved(referenceId))
             .setPayload(RunQueryRoutes.requirePayload(letter));
     if (!request.getStartWorkflow().isEmpty()) {
       send.getStartBuilder().setWorkflow(request.getStartWorkflow());

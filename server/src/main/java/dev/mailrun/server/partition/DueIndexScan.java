@@ -75,7 +75,7 @@ record DueIndexScan(
         if (Arrays.compareUnsigned(key, seekKey) < 0) {
           key = cursor.seek(seekKey) ? cursor.getKey() : null;
         }
-        key = readSlot(cursor, start.slot(), key, result);
+        key = readSlot(store, cursor, start.slot(), key, result);
       }
     }
     return result;
@@ -83,7 +83,11 @@ record DueIndexScan(
 
   /** Reads from {@code key} on, and returns the key at which the cursor stops. */
   private byte @Nullable [] readSlot(
-      KeyValueReader.Cursor cursor, int slot, byte @Nullable [] key, Result result) {
+      KeyValueReader store,
+      KeyValueReader.Cursor cursor,
+      int slot,
+      byte @Nullable [] key,
+      Result result) {
     while (key != null) {
       DueIndex.Entry entry = DueIndex.decodeKey(key);
       if (entry.slot() != slot || !entry.workflow().equals(workflow)) {
@@ -100,12 +104,23 @@ record DueIndexScan(
         result.earlierPositions.add(new SlotPosition(slot, dueTime, key));
         hasKey = cursor.seek(DueIndex.encodeSeekKey(slot, workflow, minDueTime));
       } else {
-        int group = table == Table.TIMERS ? DueIndex.decodeTimerGroup(cursor.getValue()) : 0;
+        int group =
+            table == Table.TIMERS ? readTimerGroup(store, entry.runId(), cursor.getValue()) : 0;
         result.runs.add(new DueRun(entry.runId(), slot, group, dueTime, dueTime));
         hasKey = cursor.next();
       }
       key = hasKey ? cursor.getKey() : null;
     }
     return key;
+  }
+
+  /**
+   * State machine version 1 stores no group. A backlog scan, whose {@code minDueTime} is 0, does
+   * not look it up, because it reads in key order only what the buffer has room for.
+   */
+  private int readTimerGroup(KeyValueReader store, String runId, byte[] value) {
+    return value.length == 0 && minDueTime > 0
+        ? DueIndex.readTimerGroup(store, runId)
+        : DueIndex.decodeTimerGroup(value);
   }
 }

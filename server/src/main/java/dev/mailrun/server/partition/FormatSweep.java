@@ -12,10 +12,11 @@ import java.util.ArrayDeque;
 
 /**
  * Converts the idle long runs that state machine version 1 left in a partition, so that their next
- * task does not read one key for each history entry.
+ * task does not read one key for each history entry, and stores the groups of its timers.
  *
- * <p>It scans the records page by page, and purges each one that is due for conversion. It then
- * records its progress in the log, from which the next leader continues.
+ * <p>It scans the records page by page, and converts each one that is due. {@link RetentionService}
+ * paces the sealing that follows. The sweep records its progress in the log, from which the next
+ * leader continues.
  */
 final class FormatSweep implements Leadership.Service {
   /** Limits the scan to about 10,000 records a second for each partition. */
@@ -110,7 +111,7 @@ final class FormatSweep implements Leadership.Service {
   private static Command createPurge(String runId, int sweptEndSlot) {
     return Command.newBuilder()
         .setRunId(runId)
-        .setPurge(PurgeRun.newBuilder().setSweptEndSlot(sweptEndSlot))
+        .setPurge(PurgeRun.newBuilder().setSweptEndSlot(sweptEndSlot).setConvertsOnly(true))
         .build();
   }
 }

@@ -163,6 +163,25 @@ public final class RequestHandler {
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
+    if (command.getSend().getIsVersion1Resend()) {
+      Command plain =
+          command.toBuilder()
+              .setSend(command.getSend().toBuilder().clearIsVersion1Resend())
+              .build();
+      refusal =
+          leadership.getEngine().getPolicy().getStateMachineVersion() == 1
+              ? null
+              : CommandValidator.validate(plain);
+      return refusal != null ? refusal : submitToLeader(session, leadership, plain, callback);
+    }
+    return submitToLeader(session, leadership, command, callback);
+  }
+
+  private @Nullable CommandResult submitToLeader(
+      ClientSession session,
+      Leadership leadership,
+      Command command,
+      Consumer<CommandResult> callback) {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
     long arrivalNanos = session.getLastFrameNanos();
@@ -170,7 +189,7 @@ public final class RequestHandler {
     // A delivered event only leaves an outbox, whose run cannot be purged until then.
     boolean addsData =
         (command.hasSend() && !isDelivery) || command.hasStart() || command.hasRestore();
-    refusal =
+    CommandResult refusal =
         addsData && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
             : admission.admitCommand(command, dispatcher.getDelayedRunCount());

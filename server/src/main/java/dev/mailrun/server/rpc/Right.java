@@ -19,7 +19,12 @@ public enum Right {
   /** Returns the right that {@code command} needs. */
   public static Right forCommand(Command command) {
     return switch (command.getKindCase()) {
-      case START, SEND -> CommandValidator.isOutboxCommand(command) ? NODE : SEND;
+      case START, SEND -> {
+        if (CommandValidator.isOutboxCommand(command)) {
+          yield NODE;
+        }
+        yield command.getSend().getIsVersion1Resend() ? ADMIN : SEND;
+      }
       case CANCEL,
           TERMINATE,
           RESUME,

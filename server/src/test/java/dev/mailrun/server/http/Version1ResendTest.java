@@ -68,8 +68,6 @@ class Version1ResendTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Only a node may send a reserved reference ID, and 0.1.0 deduplicates by no other")
   void letterFromAnotherRunIsSentAsAValidCommand() throws Exception {
     try (var harness = new HttpHarness()) {
       serveDeadLetter(harness, OutboxReferenceIds.formatPrefix(7) + 1);

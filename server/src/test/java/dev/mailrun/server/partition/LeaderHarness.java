@@ -64,7 +64,7 @@ public final class LeaderHarness implements Replica {
   public final ManualEventLoop loop = new ManualEventLoop();
   public final Dispatcher dispatcher;
   public final List<Command> appliedCommands = new ArrayList<>();
-  private final MemoryStateStore store = new MemoryStateStore();
+  final MemoryStateStore store = new MemoryStateStore();
   public final TurnScheduler turns = new TurnScheduler(loop);
   final ReadBudget readBudget = new ReadBudget(loop, turns, READ_BUDGET_BYTES);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
@@ -74,6 +74,7 @@ public final class LeaderHarness implements Replica {
   Executor scanExecutor = loop;
   PartitionPolicy policy = PartitionEngine.DEFAULT_POLICY;
   boolean refusesProposals;
+  long writtenKeyCount;
   private long commitDelayNanos = MILLISECONDS.toNanos(1);
   private long checkpointDelayNanos = MILLISECONDS.toNanos(20);
   private long possibleLagMillis;
@@ -246,6 +247,7 @@ public final class LeaderHarness implements Replica {
   private void writeCheckpoint() {
     var batch = new WriteBatch();
     machine.drainWrites(batch);
+    writtenKeyCount += batch.getMutations().size();
     loop.schedule(
         checkpointDelayNanos,
         () -> {

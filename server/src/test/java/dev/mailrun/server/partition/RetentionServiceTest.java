@@ -63,6 +63,82 @@ class RetentionServiceTest {
     assertThat(countPurgesOfRuns()).isEqualTo(5L * runCount);
   }
 
+  /** A send waits for the purges that precede it in the log. */
+  @Test
+  void conversionOfBatchWaitsIsPacedByTheirEvents() {
+    harness.setStateMachineVersion(1);
+    for (int index = 0; index < 50; index++) {
+      startRunWithEvents("run-" + index);
+      for (int waitCount = 0; waitCount <= 10; waitCount++) {
+        var commit = CommitTask.newBuilder();
+        commit.addEntriesBuilder().getWaitBuilder().addNames("scan").setMaxEvents(100);
+        submitCommit("run-" + index, commit.setPosition(waitCount));
+      }
+    }
+    harness.advanceMillis(1_000);
+
+    harness.policy = PartitionEngine.DEFAULT_POLICY;
+    assertThat(countMaxKeysPerCommitDelay()).isBetween(500L, 5_000L);
+  }
+
+  @Test
+  void sweepDoesNotSealRunsThatASendHasConvertedSinceItsScan() {
+    TestWorker oldWorker = switchToVersion1();
+    for (int index = 0; index < 100; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+      oldWorker.commit(createSteps(oldWorker.takeTasksAfter(50).getFirst(), 999));
+    }
+    harness.advanceMillis(1_000);
+    harness.scanExecutor =
+        scan -> {
+          scan.run();
+          for (int index = 0; index < 100; index++) {
+            sendEvent("run-" + index, 1);
+          }
+        };
+
+    harness.policy = PartitionEngine.DEFAULT_POLICY;
+    assertThat(countMaxKeysPerCommitDelay()).isBetween(200L, 5_000L);
+  }
+
+  private TestWorker switchToVersion1() {
+    harness.setStateMachineVersion(1);
+    return new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), 1_000);
+  }
+
+  /** Returns the most keys that commands write which are in flight together. */
+  private long countMaxKeysPerCommitDelay() {
+    harness.setCommitDelayMillis(1_000);
+    long maxKeyCount = 0;
+    for (int round = 0; round < 15; round++) {
+      harness.writtenKeyCount = 0;
+      harness.advanceMillis(1_000);
+      maxKeyCount = Math.max(maxKeyCount, harness.writtenKeyCount);
+    }
+    return maxKeyCount;
+  }
+
+  private void startRunWithEvents(String runId) {
+    harness.submit(TestCommands.createStart(runId));
+    for (int sequence = 1; sequence <= 1_000; sequence++) {
+      sendEvent(runId, sequence);
+    }
+  }
+
+  private void sendEvent(String runId, int sequence) {
+    Command.Builder send = Command.newBuilder().setRunId(runId);
+    send.getSendBuilder().setName("scan").setReferenceId("r" + sequence);
+    harness.submit(send.build());
+  }
+
+  private void submitCommit(String runId, CommitTask.Builder commit) {
+    harness.advanceMillis(10);
+    var description = harness.describe(runId, 0);
+    harness.advanceMillis(10);
+    commit.setInstanceId(description.get().getRun().getInstanceId());
+    harness.submit(Command.newBuilder().setRunId(runId).setCommit(commit).build());
+  }
+
   /** A timeout waits for the purges that precede it in the log. */
   @Test
   void fewPurgesOfLongRunsAreInFlight() {

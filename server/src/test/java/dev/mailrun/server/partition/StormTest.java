@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
 import java.util.ArrayList;
@@ -17,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the order and the rate of timeouts when more are due than a queue keeps in memory. */
 class StormTest {
@@ -58,12 +60,31 @@ class StormTest {
   }
 
   @Test
-  @ExpectedToFail("A wait that opened under state machine version 1 has no timer group")
   void stormOfVersion1DoesNotDelayTimeoutsOfAnotherWorkflow() {
     harness.policy = harness.policy.toBuilder().setStateMachineVersion(1).build();
     WorkerHello.Builder hello = TestWorker.createHello("old").clearProtocolVersion();
     var oldWorker = new TestWorker(harness, hello.clone(), CREDIT_COUNT);
     assertWorkflowOvertakesStorm(hello.setWorkerId("other"), "other", oldWorker, 1_000);
+  }
+
+  /** A scan of the timers reads the record of each entry without a group. */
+  @Test
+  void sweepStoresTheGroupsOfWaitsFromVersion1() {
+    harness.setStateMachineVersion(1);
+    new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), CREDIT_COUNT)
+        .openWaits(1_000, deadline);
+    harness.policy = PartitionEngine.DEFAULT_POLICY;
+    harness.advanceMillis(2_000);
+
+    int groupedCount = 0;
+    try (var cursor = harness.store.openCursor(Table.TIMERS, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean valid = cursor.seek(new byte[0]); valid; valid = cursor.next()) {
+        groupedCount += cursor.getValue().length > 0 ? 1 : 0;
+      }
+    }
+    assertThat(groupedCount).isEqualTo(1_000);
+    harness.advanceMillis(deadline - harness.getTime() + 1_000);
+    assertThat(countExpiries()).isEqualTo(1_000);
   }
 
   private void assertWorkflowOvertakesStorm(

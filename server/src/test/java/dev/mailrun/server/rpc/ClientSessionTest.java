@@ -18,6 +18,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
@@ -105,6 +106,34 @@ class ClientSessionTest {
     assertThat(connection.frames.stream().flatMap(frame -> frame.getResponsesList().stream()))
         .extracting(response -> response.getResult().getCode())
         .containsExactly(expectedCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, ADMIN, RESULT_CODE_ACCEPTED",
+    "1, SEND, RESULT_CODE_PERMISSION_DENIED",
+    "2, ADMIN, RESULT_CODE_INVALID_ARGUMENT",
+    "3, ADMIN, RESULT_CODE_INVALID_ARGUMENT"
+  })
+  void onlyAResendAtVersion1KeepsAReservedReferenceId(
+      int version, Right right, ResultCode expectedCode) throws Exception {
+    harness.setStateMachineVersion(version);
+    harness.submit(TestCommands.createStart("run"));
+    harness.advanceMillis(50);
+    rights = Set.of(right);
+    sendFrame(ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()));
+    Command.Builder send = TestCommands.createSend("run").toBuilder();
+    send.getSendBuilder()
+        .setReferenceId(OutboxReferenceIds.formatPrefix(7) + 1)
+        .setIsVersion1Resend(true);
+
+    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(send)));
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames.getLast().getResponses(0).getResult().getCode())
+        .isEqualTo(expectedCode);
+    assertThat(harness.appliedCommands)
+        .noneMatch(command -> command.getSend().getIsVersion1Resend());
   }
 
   @Test
