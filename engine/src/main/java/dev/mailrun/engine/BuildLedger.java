@@ -34,6 +34,7 @@ public final class BuildLedger {
   private boolean isVersion3;
   private long protocol1ActiveAt;
   private boolean hasActiveProtocol1Build;
+  private long version2StartTime;
 
   BuildLedger(PartitionMetadata stored) {
     int version = stored.getPolicy().getStateMachineVersion();
@@ -43,6 +44,7 @@ public final class BuildLedger {
     isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
     unknownBuildsUseOccurrenceKeys = isVersion3 || stored.getUnknownBuildsUseOccurrenceKeys();
     protocol1ActiveAt = stored.getProtocol1ActiveAt();
+    version2StartTime = stored.getVersion2StartTime();
     hasActiveProtocol1Build = listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
   }
 
@@ -61,12 +63,27 @@ public final class BuildLedger {
             metadata.getPolicy().getStateMachineVersion() >= 2 ? unknownUntil : 0)
         .setUnknownBuildsUseOccurrenceKeys(!isVersion3 && unknownBuildsUseOccurrenceKeys)
         .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
+        .setVersion2StartTime(version2StartTime)
         .setProtocol1ActiveAt(protocol1ActiveAt);
   }
 
   /** Returns the last index time at which a worker of protocol version 1 could get tasks, or 0. */
   long getProtocol1ActiveAt() {
     return protocol1ActiveAt;
+  }
+
+  /**
+   * Keeps the last time of version 1, at the end of version 2. That is {@link #unknownUntil},
+   * unless an evicted build or a backup of version 2 has raised it.
+   */
+  void recordVersion2StartTime() {
+    if (!unknownBuildsUseOccurrenceKeys && listRecords().size() < MAX_INACTIVE_BUILDS) {
+      version2StartTime = unknownUntil;
+    }
+  }
+
+  long getVersion2StartTime() {
+    return version2StartTime;
   }
 
   /** Derives {@link #getProtocol1ActiveAt} from what the earlier versions have recorded. */

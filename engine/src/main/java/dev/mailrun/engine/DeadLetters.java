@@ -56,6 +56,17 @@ final class DeadLetters {
     }
   }
 
+  /** Recognizes the letters of version 1 by their time, in a run that version 2 has changed. */
+  static void markLettersBeforeVersion2(
+      RunRecord.Builder record, BuildLedger builds, LogContext context) {
+    if (record.getDeadLetterCount() > 0
+        && record.getClosedAt() > 0
+        && record.getClosedAt() <= builds.getVersion2StartTime()
+        && context.rewinds().getTotalMs() == 0) {
+      record.setHasVersion1DeadLetters(true);
+    }
+  }
+
   /** Lets {@link #recordDecodeFailure} copy payloads without decoding a block for each. */
   static void preloadUndecodablePayloads(Run run, CommitTask commit) {
     List<Long> sequences = listUndecodableSequences(commit);

@@ -145,7 +145,11 @@ public final class PartitionEngine {
     }
     boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
     if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
-      context = context.withEarlierRuns(followsVersion1, context.now());
+      if (context.isVersionAtLeast(2) && getTotalRewindMillis() == 0) {
+        builds.recordVersion2StartTime();
+      }
+      long startTime = builds.getVersion2StartTime();
+      context = context.withEarlierRuns(followsVersion1, startTime > 0 ? startTime : context.now());
       builds.switchToVersion3();
     }
     context =
@@ -509,6 +513,7 @@ public final class PartitionEngine {
     if (run != null) {
       Rewinds.adjustRecord(run.record, context);
       Resends.markLettersOfVersion1(run, handle.getIndexEntries(), context);
+      DeadLetters.markLettersBeforeVersion2(run.record, builds, context);
       TimerEntry.updateSchedule(run, context);
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);

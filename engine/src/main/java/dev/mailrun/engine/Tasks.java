@@ -6,6 +6,8 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEntry;
+import dev.mailrun.engine.format.StoredListOrBuilder;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
@@ -113,13 +115,33 @@ final class Tasks {
   /** Returns a log time that is not after any dispatch since the run last suspended. */
   static long getRunnableSince(RunRecord.Builder record) {
     long recorded = getRecordedRunnableSince(record);
-    if (record.getTaskFailureCount() == 0
-        || record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
+    if (record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
       return recorded;
+    }
+    if (record.getTaskFailureCount() == 0) {
+      // A resume before version 3 leaves only its own time.
+      return Math.min(recorded, Rewinds.toIndexTime(record, getLastProgressTime(record)));
     }
     // A failure at version 1 leaves only its retry time, which a later version records instead.
     long startedAt = Rewinds.toIndexTime(record, record.getStartedAt());
     return Math.min(recorded, Math.max(startedAt, recorded - Parking.MAX_RETRY_DELAY_MILLIS));
+  }
+
+  /** Returns the time of the last entry or the start, or dispatch_at if the record lacks it. */
+  private static long getLastProgressTime(RunRecord.Builder record) {
+    if (record.getHistoryBytes() == 0 && record.getGeneration() == 0) {
+      return record.getStartedAt();
+    }
+    StoredListOrBuilder entries = record.getHistoryOrBuilder();
+    if (entries.getInlineItemsCount() == 0 || entries.getSpilledEnd() > entries.getSpilledStart()) {
+      return record.getDispatchAt();
+    }
+    StoredEntry last =
+        StoredMessages.parse(
+            StoredEntry.parser(), entries.getInlineItems(entries.getInlineItemsCount() - 1));
+    return last.hasEntry()
+        ? StoredMessages.parse(HistoryEntry.parser(), last.getEntry()).getRecordedAt()
+        : record.getDispatchAt();
   }
 
   private static long getRecordedRunnableSince(RunRecord.Builder record) {

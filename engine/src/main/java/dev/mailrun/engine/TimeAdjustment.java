@@ -54,6 +54,7 @@ public final class TimeAdjustment {
         builds.exportRecord(record);
         exportRecord(record);
         KeySchemes.exportRecord(record, context);
+        DeadLetters.markLettersBeforeVersion2(record, builds, context);
         Resends.exportRecord(record, context);
         row.setValue(UnsafeByteOperations.unsafeWrap(RecordCodec.encodeRecord(record)));
       }

@@ -55,8 +55,30 @@ class FailedRunUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail("A resume at version 2 leaves no trace of the failure")
   void resumptionAtVersion2KeepsTheEarlierBuild() {
+    assertBuildIsReportedAfterResumptionAtVersion2();
+  }
+
+  @Test
+  void resumptionAtVersion2KeepsTheEarlierBuildOfALaterStep() {
+    run.resume();
+    run.commit(Commands.createCommit(Commands.createStep("quote", "1")));
+    run.failTask(true);
+
+    assertBuildIsReportedAfterResumptionAtVersion2();
+  }
+
+  @Test
+  @ExpectedToFail("Neither earlier version stores when a generation began")
+  void resumptionAtVersion2KeepsTheEarlierBuildOfALaterGeneration() {
+    run.resume();
+    run.continueAsNew();
+    run.failTask(true);
+
+    assertBuildIsReportedAfterResumptionAtVersion2();
+  }
+
+  private void assertBuildIsReportedAfterResumptionAtVersion2() {
     switchToVersion(2);
     partition.now += 1_000;
     run.resume();

@@ -18,9 +18,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Payloads are deleted when nothing needs them, and duplicates are still compared with them. */
 class PayloadLifetimeTest extends EngineTestBase {
   /** Two values of one length that have the same CRC-32 and CRC-32C at any offset. */
-  private static final String FIRST_VALUE = "000000000000000000000000";
+  static final String FIRST_VALUE = "000000000000000000000000";
 
-  private static final String COLLIDING_VALUE = "423332302216253007322000";
+  static final String COLLIDING_VALUE = "423332302216253007322000";
 
   @ParameterizedTest
   @ValueSource(ints = {0, 5_000})

@@ -224,9 +224,43 @@ class Version1RunTest extends EngineTestBase {
     assertThat(resend(run, 1).getSequence()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2(boolean isRestored) {
+    changeHalfResentRunAtVersion2();
+    upgradePartition();
+    if (isRestored) {
+      restoreBackup();
+    }
+    resend(partition.getRun("order-17"), 1);
+
+    assertThat(partition.getRun("target").listEvents()).hasSize(1);
+  }
+
   @Test
-  @ExpectedToFail("A change at version 2 hides that dead letters date from version 1")
-  void resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2() {
+  @ExpectedToFail("A backup of version 2 does not show when version 1 ended")
+  void resendThatVersion1DeliveredIsStoredOnceAfterARestoreOfVersion2() {
+    changeHalfResentRunAtVersion2();
+    restoreBackup();
+    resend(partition.getRun("order-17"), 1);
+
+    assertThat(partition.getRun("target").listEvents()).hasSize(1);
+  }
+
+  @Test
+  void equalEventThatAClientSentUnderVersion2IsNoDuplicate() {
+    TestRun target = partition.startRun("target");
+    run.send("payment", "r1");
+    run.complete();
+    partition.now += 1_000;
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
+    target.send("payment", "r1");
+    upgradePartition();
+
+    assertThat(resend(run, 1).getSequence()).isEqualTo(2);
+  }
+
+  private void changeHalfResentRunAtVersion2() {
     TestRun target = partition.startRun("target");
     run.send("payment", "delivered");
     run.send("payment", "acknowledged");
@@ -235,10 +269,6 @@ class Version1RunTest extends EngineTestBase {
     target.send("payment", "delivered");
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
     run.acknowledge(2);
-    upgradePartition();
-    resend(run, 1);
-
-    assertThat(target.listEvents()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -280,9 +310,10 @@ class Version1RunTest extends EngineTestBase {
     var chunk = new RunRowReader(partition.store, List.of(SlotRange.ALL)).readChunk();
     var rows = partition.engine.getTimeAdjustment().exportChunk(chunk).getRowsList();
     long restoreTime = partition.now + 1;
+    int backupVersion = partition.engine.getPolicy().getStateMachineVersion();
     partition = mode.createPartition(PartitionEngine.STATE_MACHINE_VERSION);
     partition.now = restoreTime;
-    partition.restoreRows(rows, PartitionEngine.STATE_MACHINE_VERSION);
+    partition.restoreRows(rows, backupVersion);
   }
 
   @Test
