@@ -3,6 +3,7 @@ package dev.mailrun.cli.process;
 import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cluster.formation.Fork;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.NodeInfo;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -55,7 +56,8 @@ public final class ForkCommand implements Callable<Integer> {
     StoppedDirectory.editDirectory(
         dataDirectory,
         directory -> {
-          NodeInfo node = fork.applyTo(directory, new SecureRandom());
+          NodeInfo node =
+              fork.applyTo(directory, PartitionEngine.STATE_MACHINE_VERSION, new SecureRandom());
           spec.commandLine()
               .getOut()
               .printf(

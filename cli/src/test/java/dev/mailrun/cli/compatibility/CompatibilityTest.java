@@ -13,11 +13,16 @@ import dev.mailrun.cli.TestHttp;
 import dev.mailrun.cli.TestInstallation;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.cli.compatibility.FixtureWorkflows.OrderResult;
+import dev.mailrun.cli.process.ForkCommand;
+import dev.mailrun.cluster.wire.MembershipRecord;
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.sdk.DeadLetterInfo;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.storage.DataDirectory;
+import dev.mailrun.storage.FileSystemDisk;
 import dev.mailrun.testkit.HistoryReplayer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /** This release must open, answer for and continue whatever an earlier one has stored. */
 final class CompatibilityTest {
@@ -93,6 +99,25 @@ final class CompatibilityTest {
       JsonNode settings = cluster.getHttp(0).get("/v1/cluster").json().required("settings");
       assertThat(settings.required("runRetentionMs").asLong())
           .isEqualTo(Fixture.CENTURY.toMillis());
+    }
+  }
+
+  /** The descendants of a run get other idempotency keys if its partition passes version 2. */
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void forkPassesNoIntermediateVersion(Fixture fixture, @TempDir Path directory) throws Exception {
+    fixture.extractArchive(directory);
+    Path nodeDirectory = Fixture.getClusterDirectory(directory).resolve("node1");
+
+    int exitCode =
+        new CommandLine(new ForkCommand())
+            .execute("drill", "--data-dir=" + nodeDirectory, "--nodes=1=127.0.0.1:7100");
+
+    assertThat(exitCode).isZero();
+    try (DataDirectory data = DataDirectory.open(new FileSystemDisk(nodeDirectory))) {
+      assertThat(
+              MembershipRecord.parseFrom(data.read("membership")).getMap().getStateMachineVersion())
+          .isEqualTo(PartitionEngine.STATE_MACHINE_VERSION);
     }
   }
 

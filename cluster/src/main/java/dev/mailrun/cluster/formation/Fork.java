@@ -74,7 +74,8 @@ public record Fork(
   }
 
   /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
-  public NodeInfo applyTo(DataDirectory directory, RandomGenerator random) {
+  public NodeInfo applyTo(
+      DataDirectory directory, int stateMachineVersion, RandomGenerator random) {
     MembershipRecord membership = new MembershipFiles(directory).getMembership();
     ClusterMap map = membership.getMap();
     var topology = new Topology(map);
@@ -92,7 +93,7 @@ public record Fork(
       writeMap(
           directory,
           membership.toBuilder().clearForkedNodeIds().addAllForkedNodeIds(liveNodeIds).build(),
-          SettingsEdits.holdTimeoutsOfCopy(map, acceptsDataLoss),
+          SettingsEdits.holdTimeoutsOfCopy(map, stateMachineVersion, acceptsDataLoss),
           random.nextLong(1, Long.MAX_VALUE));
     } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {
       throw new IllegalArgumentException(

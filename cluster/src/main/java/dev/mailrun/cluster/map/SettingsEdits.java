@@ -29,9 +29,13 @@ public final class SettingsEdits {
         map, map.getSettings().toBuilder().mergeFrom(changes), map.getSettings().getRevision() + 1);
   }
 
-  /** Holds the timeouts of a forked cluster, all of whose nodes run this release. */
-  public static ClusterMap holdTimeoutsOfCopy(ClusterMap map, boolean acceptsDataLoss) {
-    int version = Math.max(map.getStateMachineVersion(), MIN_STATE_MACHINE_VERSION);
+  /**
+   * Holds the timeouts of a forked cluster, all of whose nodes support {@code stateMachineVersion}.
+   * It switches to that version directly, as an upgrade would.
+   */
+  public static ClusterMap holdTimeoutsOfCopy(
+      ClusterMap map, int stateMachineVersion, boolean acceptsDataLoss) {
+    int version = Math.max(map.getStateMachineVersion(), stateMachineVersion);
     return replaceSettings(
         map.toBuilder().setStateMachineVersion(version).build(),
         map.getSettings().toBuilder().setTimeoutsHeld(true).setForkAcceptsDataLoss(acceptsDataLoss),

@@ -41,7 +41,7 @@ class MapHistoryTest {
     var original =
         ClusterMap.newBuilder().setClusterId("original").setVersion(1).setSettings(settings);
     ClusterMap fork =
-        SettingsEdits.holdTimeoutsOfCopy(original.clone().setClusterId("fork").build(), true);
+        SettingsEdits.holdTimeoutsOfCopy(original.clone().setClusterId("fork").build(), 3, true);
     ClusterMap later =
         original.setVersion(2).setSettings(settings.setRunRetentionMs(90).setRevision(2)).build();
     var history = new MapHistory(new Topology(fork));
@@ -49,7 +49,7 @@ class MapHistoryTest {
     history.apply(MapUpdate.newBuilder().setMap(later).build());
 
     assertThat(history.getTopology().getMap().getSettings())
-        .isEqualTo(SettingsEdits.holdTimeoutsOfCopy(later, true).getSettings());
+        .isEqualTo(SettingsEdits.holdTimeoutsOfCopy(later, 3, true).getSettings());
   }
 
   @Example

@@ -3,6 +3,7 @@ package dev.mailrun.simulator.cluster;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.formation.Fork;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
@@ -102,7 +103,8 @@ public final class NodeCopies {
     }
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       try (DataDirectory directory = DataDirectory.open(copy.getStorage().disk())) {
-        new Fork(name, addressesByNode, acceptsDataLoss).applyTo(directory, random);
+        new Fork(name, addressesByNode, acceptsDataLoss)
+            .applyTo(directory, PartitionEngine.STATE_MACHINE_VERSION, random);
       }
     }
   }
