@@ -382,12 +382,15 @@ public final class ClusterMember {
     /** Without a controller, a node that joined later may be all that is left of a majority. */
     @Override
     public boolean mayBeAssigned(int nodeId) {
-      return nodeId <= store.getMap().getLastNodeId() || !(mapCurrent || canLeadAlone());
+      return nodeId <= store.getMap().getLastNodeId()
+          || !(mapCurrent || canLeadAlone() || store.mayHaveDivergedMap());
     }
 
     @Override
     public boolean isLeadingAloneWithout(int nodeId) {
-      return nodeId > store.getMap().getLastNodeId() && mapCurrent && canLeadAlone();
+      // The replay may end with a map that lists nodeId.
+      return nodeId > store.getMap().getLastNodeId()
+          && ((mapCurrent && canLeadAlone()) || (store.mayHaveDivergedMap() && !isReplaying()));
     }
 
     private boolean canLeadAlone() {

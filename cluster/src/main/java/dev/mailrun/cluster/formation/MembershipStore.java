@@ -62,6 +62,13 @@ public final class MembershipStore {
       admissionRecord = AdmissionRecord.newBuilder().setDiskToken(diskToken).build();
       directory.write(ADMISSION_FILE, admissionRecord.toByteString());
     }
+    if (directory.getOrigin() == DataDirectory.Origin.REMOUNTED
+        && directory.getWitnessedLogEnd() == null
+        && getMap().getNodesCount() == 1
+        && membership.getUnverifiedMapVersion() == 0) {
+      membership = membership.toBuilder().setUnverifiedMapVersion(getMap().getVersion()).build();
+      directory.write(MEMBERSHIP_FILE, membership.toByteString());
+    }
   }
 
   /** Returns 0 until the node is admitted. */
@@ -145,8 +152,21 @@ public final class MembershipStore {
   public void saveMap(ClusterMap map) {
     if (map.getVersion() > getMap().getVersion()) {
       hasUrgentChange |= map.getPartitionsCount() > getMap().getPartitionsCount();
-      saveMembership(membership.toBuilder().setMap(map).build());
+      MembershipRecord.Builder next = membership.toBuilder().setMap(map);
+      if (map.getNodesCount() > 1) {
+        next.clearUnverifiedMapVersion();
+      }
+      saveMembership(next.build());
     }
+  }
+
+  /**
+   * Returns whether the only node has changed its map on a disk that may predate the growth of the
+   * cluster. The map's version is then not comparable with those of other nodes.
+   */
+  public boolean mayHaveDivergedMap() {
+    long unverifiedVersion = membership.getUnverifiedMapVersion();
+    return unverifiedVersion != 0 && getMap().getVersion() > unverifiedVersion;
   }
 
   public boolean isBanned(int nodeId) {

@@ -16,7 +16,10 @@ public interface PeerDirectory {
   /** Returns false if the cluster is known not to have assigned {@code nodeId}. */
   boolean mayBeAssigned(int nodeId);
 
-  /** Returns whether this node leads a cluster of one node that never assigned {@code nodeId}. */
+  /**
+   * Returns whether this node leads, or has changed the map of, a cluster of one node that never
+   * assigned {@code nodeId}.
+   */
   boolean isLeadingAloneWithout(int nodeId);
 
   boolean hasReplicas();

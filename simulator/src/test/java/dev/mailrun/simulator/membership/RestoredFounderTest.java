@@ -108,6 +108,33 @@ class RestoredFounderTest {
     verifyConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void founderThatChangedItsMapAndRebootsStopsUntilItsDirectoryIsEmptied(int changeCount) {
+    Runnable endPartition = electIsolatedFounder(2);
+    for (int count = 0; count < changeCount; count++) {
+      founder.shutDown();
+      founder.zone = "changed" + count;
+      founder.start();
+      cluster.waitUntil(
+          "the map has the zone",
+          () -> founder.member.getMap().getNodes(0).getZone().equals(founder.zone));
+    }
+    cluster.runSeconds(2);
+    founder.losePower();
+    founder.emptyWitnessDirectory();
+    endPartition.run();
+    founder.start();
+    cluster.runSeconds(10);
+
+    assertThat(cluster.listUpNodes()).allMatch(node -> node.member.getMap().getNodesCount() == 3);
+    assertThat(founder.isUp()).isFalse();
+    forgetKeysOfFounder();
+    founder.emptyDisk();
+    founder.start();
+    verifyConvergence();
+  }
+
   @Test
   void unknownMemberWithoutReplicasDoesNotStopTheFounder() {
     MemoryDisk disk = founder.disk.copyBlocks();
