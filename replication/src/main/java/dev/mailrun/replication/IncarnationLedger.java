@@ -31,6 +31,7 @@ final class IncarnationLedger {
   private final List<SyncMark> earlierIncarnations = new ArrayList<>();
   private final Map<Integer, SyncMark> peerMarks = new TreeMap<>();
   private final SequencedSet<Long> earlierLogIds = new LinkedHashSet<>();
+  private final RandomGenerator random;
   private SyncMark current;
   private boolean dataLost;
   private boolean unverified;
@@ -45,6 +46,7 @@ final class IncarnationLedger {
 
   /** Starts an incarnation after those of {@code stored}, whose log ends at {@code endPosition}. */
   IncarnationLedger(@Nullable NodeRecord stored, long endPosition, RandomGenerator random) {
+    this.random = random;
     long generation = 1;
     allSuspected = stored == null;
     if (stored != null) {
@@ -102,6 +104,24 @@ final class IncarnationLedger {
   /** Notes that the log is durable up to {@code position}, with state that peers may rely on. */
   void onSynced(long position) {
     current = current.toBuilder().setPosition(position).build();
+  }
+
+  /**
+   * Starts a new incarnation if a peer's {@code mark} of the current one is beyond the log. The
+   * process was then restored from a memory image, and {@link #accountsFor} rejects the mark.
+   */
+  void replaceIncarnationIfBehind(SyncMark mark) {
+    if (mark.getIncarnationId() == current.getIncarnationId()
+        && mark.getPosition() > current.getPosition()) {
+      earlierIncarnations.add(current);
+      current =
+          current.toBuilder()
+              .setIncarnationId(random.nextLong(1, Long.MAX_VALUE))
+              .setGeneration(current.getGeneration() + 1)
+              .build();
+      allSuspected = false;
+      dirty = true;
+    }
   }
 
   /** Returns whether a peer's mark of an earlier incarnation is in accord with this disk. */

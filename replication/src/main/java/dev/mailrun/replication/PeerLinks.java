@@ -128,6 +128,7 @@ final class PeerLinks {
     }
     Link link = getLink(nodeId);
     SyncMark ownMark = batch.getReceiver();
+    ledger.replaceIncarnationIfBehind(ownMark);
     boolean addressedToCurrent =
         !batch.hasReceiver()
             || ownMark.getIncarnationId() == ledger.getOwnMark().getIncarnationId();

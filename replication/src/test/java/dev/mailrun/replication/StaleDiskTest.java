@@ -2,7 +2,9 @@ package dev.mailrun.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.WalRecovery;
@@ -63,6 +65,46 @@ class StaleDiskTest {
     second.restore(image);
 
     verifyWaitForFirstNode();
+  }
+
+  @Test
+  void rollbackOnTheSameMountWaitsForTheNodeThatHasTheEntries() {
+    second.disk.allowRollbackWhileMounted();
+    stopLaggingNode();
+    TestNode.Backup image = second.copyBlocks();
+    commitAndStopOthers();
+    second.rollBackInPlace(image);
+
+    verifyWaitForFirstNode();
+  }
+
+  @Test
+  void witnessDirectoryVerifiesAFileSystemThatCanRollBack() {
+    second.disk.allowRollbackWhileMounted();
+    stopLaggingNode();
+    commitAndStopOthers();
+    second.start();
+    lagging.start();
+
+    assertThat(cluster.tryWrite(5_000)).isTrue();
+  }
+
+  @Test
+  void laterMarkOfTheSameIncarnationRevealsARestoredMemoryImage() {
+    // The second node sent this batch between its image and the restore.
+    ByteString lastBatch = cluster.lastMessages.get(List.of(second.id, lagging.id));
+    PeerBatch.Builder batch = Records.parse(PeerBatch.parser(), lastBatch).toBuilder();
+    batch.getSenderBuilder().setPosition(batch.getSender().getPosition() + (1 << 20));
+    cluster.transmit(second.id, lagging.id, batch.build().toByteString());
+    first.kill();
+
+    assertThat(cluster.tryWrite(5_000)).isFalse();
+
+    first.start();
+    cluster.write(1);
+    cluster.waitForConvergence();
+    first.kill();
+    assertThat(cluster.tryWrite(5_000)).isTrue();
   }
 
   @Test

@@ -43,6 +43,9 @@ final class TestCluster {
   /** By sender and receiver: the percentage of messages that count as retransmitted. */
   IntBinaryOperator lossPercents = (_, _) -> 0;
 
+  /** By sender and receiver. */
+  final Map<List<Integer>, ByteString> lastMessages = new HashMap<>();
+
   private final Set<List<Integer>> blockedLinks = new HashSet<>();
   private final Map<List<Integer>, Long> lastArrivalNanos = new HashMap<>();
   private final Map<List<Long>, Long> digests = new HashMap<>();
@@ -105,6 +108,7 @@ final class TestCluster {
   void transmit(int senderId, int receiverId, ByteString message) {
     messageCount++;
     List<Integer> link = List.of(senderId, receiverId);
+    lastMessages.put(link, message);
     if (blockedLinks.contains(link) || random.nextDouble() < messageFaultRate) {
       return;
     }
@@ -142,6 +146,11 @@ final class TestCluster {
   /** Lets a forced recovery reuse the indexes of lost entries. */
   void forgetDigests() {
     digests.clear();
+  }
+
+  /** Lets two forced recoveries use the same term. */
+  void forgetLeaders() {
+    leaderIds.clear();
   }
 
   void recordLeader(int groupId, long term, int nodeId) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It overwrites {@code format}, whose ctime is recorded in {@code lock}.
  * </ul>
  *
- * <p>A restored volume has none of them. It needs a new mount, but so does a reboot.
+ * <p>A restored volume has none of them. It needs a new mount, but so does a reboot. On a file
+ * system that needs none, every start counts as a new mount.
  *
  * <p>Methods block. Calls for different names may run concurrently.
  */
@@ -72,7 +73,9 @@ public final class DataDirectory implements AutoCloseable {
     disk.createDirectory(METADATA_DIRECTORY);
     // A killed process may have left a rename that is visible but not durable.
     disk.syncDirectory(METADATA_DIRECTORY);
-    this.origin = detectOrigin();
+    Origin detected = detectOrigin();
+    this.origin =
+        detected == Origin.ORIGINAL && disk.canRollBackWhileMounted() ? Origin.REMOUNTED : detected;
     this.confirmedIntact = hasValidConfirmation();
     if (origin == Origin.NEW) {
       recordIdentity();

@@ -37,6 +37,9 @@ public interface Disk {
   /** Returns a value that changes with each mount, which the restore of a volume needs. */
   long getMountId();
 
+  /** Returns whether the file system can return to a snapshot under an unchanged mount ID. */
+  boolean canRollBackWhileMounted();
+
   FileIdentity getIdentity(String path);
 
   /** What distinguishes a file from its copies. */

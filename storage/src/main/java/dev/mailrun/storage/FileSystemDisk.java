@@ -112,6 +112,11 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public boolean canRollBackWhileMounted() {
+    return call("stat", root, () -> MountIds.canRollBackWhileMounted(root));
+  }
+
+  @Override
   public FileIdentity getIdentity(String path) {
     Path file = root.resolve(path);
     return call(

@@ -39,6 +39,7 @@ public final class MemoryDisk implements Disk {
   private final Set<MemoryFile> lockedFiles = new LinkedHashSet<>();
   private long capacityBytes = 1L << 40;
   private long nextInode = 1;
+  private boolean rollsBackWhileMounted;
   private long mountId;
   private int copyCount;
   private long lastTimestamp;
@@ -112,6 +113,7 @@ public final class MemoryDisk implements Disk {
   public synchronized MemoryDisk rollBackInPlace(MemoryDisk snapshot) {
     MemoryDisk restored = snapshot.copyBlocks();
     restored.mountId = mountId;
+    restored.rollsBackWhileMounted = rollsBackWhileMounted;
     return restored;
   }
 
@@ -214,6 +216,15 @@ public final class MemoryDisk implements Disk {
       }
     }
     return Math.max(0, capacityBytes - usedBytes);
+  }
+
+  public synchronized void allowRollbackWhileMounted() {
+    rollsBackWhileMounted = true;
+  }
+
+  @Override
+  public synchronized boolean canRollBackWhileMounted() {
+    return rollsBackWhileMounted;
   }
 
   @Override

@@ -26,6 +26,11 @@ final class MountIds {
   /** From Linux 6.10. A btrfs snapshot can replace its subvolume within one mount. */
   private static final int STATX_SUBVOL = 0x8000;
 
+  private static final long ZFS_SUPER_MAGIC = 0x2fc12fc1L;
+  private static final long NFS_SUPER_MAGIC = 0x6969L;
+  private static final long BTRFS_SUPER_MAGIC = 0x9123683eL;
+
+  private static final int STATFS_BYTES = 120;
   private static final int STATX_BYTES = 0x100;
   private static final int STX_DEV_MAJOR_OFFSET = 0x88;
   private static final int STX_DEV_MINOR_OFFSET = 0x8c;
@@ -35,17 +40,49 @@ final class MountIds {
       NativeMemory.findFunction(
           "statx", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS));
 
+  private static final MethodHandle STATFS =
+      NativeMemory.findFunction("statfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+
   private MountIds() {}
 
   static long readMountId(Path path) throws IOException {
     String bootId = Files.readAllLines(BOOT_ID_FILE).getFirst();
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
-      if (callStatx(arena.allocateFrom(path.toString()), status) != 0) {
-        throw new IOException("statx failed");
-      }
-      return computeMountId(bootId, status, Path.of("/sys"));
+      return computeMountId(bootId, readStatus(arena, path), Path.of("/sys"));
     }
+  }
+
+  static boolean canRollBackWhileMounted(Path path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      return canRollBackWhileMounted(readFileSystemType(path), readStatus(arena, path));
+    }
+  }
+
+  /** An NFS server can restore an export without the knowledge of its clients. */
+  static boolean canRollBackWhileMounted(long fileSystemType, MemorySegment status) {
+    boolean hasSubvolumeId = (status.get(JAVA_INT, 0) & STATX_SUBVOL) != 0;
+    return fileSystemType == ZFS_SUPER_MAGIC
+        || fileSystemType == NFS_SUPER_MAGIC
+        || (fileSystemType == BTRFS_SUPER_MAGIC && !hasSubvolumeId);
+  }
+
+  /** Returns {@code f_type}, the first field of {@code struct statfs}. */
+  static long readFileSystemType(Path path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(STATFS_BYTES, Long.BYTES);
+      if (callStatfs(arena.allocateFrom(path.toString()), status) != 0) {
+        throw new IOException("statfs failed");
+      }
+      return status.get(JAVA_LONG, 0);
+    }
+  }
+
+  private static MemorySegment readStatus(Arena arena, Path path) throws IOException {
+    MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+    if (callStatx(arena.allocateFrom(path.toString()), status) != 0) {
+      throw new IOException("statx failed");
+    }
+    return status;
   }
 
   /** {@code status} is a {@code struct statx}, with 0 in the fields that the kernel lacks. */
@@ -78,6 +115,14 @@ final class MountIds {
       }
     }
     return "";
+  }
+
+  private static int callStatfs(MemorySegment path, MemorySegment status) {
+    try {
+      return (int) STATFS.invokeExact(path, status);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call statfs", e);
+    }
   }
 
   private static int callStatx(MemorySegment path, MemorySegment status) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MountIdsTest {
@@ -55,6 +56,26 @@ class MountIdsTest {
     status.set(JAVA_INT, 0x90, 1);
 
     assertThat(computeMountId()).isEqualTo(mountId);
+  }
+
+  /** ZFS, NFS, btrfs without and with {@code STATX_SUBVOL} in {@code stx_mask}, and ext4. */
+  @ParameterizedTest
+  @CsvSource({
+    "0x2fc12fc1, 0x8000, true",
+    "0x6969, 0, true",
+    "0x9123683e, 0x4000, true",
+    "0x9123683e, 0xc000, false",
+    "0xef53, 0, false"
+  })
+  void typeShowsWhetherARollbackKeepsTheId(long type, int mask, boolean expected) {
+    status.set(JAVA_INT, 0, mask);
+
+    assertThat(MountIds.canRollBackWhileMounted(type, status)).isEqualTo(expected);
+  }
+
+  @Test
+  void readsTheTypeOfProcfs() throws IOException {
+    assertThat(MountIds.readFileSystemType(Path.of("/proc"))).isEqualTo(0x9fa0);
   }
 
   private Path createSysfsDirectory(String type) throws IOException {
