@@ -40,6 +40,12 @@ final class Leader {
   private int transferTicks;
   private boolean awaitingAnswers;
 
+  /**
+   * No entries are sent until this index is durable. The voters that an only voter adds can be a
+   * quorum without it, so no crash may return it to its former membership once they have the entry.
+   */
+  private long minDurableIndex;
+
   Leader(ReplicaState state) {
     this.state = state;
     firstIndex = state.log.getLastIndex() + 1;
@@ -78,12 +84,19 @@ final class Leader {
     if (state.getCommitIndex() < firstIndex || !state.isMembershipCommitted() || isTransferring()) {
       return 0;
     }
-    if (membership.voters().isEmpty() || !state.getMembership().canChangeTo(membership)) {
+    boolean quorumsIntersect = state.getMembership().canChangeTo(membership);
+    boolean addsToOnlyVoter =
+        state.getMembership().voters().equals(List.of(state.nodeId))
+            && membership.isVoter(state.nodeId);
+    if (membership.voters().isEmpty() || !(quorumsIntersect || addsToOnlyVoter)) {
       throw new IllegalArgumentException(
           "membership %s must have a voter and differ from %s by at most one voter"
               .formatted(membership, state.getMembership()));
     }
     long index = append(Entry.Type.MEMBERSHIP, membership.encode());
+    if (!quorumsIntersect) {
+      minDurableIndex = index;
+    }
     updateFollowers();
     return index;
   }
@@ -186,7 +199,9 @@ final class Leader {
       confirmReads();
     }
     for (FollowerProgress follower : followers) {
-      follower.flush();
+      if (state.getDurableIndex() >= minDurableIndex) {
+        follower.flush();
+      }
       if (awaitingAnswers) {
         continueTransfer(follower);
       }

@@ -164,9 +164,9 @@ public final class RaftNode {
   }
 
   /**
-   * Appends a membership with a voter set that differs from a current one by at most one voter.
-   * Returns its index, or 0 unless this is a leader that has committed an entry of its term and the
-   * previous membership.
+   * Appends a membership with a voter set that differs from a current one by at most one voter. An
+   * only voter may add several. Returns its index, or 0 unless this is a leader that has committed
+   * an entry of its term and the previous membership.
    */
   public long proposeMembership(Membership membership) {
     return leader == null ? 0 : leader.changeMembership(membership);

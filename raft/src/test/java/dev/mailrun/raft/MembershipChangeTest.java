@@ -46,6 +46,24 @@ class MembershipChangeTest {
   }
 
   @Test
+  void onlyVoterSyncsBeforeItSendsTwoPromotions() {
+    TestGroup growing = TestGroup.createWithLeader(1, 2);
+    RaftNode onlyVoter = growing.getNode(1);
+    onlyVoter.proposeMembership(onlyVoter.getMembership().withLearner(2).withLearner(3));
+    growing.runUntil(() -> onlyVoter.isFollowerResponsive(2) && onlyVoter.isFollowerResponsive(3));
+    growing.get(1).diskStalled = true;
+
+    onlyVoter.proposeMembership(onlyVoter.getMembership().withVoter(2).withVoter(3));
+    growing.runTicks(3);
+    assertThat(growing.getNode(2).getMembership().voters()).containsExactly(1);
+
+    growing.isolate(3);
+    growing.get(1).diskStalled = false;
+    growing.runUntil(onlyVoter::isMembershipCommitted);
+    assertThat(growing.getNode(2).getMembership().voters()).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void changeWaitsForPreviousChange() {
     assertThat(leader.proposeMembership(leader.getMembership().without(3))).isPositive();
     assertThat(leader.proposeMembership(leader.getMembership().without(2))).isZero();

@@ -288,6 +288,11 @@ final class Group implements RaftHost, RaftLog, RaftMember {
             > applier.getOutline().getConfigurationVersion();
   }
 
+  /** All dormant replicas start their logs alike, whatever they hold, so none may take entries. */
+  boolean isDormant() {
+    return raft != null && raft.getMembership().voters().isEmpty();
+  }
+
   private boolean isOnlyVoter() {
     return raft != null && raft.getMembership().voters().equals(List.of(context.nodeId));
   }
@@ -384,6 +389,20 @@ final class Group implements RaftHost, RaftLog, RaftMember {
     return applier != null
         && !log.findEntries(Entry.Type.HOST, applier.getAppliedIndex(), durable.getCommitIndex())
             .isEmpty();
+  }
+
+  /** Returns the uncommitted split of a copied log that no leader has adopted, or null. */
+  @Nullable Entry findUncommittedCopiedSplit() {
+    observeRaft();
+    if (applier == null
+        || busy
+        || !hasUnverifiedLog
+        || !durable.isSuspect()
+        || getLeaderId() != 0) {
+      return null;
+    }
+    List<Entry> splits = log.findEntries(Entry.Type.HOST, durable.getCommitIndex(), getLastIndex());
+    return splits.isEmpty() ? null : splits.getFirst();
   }
 
   @Override

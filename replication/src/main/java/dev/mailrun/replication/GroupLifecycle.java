@@ -212,14 +212,26 @@ final class GroupLifecycle {
   }
 
   /**
-   * Starts to discard the state of {@code parent}, except for the slots of the splits that it has
-   * missed. Returns false, and changes nothing, if there are no such slots to keep.
+   * Returns whether a snapshot of {@code slots} may replace the state of {@code group} now. Its
+   * other slots must first become dormant replicas.
+   */
+  boolean prepareForSnapshot(Group group, SlotRange slots) {
+    MissedChildren finder = context.missedChildren;
+    Map<Integer, SlotRange> children =
+        finder == null ? Map.of() : finder.findBeforeSnapshot(group.id, slots.endSlot());
+    return children != null
+        && !tryPreserveMissedChildren(group, children)
+        && group.prepareForSnapshot(slots);
+  }
+
+  /**
+   * Starts to discard the state of {@code parent}, except for the slots of {@code children}.
+   * Returns false, and changes nothing, if there are none.
    *
    * <p>The last acknowledged entries may lie beyond the known commit index, so the whole log is
    * applied first, as in a forced recovery. The parent itself never stores or serves the result.
    */
-  boolean tryPreserveMissedChildren(Group parent) {
-    Map<Integer, SlotRange> children = context.findMissedChildren.apply(parent.id);
+  private boolean tryPreserveMissedChildren(Group parent, Map<Integer, SlotRange> children) {
     if (children.isEmpty()) {
       return false;
     }
@@ -290,7 +302,8 @@ final class GroupLifecycle {
     }
     LOG.info("Destroying the replica of group {}", group.id);
     group.removedVersion = Math.max(configurationVersion, knownVersion);
-    if (!tryPreserveMissedChildren(group)) {
+    MissedChildren finder = context.missedChildren;
+    if (finder == null || !tryPreserveMissedChildren(group, finder.findBeforeRemoval(group.id))) {
       // Without the log's record of the slots, the groups of a missed split would count as lost.
       group.detachState();
       group.busy = true;

@@ -1,12 +1,10 @@
 package dev.mailrun.replication;
 
-import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.WriteAheadLog;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The services that all parts of a {@link ReplicaHost} share. Confined to the loop. */
 final class HostContext {
@@ -35,7 +33,7 @@ final class HostContext {
   IntPredicate mayServe = _ -> true;
 
   /** See {@link ReplicaManager#preserveMissedChildren}. */
-  IntFunction<Map<Integer, SlotRange>> findMissedChildren = _ -> Map.of();
+  @Nullable MissedChildren missedChildren;
 
   /** Whether the host starts no new work. */
   boolean shuttingDown;

@@ -131,7 +131,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
       resetSupersededMember(group, senderId);
     } else if (message.hasSnapshotRequest()) {
       snapshotSender.start(new SnapshotSender.Target(group, senderId));
-    } else if (group.getApplier() == null) {
+    } else if (group.getApplier() == null || group.isDormant()) {
       routeToStatelessMember(group, senderId, message);
 
     } else if (!message.hasAppend()) {

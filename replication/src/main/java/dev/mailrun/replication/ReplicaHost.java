@@ -16,11 +16,9 @@ import dev.mailrun.transport.peer.PeerChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -308,6 +306,22 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public boolean promoteLearners(int groupId, List<Integer> nodeIds) {
+    return startChange(
+        groupId,
+        (group, leader) -> {
+          Membership current = leader.getMembership();
+          Membership next = current;
+          for (int nodeId : nodeIds) {
+            next = next.withVoter(nodeId);
+          }
+          return current.voters().equals(List.of(context.nodeId))
+              && nodeIds.stream().allMatch(nodeId -> isPromotable(group, current, nodeId))
+              && leader.proposeMembership(next) != 0;
+        });
+  }
+
+  @Override
   public boolean replaceVoter(int groupId, int learnerId, int voterId) {
     return startChange(
         groupId,
@@ -365,8 +379,8 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
-  public void preserveMissedChildren(IntFunction<Map<Integer, SlotRange>> findMissedChildren) {
-    context.findMissedChildren = findMissedChildren;
+  public void preserveMissedChildren(MissedChildren missedChildren) {
+    context.missedChildren = missedChildren;
   }
 
   @Override
@@ -457,6 +471,23 @@ public final class ReplicaHost implements ReplicaManager {
       }
     }
     return complete;
+  }
+
+  @Override
+  public int findUncommittedChildId(int groupId) {
+    Group group = groups.get(groupId);
+    Entry entry = group == null ? null : group.findUncommittedCopiedSplit();
+    return entry == null ? 0 : Records.parse(Split.parser(), entry.data()).getNewGroupId();
+  }
+
+  @Override
+  public void discardUncommittedSplit(int groupId) {
+    Group group = groups.get(groupId);
+    Entry entry = group == null ? null : group.findUncommittedCopiedSplit();
+    if (group != null && entry != null) {
+      group.truncate(entry.index());
+      group.restartRaft();
+    }
   }
 
   @Override

@@ -5,10 +5,8 @@ import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +63,9 @@ public interface ReplicaManager {
    */
   boolean promoteLearner(int groupId, int nodeId);
 
+  /** Promotes all {@code nodeIds} at once. Refused unless the leader is the only voter. */
+  boolean promoteLearners(int groupId, List<Integer> nodeIds);
+
   /**
    * Like {@link #promoteLearner}, but enters a joint configuration, which the removal of either
    * node ends. The other voters thus keep their majority if both nodes fail. Every node must
@@ -99,11 +100,8 @@ public interface ReplicaManager {
   /**
    * Keeps the slots of splits that a replica has missed, as dormant replicas, when it is destroyed
    * or replaced by a snapshot.
-   *
-   * @param findMissedChildren maps a group ID to the slots to keep, by the ID of their new group.
-   *     The ranges are adjacent and end with the replica's slots.
    */
-  void preserveMissedChildren(IntFunction<Map<Integer, SlotRange>> findMissedChildren);
+  void preserveMissedChildren(MissedChildren missedChildren);
 
   /**
    * Delays {@link StateMachine#onLeadershipStart} until the group ID passes {@code mayServe}. Such
@@ -142,6 +140,12 @@ public interface ReplicaManager {
    * logs, so that they vote for older copies. Repeat the call until it returns true.
    */
   boolean resetSuspectMembers(Set<Integer> groupIds);
+
+  /** Returns the new group of a split in the uncommitted end of a copied log, or 0. */
+  int findUncommittedChildId(int groupId);
+
+  /** Truncates the log before the split that {@link #findUncommittedChildId} reports. */
+  void discardUncommittedSplit(int groupId);
 
   /**
    * Makes the local replica the only voter of a group that has lost its majority permanently.

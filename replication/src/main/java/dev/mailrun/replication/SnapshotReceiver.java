@@ -106,8 +106,7 @@ final class SnapshotReceiver {
     }
     return group.getApplier() == null
         || (raft.offerSnapshot(senderId, message.getTerm(), state.getIndex(), state.getTerm())
-            && !lifecycle.tryPreserveMissedChildren(group)
-            && group.prepareForSnapshot(Records.decodeSlots(state.getSlots())));
+            && lifecycle.prepareForSnapshot(group, Records.decodeSlots(state.getSlots())));
   }
 
   /** An installation keeps its whole reservation: written rows reach the disk only with a flush. */

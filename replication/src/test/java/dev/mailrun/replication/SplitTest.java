@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.raft.Trust;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,32 @@ class SplitTest {
         .extracting(ReplicaStatus::slots)
         .containsExactly(new SlotRange(0, SPLIT_SLOT), new SlotRange(SPLIT_SLOT, Slots.COUNT));
     assertThat(cluster.nodes).allMatch(n -> n.host.getStatistics().installedSnapshotCount() == 0);
+  }
+
+  @Test
+  void olderDormantReplicaDoesNotContinueTheLogOfARecoveredOne() {
+    lagging.kill();
+    cluster.writeToSlot(SPLIT_SLOT, 5);
+    follower.kill();
+    cluster.isolate(lagging.id);
+    lagging.start();
+    cluster.runFor(500);
+    for (TestNode node : List.of(lagging, leader)) {
+      cluster.forgetDigests();
+      cluster.forgetLeaders();
+      node.host.forceSingleVoter(PARENT_ID);
+      cluster.waitUntil(() -> node.host.splitOffDormantReplica(PARENT_ID, SPLIT_SLOT, CHILD_ID));
+      cluster.runFor(500);
+    }
+    lagging.host.destroyReplica(PARENT_ID, Long.MAX_VALUE);
+    cluster.runFor(500);
+    cluster.heal();
+
+    leader.host.forceSingleVoter(CHILD_ID);
+    cluster.requestOnLeader(CHILD_ID, host -> host.addLearner(CHILD_ID, lagging.id));
+
+    cluster.runFor(500);
+    cluster.waitForConvergence();
   }
 
   @Test

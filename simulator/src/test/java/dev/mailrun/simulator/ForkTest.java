@@ -65,7 +65,6 @@ class ForkTest {
   }
 
   @Test
-  @ExpectedToFail("The poll of a fork shows only applied splits")
   void forkFollowsItsMapIfOneCopyHasLoggedASplitButNotAppliedIt() {
     for (long seed = 1; seed <= 5; seed++) {
       int index = runUntilSplit(forkAndCauseSplits(seed).size());

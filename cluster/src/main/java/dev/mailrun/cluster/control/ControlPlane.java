@@ -55,7 +55,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     context.history().addListener(this::onTopology);
     onTopology(context.getTopology());
     context.replicas().restrictServingLeaders(groupId -> !context.hasMissedSplit(groupId));
-    context.replicas().preserveMissedChildren(reconciler::findMissedChildren);
+    context.replicas().preserveMissedChildren(new MissedChildFinder(context, calls));
     forkElections.start();
     schedulePass();
   }

@@ -22,9 +22,13 @@ import java.util.Objects;
  * <p>If one half of a split is in no copy, the other half is discarded and the parent splits again.
  * The parent waits until that is durable: afterwards, no node could tell the old half from the new.
  * A half that no map lists counts as missing. The controller waits for its removal too, because it
- * will allocate that group ID again.
+ * will allocate that group ID again. The same holds for such a split in the uncommitted end of a
+ * log, which is truncated.
  */
-record ForkDecision(List<Integer> electableGroupIds, List<Integer> discardedGroupIds) {
+record ForkDecision(
+    List<Integer> electableGroupIds,
+    List<Integer> discardedGroupIds,
+    List<Integer> truncatedGroupIds) {
   private static final Comparator<ReplicaPosition> LOG_ORDER =
       Comparator.comparingLong(ReplicaPosition::getLastTerm)
           .thenComparingLong(ReplicaPosition::getLastIndex);
@@ -46,13 +50,16 @@ record ForkDecision(List<Integer> electableGroupIds, List<Integer> discardedGrou
         positions.stream().filter(position -> position.getGroupId() <= lastGroupId).toList();
     boolean hasUnlistedHalf =
         positions.stream()
-            .filter(position -> position.getGroupId() > lastGroupId)
-            .anyMatch(half -> mustBeDiscarded(half, listed));
+                .filter(position -> position.getGroupId() > lastGroupId)
+                .anyMatch(half -> mustBeDiscarded(half, listed))
+            || positions.stream().anyMatch(log -> log.getUncommittedChildId() > lastGroupId);
     Reply ownReply = Objects.requireNonNull(repliesByNodeId.get(nodeId));
-    var decision = new ForkDecision(new ArrayList<>(), new ArrayList<>());
+    var decision = new ForkDecision(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (ReplicaPosition local : ownReply.getPositions().getPositionsList()) {
       if (mustBeDiscarded(local, listed) || mustYieldToOlderCopy(local, positions, lastNodeId)) {
         decision.discardedGroupIds.add(local.getGroupId());
+      } else if (local.getUncommittedChildId() > lastGroupId) {
+        decision.truncatedGroupIds.add(local.getGroupId());
       } else if (positions.stream().noneMatch(other -> hasPrecedence(other, local))
           && !(hasUnlistedHalf && local.getGroupId() == Topology.CONTROLLER_GROUP_ID)) {
         decision.electableGroupIds.add(local.getGroupId());

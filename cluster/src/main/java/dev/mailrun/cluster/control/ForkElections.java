@@ -102,6 +102,7 @@ final class ForkElections {
           .setEndSlot(replica.slots().endSlot())
           .setLastTerm(replicas.getLastTerm(replica.groupId()))
           .setLastIndex(replica.lastIndex())
+          .setUncommittedChildId(replicas.findUncommittedChildId(replica.groupId()))
           .setLastMemberId(
               Stream.concat(replica.voters().stream(), replica.learners().stream())
                   .max(Integer::compare)
@@ -140,6 +141,7 @@ final class ForkElections {
             replies,
             context.getTopology().getLastPartitionId(),
             context.getTopology().getMap().getLastNodeId());
+    decision.truncatedGroupIds().forEach(replicas::discardUncommittedSplit);
     electableGroupIds.addAll(decision.electableGroupIds());
     discardedGroupIds.addAll(decision.discardedGroupIds());
     prepared = discardedGroupIds.isEmpty();

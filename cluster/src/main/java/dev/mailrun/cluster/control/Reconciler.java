@@ -4,14 +4,12 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.RemovalConfirmation;
 import dev.mailrun.protocol.PartitionInfo;
-import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Moves the local replicas toward the map. It keeps no progress: each pass compares the map with
@@ -48,11 +46,28 @@ final class Reconciler {
       if (replica.slots().endSlot() > group.getEndSlot()) {
         splitTimes.put(group.getId(), advanceSplit(replica, group));
       } else if (replica.role() == ReplicaStatus.Role.LEADER && route.isMapCurrent()) {
-        Reconfiguration.chooseNext(replica, context.getNodeId(), Topology.getDesiredNodeIds(group))
-            .ifPresent(step -> executeStep(group.getId(), step));
+        advanceMove(replica, group);
       }
     }
     splitNanoTimesByGroupId = splitTimes;
+  }
+
+  private void advanceMove(ReplicaStatus leader, PartitionInfo group) {
+    int nodeId = context.getNodeId();
+    List<Integer> desired = Topology.getDesiredNodeIds(group);
+    if (group.getReplicaNodeIdsCount() > 1 || leader.voters().size() > 1 || desired.size() < 3) {
+      Reconfiguration.chooseNext(leader, nodeId, desired)
+          .ifPresent(step -> executeStep(group.getId(), step));
+      return;
+    }
+    // A group that grows from one voter skips two, which would not survive the loss of either.
+    List<Integer> newIds = desired.stream().filter(id -> id != nodeId).toList();
+    newIds.stream()
+        .filter(id -> !leader.learners().contains(id))
+        .findFirst()
+        .ifPresentOrElse(
+            id -> replicas.addLearner(group.getId(), id),
+            () -> replicas.promoteLearners(group.getId(), newIds));
   }
 
   /**
@@ -107,33 +122,6 @@ final class Reconciler {
 
   void onRemovalConfirmation(RemovalConfirmation confirmation) {
     replicas.destroyReplica(confirmation.getGroupId(), confirmation.getConfigurationVersion());
-  }
-
-  /**
-   * Returns the slots, by partition ID, of the finished splits that the local replica of {@code
-   * groupId} has missed. The result is empty unless it may be the last copy of one of them.
-   */
-  Map<Integer, SlotRange> findMissedChildren(int groupId) {
-    Topology topology = context.getTopology();
-    PartitionInfo parent = topology.findGroup(groupId);
-    ReplicaStatus replica = replicas.getStatus(groupId);
-    if (parent == null || replica == null) {
-      return Map.of();
-    }
-    List<PartitionInfo> children =
-        topology.getMap().getPartitionsList().stream()
-            .filter(child -> child.getParentId() == 0)
-            .filter(child -> child.getFirstSlot() >= parent.getEndSlot())
-            .filter(child -> child.getFirstSlot() < replica.slots().endSlot())
-            .toList();
-    Map<Integer, SlotRange> slotsByChildId = new TreeMap<>();
-    if (!children.stream().allMatch(topology::hasLiveMajority)) {
-      for (PartitionInfo child : children) {
-        var slots = new SlotRange(child.getFirstSlot(), topology.findMaxEndSlot(child));
-        slotsByChildId.put(child.getId(), slots);
-      }
-    }
-    return slotsByChildId;
   }
 
   /** A forked or recovered replica may be several splits behind, so its last slots leave first. */

@@ -45,9 +45,20 @@ final class RepairPlanner {
     for (PlannedNode member : group.members) {
       boolean blocked = !member.alive || (group.stalled && !group.isInSync(member));
       if (blocked && (member.lost || member.leaving || group.isNewMember(member))) {
-        startMove(findBestMove(group, member));
+        Move move = findBestMove(group, member);
+        if (move == null && canGrowWithout(group, member)) {
+          layout.replaceMember(group, member, null);
+        } else {
+          startMove(move);
+        }
       }
     }
+  }
+
+  /** A live {@code member} keeps its transfer, unless another new member waits for it. */
+  private static boolean canGrowWithout(PlannedGroup group, PlannedNode member) {
+    int addedCount = group.members.size() - group.info.getReplicaNodeIdsCount();
+    return group.isNewMember(member) && addedCount > (member.alive ? 1 : 0);
   }
 
   private void repairGroup(PlannedGroup group) {
@@ -62,10 +73,22 @@ final class RepairPlanner {
             .orElse(null);
     if (group.members.size() > properSize && (unwanted != null || group.isStable())) {
       layout.replaceMember(group, unwanted != null ? unwanted : group.members.getLast(), null);
+    } else if (unwanted == null
+        && group.members.size() == 1
+        && layout.listServingNodes().size() > 2) {
+      addTwoMembers(group);
     } else if (unwanted != null || group.members.size() < properSize) {
       startMove(findBestMove(group, unwanted));
     } else {
       fixViolation(group);
+    }
+  }
+
+  /** Waits until two destinations are available, so that the group never has just two voters. */
+  private void addTwoMembers(PlannedGroup group) {
+    if (layout.listServingNodes().stream().allMatch(n -> n.hasReported() && !n.isBusyReceiving())) {
+      startMove(findBestMove(group, null));
+      startMove(findBestMove(group, null));
     }
   }
 

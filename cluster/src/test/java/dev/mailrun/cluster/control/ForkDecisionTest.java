@@ -14,8 +14,9 @@ class ForkDecisionTest {
   private static final ReplicaPosition PARENT = createPosition(1, 0, 100, 10);
   private static final ReplicaPosition LOWER_HALF = createPosition(1, 0, 50, 20);
   private static final ReplicaPosition UPPER_HALF = createPosition(2, 50, 100, 20);
-  private static final ForkDecision WAIT = new ForkDecision(List.of(), List.of());
-  private static final ForkDecision LEAD_GROUP_1 = new ForkDecision(List.of(1), List.of());
+  private static final ForkDecision WAIT = new ForkDecision(List.of(), List.of(), List.of());
+  private static final ForkDecision LEAD_GROUP_1 =
+      new ForkDecision(List.of(1), List.of(), List.of());
 
   @Test
   void newHalfWaitsUntilTheOlderCopyHasFollowedTheSplit() {
@@ -26,7 +27,8 @@ class ForkDecisionTest {
   void parentCampaignsOnlyAfterAHalfWithoutASiblingIsDiscarded() {
     for (ReplicaPosition half : List.of(LOWER_HALF, UPPER_HALF)) {
       assertThat(decideOnBothNodes(half))
-          .containsExactly(WAIT, new ForkDecision(List.of(), List.of(half.getGroupId())));
+          .containsExactly(
+              WAIT, new ForkDecision(List.of(), List.of(half.getGroupId()), List.of()));
     }
     assertThat(decideOnBothNodes()).containsExactly(LEAD_GROUP_1, WAIT);
   }

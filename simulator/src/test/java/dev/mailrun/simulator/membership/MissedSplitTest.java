@@ -8,14 +8,16 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.PartitionHealth;
 import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 17, on nodes 5 to 7, splits while one of its followers is down. */
 class MissedSplitTest {
@@ -80,7 +82,6 @@ class MissedSplitTest {
   }
 
   @Test
-  @ExpectedToFail("A replica keeps a missed child only if its map shows the loss of the majority")
   void childSurvivesIfItsLastReplicaIsLostJustBeforeTheParentIsDiscarded() {
     cluster.scheduler.runUntil(() -> getChild().getTargetNodeIdsCount() > 0, Duration.ofMinutes(2));
     MemberNode childTarget = cluster.getNodeById(getChild().getTargetNodeIdsList().getLast());
@@ -95,6 +96,61 @@ class MissedSplitTest {
     cluster.runSeconds(15);
 
     recoverAndVerifyKeys();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childSurvivesASnapshotOfItsParent(boolean isMapDelayed) {
+    truncateLogsOfOtherReplicas();
+    Runnable endPartition = isMapDelayed ? isolateReplicas() : () -> {};
+    survivor.start();
+    cluster.scheduler.runUntil(this::hasUnsplitParent, Duration.ofSeconds(1));
+    assertThat(cluster.scheduler.runUntil(() -> !hasUnsplitParent(), Duration.ofMinutes(1)))
+        .isTrue();
+    assertThat(survivor.host.getStatus(PARENT_ID)).isNull();
+    otherReplicas.forEach(MemberNode::losePower);
+    endPartition.run();
+    cluster.runSeconds(15);
+
+    // Like any replica, the parent has deleted its own slots for the snapshot.
+    keysBeforeSplit =
+        keysBeforeSplit.stream()
+            .filter(key -> Topology.getSlots(child).contains(KeyWriter.getSlot(key)))
+            .collect(Collectors.toSet());
+    recoverAndVerifyKeys();
+  }
+
+  @Test
+  void followerReceivesBothHalvesWithoutAController() {
+    truncateLogsOfOtherReplicas();
+    isolateReplicas();
+    survivor.start();
+    cluster.runSeconds(4);
+
+    assertThat(survivor.member.listReplicas())
+        .filteredOn(replica -> replica.voters().size() == 3)
+        .extracting(ReplicaStatus::groupId)
+        .contains(PARENT_ID, child.getId());
+  }
+
+  private Runnable isolateReplicas() {
+    return cluster.isolate(List.of(survivor, otherReplicas.getFirst(), otherReplicas.getLast()));
+  }
+
+  private void truncateLogsOfOtherReplicas() {
+    for (int round = 0; round < 300; round++) {
+      for (MemberNode node : otherReplicas) {
+        KeyWriter parent = node.partitions.get(PARENT_ID);
+        IntStream.range(0, 100).forEach(_ -> parent.proposeKeyIfLeading(cluster.random));
+      }
+      cluster.scheduler.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  private boolean hasUnsplitParent() {
+    return survivor.member.listReplicas().stream()
+        .filter(replica -> replica.groupId() == PARENT_ID)
+        .anyMatch(replica -> replica.slots().contains(child.getFirstSlot()));
   }
 
   private boolean hasSpareReplica(int groupId) {
