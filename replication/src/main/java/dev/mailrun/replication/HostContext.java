@@ -35,6 +35,9 @@ final class HostContext {
   /** See {@link ReplicaManager#preserveMissedChildren}. */
   @Nullable MissedChildren missedChildren;
 
+  /** The size of the log at which a refill loses its entries, as of the last flush. */
+  long maxRefillBytes = Long.MAX_VALUE;
+
   /** Whether the host starts no new work. */
   boolean shuttingDown;
 

@@ -119,7 +119,7 @@ final class LogTruncator {
     long endPosition = context.wal.getEndPosition();
     long position = endPosition - settings.retainedBytes() / (isSpaceLow ? LOW_SPACE_DIVISOR : 1);
     // The free space shrinks as the log grows, so a refill takes at most half of the spare space.
-    long maxRefillBytes =
+    context.maxRefillBytes =
         settings.maxRetainedBytes() + (hasSpareSpace ? freeBytes - settings.spareDiskBytes() : 0);
     for (Group group : groups.values()) {
       position = Math.min(position, getRequiredPosition(group, endPosition));
@@ -127,7 +127,7 @@ final class LogTruncator {
           Math.min(
               position,
               getRetainablePosition(
-                  group.log, group.refills.getNextIndex(), endPosition, maxRefillBytes));
+                  group.log, group.refills.getNextIndex(), endPosition, context.maxRefillBytes));
       if (hasSpareSpace) {
         position = Math.min(position, getSlowestVoterPosition(group, endPosition));
       }

@@ -27,6 +27,9 @@ final class SnapshotSender {
    */
   private static final int PAUSE_ROUND_TRIPS = 2;
 
+  /** A transfer is not throttled once its entries take one in this many bytes of their limit. */
+  private static final int URGENCY_DIVISOR = 4;
+
   /** A follower of a group. */
   record Target(Group group, int nodeId) {}
 
@@ -133,23 +136,34 @@ final class SnapshotSender {
         closeReader();
         return;
       }
-      long nowNanos = context.getNanoTime();
-      long delayNanos = Math.max(0, nextSendNanos - nowNanos);
-      long chunkNanos =
-          TimeUnit.SECONDS.toNanos(chunk.getRows().getData().size())
-              / context.settings.snapshots().bytesPerSecond();
-      nextSendNanos = nowNanos + delayNanos + chunkNanos;
       context
           .environment
           .loop()
           .schedule(
-              Math.max(delayNanos, pauseNanos),
+              isUrgent() ? 0 : reserveDelayNanos(chunk.getRows().getData().size()),
               () -> {
                 unacknowledged = chunk.setTransferId(id).build();
                 sentNanos = context.getNanoTime();
                 silentTicks = 0;
                 sendChunk();
               });
+    }
+
+    /** A transfer is in vain if it outlasts the entries that follow the snapshot. */
+    private boolean isUrgent() {
+      GroupLog log = target.group().log;
+      return pinnedIndex > log.getBaseIndex()
+          && context.wal.getEndPosition() - log.getPosition(pinnedIndex)
+              > context.maxRefillBytes / URGENCY_DIVISOR;
+    }
+
+    private long reserveDelayNanos(int chunkBytes) {
+      long nowNanos = context.getNanoTime();
+      long delayNanos = Math.max(0, nextSendNanos - nowNanos);
+      long chunkNanos =
+          TimeUnit.SECONDS.toNanos(chunkBytes) / context.settings.snapshots().bytesPerSecond();
+      nextSendNanos = nowNanos + delayNanos + chunkNanos;
+      return Math.max(delayNanos, pauseNanos);
     }
 
     private void sendChunk() {

@@ -68,8 +68,20 @@ class RefillTest {
   }
 
   @Test
-  @ExpectedToFail("The entries after a snapshot are released if the disk cannot hold them")
   void nodeIsRefilledUnderTrafficAlthoughItsLeaderHasLittleSpace() {
+    verifyRefillWithLittleSpace();
+  }
+
+  @Test
+  @ExpectedToFail("The entries after a snapshot are released if the disk cannot hold them")
+  void nodeIsRefilledAlthoughAnUnthrottledSnapshotOutlastsTheLog() {
+    for (int round = 0; round < 4; round++) {
+      cluster.write(10_000);
+    }
+    verifyRefillWithLittleSpace();
+  }
+
+  private void verifyRefillWithLittleSpace() {
     restartWithSnapshotRate(32 << 10);
     cluster.write(3_000);
     List.of(leader, cluster.getNode(2))
