@@ -1,7 +1,6 @@
 package dev.mailrun.simulator;
 
 import dev.mailrun.cluster.ClusterMember;
-import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
@@ -30,7 +29,6 @@ import java.util.stream.IntStream;
 final class CopyScenarios {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(700);
-  private static final Duration REPLAY_DURATION = Duration.ofMillis(70);
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(25);
   private static final String DRILL_RUN_ID = "drill";
   private static final int DEADLINE_MILLIS = 5_000;
@@ -127,9 +125,10 @@ final class CopyScenarios {
   /**
    * Copies of different ages are forked, and start after a deadline. The fork must have every run
    * that was started before the first copy, with its wait still open. It may demand {@code
-   * --accept-data-loss} only if a partition's log grew between its newest copy and the last copy.
+   * --accept-data-loss} only if its copies have one half of a delivery.
    */
   static void startFork(Simulation simulation) {
+    DeliveryRecord deliveries = DeliveryRecord.startRecording(simulation);
     Workloads workloads = simulation.createWorkloads();
     workloads.planStorm(2, DEADLINE_MILLIS);
     workloads.planMixed(6);
@@ -144,15 +143,11 @@ final class CopyScenarios {
       simulation.scheduler.runFor(Latency.ofMillis(0, 200).draw(simulation.random));
       fork.add(factory.forkNode(index));
     }
-    Map<Integer, Long> originalIndexes = readLastIndexes(nodes);
     simulation.scheduler.runFor(Duration.ofSeconds(3));
-    fork.forEach(SimulatedNode::start);
-    simulation.scheduler.runFor(REPLAY_DURATION);
-    boolean lacksEntries = !readLastIndexes(fork).equals(originalIndexes);
-    simulation.scheduler.runFor(Duration.ofSeconds(3).minus(REPLAY_DURATION));
-
+    deliveries.startFork(fork);
     QueryResult result = describeRun(simulation, fork.getFirst(), "run-1", REFUSAL_TIMEOUT);
-    if (lacksEntries && result.getMessage().contains("lost deliveries")) {
+    if (result.getMessage().contains("lost deliveries")) {
+      deliveries.checkRefusal("run-1");
       simulation.scheduler.trace("the operator accepts the loss");
       fork.forEach(SimulatedNode::kill);
       fork.forEach(node -> factory.forkAgain(node, "lossy", /* acceptsDataLoss= */ true));
@@ -172,16 +167,6 @@ final class CopyScenarios {
     checkConnections(fork.getFirst(), 0);
     fork.forEach(SimulatedNode::kill);
     simulation.heal();
-  }
-
-  /** Returns the highest log index on {@code nodes}, by partition ID. */
-  private static Map<Integer, Long> readLastIndexes(List<SimulatedNode> nodes) {
-    Map<Integer, Long> indexesById = new TreeMap<>();
-    nodes.stream()
-        .flatMap(node -> node.listReplicas().stream())
-        .filter(replica -> replica.groupId() != Topology.CONTROLLER_GROUP_ID)
-        .forEach(replica -> indexesById.merge(replica.groupId(), replica.lastIndex(), Math::max));
-    return indexesById;
   }
 
   static ClusterShape drawForkShape(RandomGenerator random) {

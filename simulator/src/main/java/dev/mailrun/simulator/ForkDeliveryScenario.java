@@ -34,9 +34,11 @@ final class ForkDeliveryScenario {
   private final Simulation simulation;
   private final List<SimulatedNode> fork = new ArrayList<>();
   private final NodeCopies copies;
+  private final DeliveryRecord deliveries;
 
   private ForkDeliveryScenario(Simulation simulation) {
     this.simulation = simulation;
+    this.deliveries = DeliveryRecord.startRecording(simulation);
     this.copies =
         new NodeCopies(simulation.scheduler, simulation.cluster, simulation.random.split());
   }
@@ -148,8 +150,7 @@ final class ForkDeliveryScenario {
   }
 
   private Map<String, QueryResult> describeRunsInFork(Stream<String> runIds) {
-    fork.forEach(SimulatedNode::start);
-    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    deliveries.startFork(fork);
     Map<String, QueryResult> resultsByRunId = new TreeMap<>();
     Query.Builder describe = Query.newBuilder().setDescribe(DescribeRun.getDefaultInstance());
     List<Query> queries = runIds.map(runId -> describe.setRunId(runId).build()).toList();
@@ -166,6 +167,12 @@ final class ForkDeliveryScenario {
     simulation.cluster.waitUntil(
         "the fork answers", () -> resultsByRunId.size() == queries.size(), Operator.TIMEOUT);
     fork.forEach(SimulatedNode::kill);
+    resultsByRunId.forEach(
+        (runId, result) -> {
+          if (!isServed(result)) {
+            deliveries.checkRefusal(runId);
+          }
+        });
     return resultsByRunId;
   }
 }

@@ -10,7 +10,7 @@ import dev.mailrun.protocol.Lz4;
  * replica that executes an entry of another leadership decompresses it. See
  * journal/long-run-cost.md.
  */
-final class EntryCompression {
+public final class EntryCompression {
   private static final int MIN_ENTRY_BYTES = 2048;
 
   /** Replication limits the stored bytes of announced entries, so this bounds their heap. */
@@ -33,7 +33,7 @@ final class EntryCompression {
         .toByteString();
   }
 
-  static CommandBatch parseEntry(ByteString data) {
+  public static CommandBatch parseEntry(ByteString data) {
     CommandBatch batch = EncodedCommands.parseMessage(CommandBatch.parser(), data);
     return batch.getBatchBytes() == 0
         ? batch

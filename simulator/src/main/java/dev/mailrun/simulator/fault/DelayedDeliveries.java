@@ -36,7 +36,7 @@ public final class DelayedDeliveries {
   }
 
   public void observeFrames(SimulatedCluster cluster) {
-    cluster.getNetwork().setFrameListener(this::onFrame);
+    cluster.getNetwork().addFrameListener(this::onFrame);
   }
 
   private void onFrame(MessageLite message) {

@@ -36,9 +36,9 @@ public final class SimulatedNetwork {
     this.baseLatency = baseLatency;
   }
 
-  /** Sets the listener that sees every frame when it is sent. */
-  public void setFrameListener(Consumer<MessageLite> listener) {
-    frameListener = listener;
+  /** Adds a listener that sees every frame when it is sent. */
+  public void addFrameListener(Consumer<MessageLite> listener) {
+    frameListener = frameListener.andThen(listener);
   }
 
   void onFrameSent(MessageLite message) {

@@ -1,0 +1,167 @@
+package dev.mailrun.simulator;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.Envelope;
+import dev.mailrun.cluster.wire.PeerFrame;
+import dev.mailrun.engine.CommandValidator;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.replication.proto.EntryType;
+import dev.mailrun.replication.proto.GroupMessage;
+import dev.mailrun.replication.proto.LogEntry;
+import dev.mailrun.replication.proto.PeerBatch;
+import dev.mailrun.server.partition.EntryCompression;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.transport.peer.PeerChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Records the log entries of each delivery between runs from the Raft messages on the network, and
+ * decides from them which partitions of a fork may refuse to serve.
+ */
+final class DeliveryRecord {
+  /** An entry of the partition with the first slot {@code slot}. */
+  private record Position(int slot, long index) {}
+
+  /** A fork that has {@code effect} without {@code cause} loses or repeats a delivery. */
+  private record Dependency(Position effect, Position cause) {}
+
+  private final Simulation simulation;
+  private final Set<List<Long>> recordedEntryIds = new HashSet<>();
+  private final List<Dependency> dependencies = new ArrayList<>();
+
+  /** By the first slots of the sender and the receiver. */
+  private final Map<List<Integer>, Position> lastReceptions = new HashMap<>();
+
+  private List<ReplicaStatus> copiedReplicas = List.of();
+
+  private DeliveryRecord(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  static DeliveryRecord startRecording(Simulation simulation) {
+    var record = new DeliveryRecord(simulation);
+    simulation.cluster.getNetwork().addFrameListener(record::recordFrame);
+    return record;
+  }
+
+  /**
+   * Runs {@code fork} for 3 s. The first call reads its logs, which grow only once all nodes are
+   * up.
+   */
+  void startFork(List<SimulatedNode> fork) {
+    long startNanos = simulation.scheduler.getNowNanos();
+    fork.forEach(SimulatedNode::start);
+    if (copiedReplicas.isEmpty()) {
+      simulation.scheduler.runUntil(
+          () -> fork.stream().allMatch(SimulatedNode::hasOpenedDisk), Simulation.PROGRESS_TIMEOUT);
+      copiedReplicas = streamReplicas(fork).toList();
+    }
+    long elapsedNanos = simulation.scheduler.getNowNanos() - startNanos;
+    simulation.scheduler.runFor(Duration.ofSeconds(3).minusNanos(elapsedNanos));
+  }
+
+  /** Throws unless the partition of {@code runId} has only its own half of a delivery. */
+  void checkRefusal(String runId) {
+    int slot = Slots.computeSlot(runId);
+    for (Dependency dependency : dependencies) {
+      if (streamCopiesWith(dependency.effect()).anyMatch(copy -> copy.slots().contains(slot))
+          && streamCopiesWith(dependency.cause()).findAny().isEmpty()) {
+        return;
+      }
+    }
+    throw new Violation("fork", runId + " is not served, although no delivery is lost or repeated");
+  }
+
+  private Stream<ReplicaStatus> streamCopiesWith(Position entry) {
+    return copiedReplicas.stream()
+        .filter(copy -> copy.slots().contains(entry.slot()) && copy.lastIndex() >= entry.index());
+  }
+
+  private void recordFrame(MessageLite message) {
+    if (!(message instanceof PeerFrame frame) || !copiedReplicas.isEmpty()) {
+      return;
+    }
+    try {
+      for (Envelope envelope : frame.getMessagesList()) {
+        if (envelope.getChannel() == PeerChannel.REPLICATION.getWireId()) {
+          PeerBatch.parseFrom(envelope.getBody()).getMessagesList().forEach(this::recordAppend);
+        }
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a node has sent a malformed PeerBatch", e);
+    }
+  }
+
+  private void recordAppend(GroupMessage message) {
+    int groupId = message.getGroupId();
+    long index = message.getAppend().getPreviousIndex();
+    for (LogEntry entry : message.getAppend().getEntriesList()) {
+      index++;
+      if (groupId != Topology.CONTROLLER_GROUP_ID
+          && entry.getType() == EntryType.ENTRY_TYPE_COMMAND
+          && recordedEntryIds.add(List.of((long) groupId, index, entry.getTerm()))) {
+        for (Command command : EntryCompression.parseEntry(entry.getData()).getCommandsList()) {
+          recordCommand(groupId, index, command);
+        }
+      }
+    }
+  }
+
+  private void recordCommand(int groupId, long index, Command command) {
+    if (CommandValidator.isOutboxCommand(command)) {
+      var reception = new Position(findFirstSlot(groupId), index);
+      lastReceptions.put(List.of(command.getSenderSlot(), reception.slot()), reception);
+      dependencies.add(new Dependency(reception, findAppliedPosition(command.getSenderSlot())));
+    } else if (command.hasCompleteDelivery()) {
+      var completion = new Position(findFirstSlot(groupId), index);
+      recordAnswer(completion, command.getCompleteDelivery().getResult());
+      command
+          .getCompleteDelivery()
+          .getChildAnswersList()
+          .forEach(answer -> recordAnswer(completion, answer.getResult()));
+    }
+  }
+
+  private void recordAnswer(Position completion, CommandResult answer) {
+    Position reception = lastReceptions.get(List.of(completion.slot(), answer.getFirstSlot()));
+    if (reception != null && answer.getLogPosition() != 0) {
+      dependencies.add(new Dependency(completion, reception));
+    }
+  }
+
+  private int findFirstSlot(int groupId) {
+    return streamReplicas(simulation.cluster.getNodes())
+        .filter(replica -> replica.groupId() == groupId)
+        .findAny()
+        .orElseThrow()
+        .slots()
+        .firstSlot();
+  }
+
+  private Position findAppliedPosition(int slot) {
+    long index =
+        streamReplicas(simulation.cluster.getNodes())
+            .filter(replica -> replica.slots().contains(slot))
+            .mapToLong(ReplicaStatus::appliedIndex)
+            .max()
+            .orElseThrow();
+    return new Position(slot, index);
+  }
+
+  private static Stream<ReplicaStatus> streamReplicas(List<SimulatedNode> nodes) {
+    return nodes.stream().flatMap(node -> node.listReplicas().stream());
+  }
+}
