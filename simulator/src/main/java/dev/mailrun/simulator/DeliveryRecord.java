@@ -20,6 +20,7 @@ import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.transport.peer.PeerChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -67,10 +68,29 @@ final class DeliveryRecord {
     if (copiedReplicas.isEmpty()) {
       simulation.scheduler.runUntil(
           () -> fork.stream().allMatch(SimulatedNode::hasOpenedDisk), Simulation.PROGRESS_TIMEOUT);
-      copiedReplicas = streamReplicas(fork).toList();
+      List<ReplicaStatus> copies = streamReplicas(fork).toList();
+      copiedReplicas = copies.stream().filter(copy -> !lacksSibling(copy, copies)).toList();
     }
     long elapsedNanos = simulation.scheduler.getNowNanos() - startNanos;
     simulation.scheduler.runFor(Duration.ofSeconds(3).minusNanos(elapsedNanos));
+  }
+
+  /** A fork cannot use one half of a split if only an unsplit copy has the other half. */
+  private static boolean lacksSibling(ReplicaStatus half, List<ReplicaStatus> copies) {
+    for (ReplicaStatus parent : copies) {
+      var coveredSlots = new BitSet();
+      copies.stream()
+          .filter(copy -> isPartOf(copy, parent))
+          .forEach(part -> coveredSlots.set(part.slots().firstSlot(), part.slots().endSlot()));
+      if (isPartOf(half, parent) && coveredSlots.cardinality() < parent.slots().size()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isPartOf(ReplicaStatus part, ReplicaStatus parent) {
+    return part.slots().overlaps(parent.slots()) && part.slots().size() < parent.slots().size();
   }
 
   /** Throws unless the partition of {@code runId} has only its own half of a delivery. */
