@@ -185,17 +185,22 @@ class ForkTest {
   }
 
   @Test
-  @ExpectedToFail("A copy that runs 0.1.0 sends no node hello, and passes as a client")
   void deliveryWithoutANodeHelloIsRefused() {
     startCluster(1);
     Command.Builder delivery = createStart("child").toBuilder();
     delivery.getStartBuilder().setParentRunId("parent");
     List<CommandResult> results = new ArrayList<>();
 
-    new Operator(simulation.scheduler, simulation.cluster, simulation.random)
-        .submitCommand(delivery.build(), results::add);
+    long timeoutNanos = Duration.ofSeconds(10).toNanos();
+    simulation
+        .cluster
+        .getClients()
+        .getFirst()
+        .execute(client -> client.submit(delivery.build(), timeoutNanos, results::add));
     runUntil(() -> !results.isEmpty());
 
+    assertThat(CopyScenarios.describeRun(simulation, nodes.getFirst(), "child").getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
     assertThat(results.getFirst().getCode()).isNotEqualTo(ResultCode.RESULT_CODE_STARTED);
   }
 

@@ -69,6 +69,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return rights;
   }
 
+  boolean hasNodeHello() {
+    return !clientHello.getNodeHello().isEmpty();
+  }
+
   @Nullable WorkerSession getWorker() {
     return worker;
   }

@@ -317,7 +317,7 @@ class ClientSessionTest {
     harness.advanceMillis(50);
     harness.diskFull = true;
     Command send = TestCommands.createSend("run");
-    Command.Builder delivery = send.toBuilder();
+    Command.Builder delivery = send.toBuilder().setSenderPosition(1);
     delivery.getSendBuilder().setReferenceId("forwarded").setRemainingForwardCount(1);
 
     sendFrame(
