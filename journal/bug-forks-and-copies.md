@@ -2,7 +2,7 @@
 
 Found by the models that wrote and reviewed `mailrun fork`; see [identity.md](identity.md). None was shown on real processes.
 
-Status: open for the last three rows.
+Status: open for unforked copies of all nodes.
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
@@ -10,8 +10,8 @@ Status: open for the last three rows.
 | A fork that stopped early accepted a later fork with its name | Only the controller recorded the fork tokens, seconds after the first logs had grown | The poll collects the tokens, and repeats with them. A node stores them before it answers, and no replica campaigns before that | `ForkTest.forkThatStopped…` |
 | A fork kept a split that no copied map had, and could give its group ID away again | Both halves were present, so they took precedence | A half that no map lists is discarded, and the parent resumes. The controller waits for that | `ForkTest.forkFollowsItsMap…` |
 | A partition never resumed if a copy had a member that no copied map had. Found while writing the previous test | The longest log needed that member's answer | Such a copy is discarded if another one has only listed members | `ForkTest.forkResumesIf…` |
-| A split that no map has is only in the uncommitted end of a copy's log | The poll shows applied splits | None. It needs a copy in one round trip while a map is delayed | Expected to fail: `ForkTest.forkFollowsItsMapIfOneCopyHasLogged…` |
+| A split that no map has is only in the uncommitted end of a copy's log | The poll shows applied splits | The poll also shows logged splits. The copy truncates its log there, and the controller waits for that | `ForkTest.forkFollowsItsMapIfOneCopyHasLogged…` |
 | Unforked copies of all nodes, whose names lead to each other, serve as the cluster | They have the same bytes and get the same messages as a cluster that restarts on new machines, which must serve | None exists | Expected to fail: `ForkTest.unforkedCopies…` |
-| An unforked copy that runs 0.1.0 passes a client port | It sends no node hello. Its forwarded requests equal those of a client | None. Refusing only its deliveries was not built | Expected to fail: `ForkTest.deliveryWithoutANodeHello…` |
+| An unforked copy that runs 0.1.0 passes a client port | It sends no node hello. Its forwarded requests equal those of a client | From version 3, a delivery needs a node hello or a sender position. The requests of its own clients still pass, as any client's do | `ForkTest.deliveryWithoutANodeHello…` |
 
 **Cost.** A fork resumes one poll and one file write later. A discarded copy's newest changes are lost, like those after any copy.

@@ -39,21 +39,29 @@ From reading, a snapshot of the parent would replace those slots too, if the fol
 
 ## Fix
 
-Before a replica is destroyed or replaced by a snapshot, `Reconciler.findMissedChildren` lists the finished
-splits that it has missed. If the map shows one of them without a live majority, the replica stops its Raft
-core and applies its whole log, since the last acknowledged entries may lie beyond the commit index that
-it knows. One batch then stores the children as dormant replicas and the parent as stateless.
+Before a replica is destroyed or replaced by a snapshot, `MissedChildFinder` lists the splits that it has
+missed. The replica stops its Raft core and applies its whole log, since the last acknowledged entries may lie
+beyond the commit index that it knows. One batch then stores the children as dormant replicas and the parent as
+stateless. Only a child's own leader removes or replaces such a replica.
 
-The decision uses the node's map. A snapshot that arrives before the map shows the loss still replaces the
-slots. That needs a parent that has kept its majority on other nodes than the child's. The simulator shows
-the loss for a replica that was removed from the parent. Expected to fail:
-`MissedSplitTest.childSurvivesIfItsLastReplicaIsLostJustBeforeTheParentIsDiscarded`.
+The first fix did so only if the map showed a child without a live majority. The map shows that seconds late, so
+a loss just before the discard still deleted the last copy. The condition is gone. A snapshot is declined
+until the node's map names the child, and the node fetches the map from the snapshot's sender.
+
+That made dormant replicas common, and a review of them by the same developer, a model, found another bug. All start
+their logs at index 1 and term 1. An older one that became a learner of a recovered one therefore took its
+entries without a snapshot, and kept its own older rows. A dormant replica now takes only a snapshot.
 
 ## Test
 
 All four cases of `MissedSplitTest.childSurvivesIfAnotherNodeIsTheSurvivorOfItsParent` failed without the fix,
 as did seed 3 of the new scenario `partial-repair`. The script exits with 0.
 
+These failed with the first fix: `MissedSplitTest.childSurvivesIfItsLastReplicaIsLostJustBeforeTheParentIsDiscarded`, both cases of
+`childSurvivesASnapshotOfItsParent`, and `SplitTest.olderDormantReplicaDoesNotContinueTheLogOfARecoveredOne`.
+
 ## Cost
 
-The report of `recover` names index 1 for a dormant replica, whatever it holds.
+The report of `recover` names index 1 for a dormant replica, whatever it holds. From reading, it therefore cannot choose the
+newer of two dormant replicas, which needs replication factor 5 or a move. A catch-up across a split takes one more
+flush and snapshot offer.

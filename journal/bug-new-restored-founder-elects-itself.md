@@ -49,8 +49,8 @@ log for a prefix of the real one.
    The directory starts no node again and stays whole, so a fork can read what it acknowledged.
 4. An only voter that hears of a later configuration of its group discards its replica and takes a snapshot, as
    it cannot tell whether its log is a prefix. This also covers a founder that led alone and then rebooted. What it
-   acknowledged is then deleted, with a warning. Changes that it made to its own map are not undone, so such a directory
-   should be emptied.
+   acknowledged is then deleted, with a warning. One that has changed its map
+   [exits instead](bug-founder-map-replaces-cluster-map.md).
 
 ## What no rule can fix
 

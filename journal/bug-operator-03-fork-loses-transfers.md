@@ -18,5 +18,9 @@ no receiver resumed too early. `mailrun fork --accept-data-loss` skips that, and
 about 10 in a partition's metadata for each receiving partition. Deliveries from before state machine version 3 are not checked. Nor is a delivery that
 only the receiver has: its sender repeats it once the clients have repeated theirs.
 
+**Copies from before version 3.** Their entries and metadata hold no positions, and what those entries do cannot change. Two other checks were
+considered and not built. The nodes' marks of each other show that copies differ in age, but would refuse every drill of a running cluster,
+which the second release documents. A scan of all senders' histories against their receivers cannot tell a lost delivery from a purged receiver.
+
 **Test.** The scenario `fork-across-deliveries`. The tester's script: exit status 2, which its description gives for a refusal.
 Expected to fail: `DeliveryDependenciesTest.forkMustVerifyADeliveryOfVersion2`.

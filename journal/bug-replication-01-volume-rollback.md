@@ -46,5 +46,13 @@ first start after an upgrade trusts the disk, since earlier releases record no m
 snapshots. Tests that expect a bare majority to resume after a power loss now give their nodes witness
 directories, or confirm the disks.
 
-**Still open.** `zfs rollback` and a restored memory image keep the mount, so the replica stays trusted. Expected to
+**Rollbacks that keep the mount.** `zfs rollback` leaves no trace in the files, but `statfs` names the file system. Every start on ZFS,
+on NFS, or on btrfs without subvolume IDs now counts as a new mount. There, a process restart costs what a reboot does. None of the
+three was run: `MountIdsTest` checks the decision, and the call on procfs. `StaleDiskTest.rollbackOnTheSameMount…` failed before.
+
+**A restored memory image** keeps its incarnation ID, so no peer's mark was compared. A mark beyond the log of the running incarnation
+now makes the node lost. `StaleDiskTest.laterMarkOfTheSameIncarnation…` failed before.
+
+**Still open.** If no peer within reach has a later mark, a restored image has the memory, disk and messages of a machine that
+was paused, which must count at once. The evidence also ends when the log grows past the mark. Expected to
 fail: `RecoveryTest.undetectedRollbackDoesNotElectLaggingReplica`.
