@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,6 +34,15 @@ From reading: `DueQueue.refill` scans the backlog cursor only if the buffer has 
 returns through `addRun` straight into the buffer, so the buffer stays above that size, and entries in the store are never read.
 The timers, the outbox and parked runs use the same queue.
 
-## Proposed fix
+## Fix
 
-Also scan the backlog after each `capacity / 2` entries that were yielded since its last scan.
+The backlog is also scanned once the buffer has yielded as many runs as it holds.
+
+## Test
+
+Without the fix, 6,509 of 12,000 runs got no task in `StarvationTest.evictedRunsGetTasksWhilePollingRunsKeepTheBufferFull`.
+The tester's script exits with 0.
+
+## Cost
+
+One more scan for each 4,096 runs that a full queue yields.

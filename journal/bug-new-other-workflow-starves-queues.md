@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -36,7 +36,15 @@ workflow wait for a credit, other flows advance that time, and `offerFlow` raise
 their order. `compareFlows` breaks the tie by class and then by heap position, so the same live flow gets each credit.
 A `BACKLOG_TASK` flow, which holds the timeouts, and the live flows of other partitions get almost none.
 
-## Proposed fix
+## Fix
 
-Keep the order of blocked flows: use a virtual time for each worker pool, or do not raise a flow that was offered in the
-previous turn too. Break ties by the least recent service.
+A flow catches up with the virtual time when it is served, not when it is offered. Blocked flows keep their order, and still save nothing up.
+
+## Test
+
+`StarvationTest.blockedFlowsKeepTheirOrderWhileAnotherFlowIsServed` failed without the fix. The tester's script exits with 0:
+every timeout reached its handler within 40 ms.
+
+## Cost
+
+While other flows advance the virtual time faster, blocked flows share credits equally instead of by weight.

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every entry is in the buffer, or ahead of one of two cursors. The upcoming cursor reads each
  * entry shortly before it is due, however full the buffer is, so no entry waits in the store behind
- * a backlog. The backlog cursor reads evicted and long overdue entries when the buffer has room.
+ * a backlog. The backlog cursor reads evicted and long overdue entries when the buffer has room, or
+ * has yielded as many runs as it holds.
  */
 public final class DueQueue {
   /** A scan reads this far, and starts when half is left, so one seek yields several entries. */
@@ -34,6 +35,7 @@ public final class DueQueue {
   private final IndexCursor upcoming;
   private final IndexCursor backlog = new IndexCursor(List.of(), 0);
   private final Scheduler.Flow flow;
+  private long yieldCountSinceBacklogScan;
 
   /** Creates a queue that starts by scanning every slot, and serves the groups that pass a test. */
   public DueQueue(
@@ -81,6 +83,7 @@ public final class DueQueue {
   public @Nullable DueRun pollDueRun(long now) {
     DueRun run = buffer.pollReadyRun(now, groupFilter);
     if (run != null) {
+      yieldCountSinceBacklogScan++;
       requestTurn();
     }
     return run;
@@ -112,7 +115,10 @@ public final class DueQueue {
       }
     }
     boolean hasRoom = buffer.getSize() <= capacity / 2 || !hasDueRun;
-    if (hasRoom && awaitTime(backlog.getScanTime(), now)) {
+    // Runs that return to the buffer at once can keep it full for ever.
+    if ((hasRoom || yieldCountSinceBacklogScan >= capacity)
+        && awaitTime(backlog.getScanTime(), now)) {
+      yieldCountSinceBacklogScan = 0;
       evictRuns(capacity / 2);
       startScan(backlog, 0, Math.min(now, backlog.lastDueTime));
     }

@@ -78,7 +78,6 @@ public final class Scheduler {
 
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */
   public void offerFlow(Flow flow) {
-    flow.virtualTime = Math.max(flow.virtualTime, virtualTime);
     readyFlows.add(flow);
   }
 
@@ -110,8 +109,9 @@ public final class Scheduler {
         isThrottled = true;
       } else if (flow.startItem.getAsBoolean()) {
         // Live tasks must not advance the clock past throttled flows, which would lose their order.
-        virtualTime = isThrottled ? virtualTime : startTime;
-        // Keeps what startItem has charged.
+        virtualTime = isThrottled ? virtualTime : Math.max(virtualTime, startTime);
+        // Only now does the flow catch up with the clock, so blocked flows keep their order. It
+        // keeps what startItem has charged.
         flow.virtualTime += virtualTime - startTime;
         chargeItems(flow, 1);
         if (flow.workClass == WorkClass.LIVE_TASK) {
