@@ -9,7 +9,7 @@ closed a later one. A release that was delayed for over 10 minutes ended a later
 
 **Fix.** An attempt of a client's start, cancellation, termination or hold is valid for half of that retention. Retries
 keep the expiry of the first attempt that is in doubt. `ALREADY_EXISTS` for a closed run has its remaining retention,
-and settles a lost attempt only if that is twice the attempt's validity. Otherwise the client retries.
+and settles a lost attempt only if the run outlives it by half of its validity. Otherwise the client retries.
 Each attempt names the retention that its expiry needs. A node whose setting is shorter refuses it, and the client fetches the map.
 
 **Test.** `AttemptExpiryTest`. It replaces three engine tests that were expected to fail, since the engine never gets an expired attempt.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -36,7 +36,17 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/refused-send-outlives-ru
 Only `Lifecycle.repeatStart` sets `remaining_retention_ms`. `Sends` does not set it for `RUN_CLOSED` or `DUPLICATE`, so
 `Operation.mayArriveAfterPurge` is false, and `Idempotency.settlesEarlierAttempt` takes both as final.
 
-## Proposed fix
+## Fix
 
-Set the remaining retention in each answer of a closed run to a client's send. Hold such an answer back until the attempts in doubt have
-expired, or report unknown. A send without a start also needs the validity of half the retention.
+Every answer of a closed run to a client's send has its remaining retention, and every client's send is valid for half of the
+retention. An answer settles a lost attempt only if the run outlives that attempt. Otherwise the client retries.
+
+## Test
+
+`DeliveryFenceTest.clientSendToAClosedRunReportsItsRemainingRetention` and the case `SEND` of `AttemptExpiryTest`, now without
+a start, failed without the fix. The tester's script exits with 0.
+
+## Cost
+
+A send that loses an attempt at the end of a run's retention, or while dead letters keep the run beyond it, ends as unknown or
+counts as made after the purge.

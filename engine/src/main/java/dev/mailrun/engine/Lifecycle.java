@@ -59,12 +59,9 @@ final class Lifecycle {
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
             .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start));
-    if (run.isClosed() && start.getParentRunId().isEmpty() && context.isVersionAtLeast(3)) {
-      long elapsedMillis = Math.max(context.now() - run.record.getClosedAt(), 0);
-      result.setRemainingRetentionMs(
-          Math.max(context.policy().getRunRetentionMs() - elapsedMillis, 0));
-    }
-    return result.build();
+    return start.getParentRunId().isEmpty()
+        ? Retention.addRemainingRetention(result.build(), run, context)
+        : result.build();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PurgeRun;
@@ -32,6 +33,17 @@ final class Retention {
 
   static long getPurgeTime(Run run) {
     return run.record.hasPurgeAt() ? run.record.getPurgeAt() : Long.MAX_VALUE;
+  }
+
+  /** Tells a client for how long {@code result} of a closed run holds for its lost attempts. */
+  static CommandResult addRemainingRetention(CommandResult result, Run run, LogContext context) {
+    if (!run.isClosed() || !context.isVersionAtLeast(3)) {
+      return result;
+    }
+    long elapsedMillis = Math.max(context.now() - run.record.getClosedAt(), 0);
+    return result.toBuilder()
+        .setRemainingRetentionMs(Math.max(context.policy().getRunRetentionMs() - elapsedMillis, 0))
+        .build();
   }
 
   static int estimateItemCount(Run run) {

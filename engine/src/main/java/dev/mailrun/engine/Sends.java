@@ -44,7 +44,8 @@ final class Sends {
     if (endsForwarding(send, context) && !DeliveryFence.isFenced(result)) {
       run.record.clearAwaitingForwards();
     }
-    return result;
+    boolean isFromClient = !isRunToRun(send) && targetInstanceId == 0;
+    return isFromClient ? Retention.addRemainingRetention(result, run, context) : result;
   }
 
   /** A run-to-run send counts as made when its sender recorded it, at or before its stamp. */

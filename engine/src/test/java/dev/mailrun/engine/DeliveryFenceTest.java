@@ -178,6 +178,16 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
+  void clientSendToAClosedRunReportsItsRemainingRetention() {
+    assertThat(run.send("a", "r1").hasRemainingRetentionMs()).isFalse();
+    run.complete();
+    partition.now += RETENTION_MILLIS - 5;
+
+    assertThat(run.send("a", "r1").getRemainingRetentionMs()).isEqualTo(5);
+    assertThat(run.send("a", "r2").getRemainingRetentionMs()).isEqualTo(5);
+  }
+
+  @Test
   void sendIsReportedAsUnknownIfItsAnswerIsLostForTheWholeRetention() {
     TestRun receiver = partition.startRun("receiver");
     receiver.openWait(Commands.createWait("a"));

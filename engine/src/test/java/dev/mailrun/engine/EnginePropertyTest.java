@@ -102,7 +102,12 @@ class EnginePropertyTest {
     int choice = random.nextInt(300);
     if (choice < 140) {
       SendEvent.Builder send = generateSend(random);
-      assertThat(run.send(send).toBuilder().clearMessage().clearRunStatus().build())
+      assertThat(
+              run.send(send).toBuilder()
+                  .clearMessage()
+                  .clearRunStatus()
+                  .clearRemainingRetentionMs()
+                  .build())
           .isEqualTo(model.send(send.build()).build());
     } else if (choice == 140) {
       run.cancel();

@@ -75,8 +75,7 @@ interface Call {
       return switch (command.getKindCase()) {
         case START ->
             command.getStart().getParentRunId().isEmpty() ? runRetentionMillis : Long.MAX_VALUE;
-        case SEND ->
-            Idempotency.isClientSendWithStart(command) ? runRetentionMillis : Long.MAX_VALUE;
+        case SEND -> Idempotency.isClientSend(command) ? runRetentionMillis : Long.MAX_VALUE;
         case CANCEL, TERMINATE -> runRetentionMillis;
         case SET_TIMEOUT_HOLD -> Math.min(runRetentionMillis, Limits.HOLD_TOKEN_RETENTION_MILLIS);
         default -> Long.MAX_VALUE;

@@ -374,7 +374,7 @@ public final class ClusterClient {
             && operation.inDoubt
             && operation.call.mayApplyTwice()) {
           operation.deferredResponse = response;
-        } else if (operation.mayArriveAfterPurge(response.getResult())) {
+        } else if (operation.mayArriveAfterPurge(response.getResult(), loop.getNanoTime())) {
           operation.lastFailure = "A run with this ID is about to expire";
           backOff(operation);
         } else if (operation.call.isFinal(response, operation.inDoubt)) {

@@ -30,9 +30,10 @@ final class Idempotency {
     return command;
   }
 
-  /** Such a send starts its run again after the purge, because no delivery stamp fences it. */
-  static boolean isClientSendWithStart(Command command) {
-    return command.getSend().hasStart() && command.getSend().getDeliveryStamp() == 0;
+  /** Such a send can start or reach a later run with its run ID, because nothing fences it. */
+  static boolean isClientSend(Command command) {
+    return command.getSend().getTargetInstanceId() == 0
+        && command.getSend().getDeliveryStamp() == 0;
   }
 
   /**

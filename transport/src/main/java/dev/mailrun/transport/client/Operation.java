@@ -67,11 +67,12 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
   /**
    * Returns whether an attempt in doubt may arrive after the purge of the run of {@code result}.
    */
-  boolean mayArriveAfterPurge(CommandResult result) {
+  boolean mayArriveAfterPurge(CommandResult result, long nowNanos) {
+    long marginNanos = validityNanos / RETENTION_DIVISOR;
     return inDoubt
         && result.hasRemainingRetentionMs()
-        && MILLISECONDS.toNanos(result.getRemainingRetentionMs() / RETENTION_DIVISOR)
-            < validityNanos;
+        && MILLISECONDS.toNanos(result.getRemainingRetentionMs()) - marginNanos
+            < expiryNanos - nowNanos;
   }
 
   private void renewExpiry(long nowNanos) {

@@ -135,7 +135,7 @@ final class SendSequencer {
     public long getDeduplicationMillis(long runRetentionMillis) {
       return queue.stream()
               .limit(sendCount)
-              .anyMatch(send -> Idempotency.isClientSendWithStart(send.command))
+              .anyMatch(send -> Idempotency.isClientSend(send.command))
           ? runRetentionMillis
           : Long.MAX_VALUE;
     }

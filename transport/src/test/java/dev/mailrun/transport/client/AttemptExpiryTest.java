@@ -140,9 +140,6 @@ class AttemptExpiryTest {
     setRetention(retentionMillis);
     Command.Builder command = Command.newBuilder().setRunId("run");
     command.getFieldBuilder(Command.getDescriptor().findFieldByNumber(kind.getNumber()));
-    if (command.hasSend()) {
-      command.getSendBuilder().getStartBuilder();
-    }
     client.submit(command.build(), HOURS.toNanos(1), result -> results.add(result.getCode()));
     cluster.advanceMillis(10);
   }
