@@ -28,3 +28,6 @@ Each payload that leaves the record is hashed once, and its digest is 9 bytes lo
 that an earlier version stored reads its payload. If that is already deleted, only the CRCs remain to compare.
 
 **Still open.** Expected to fail: `PayloadLifetimeTest.purgedPayloadOfVersion2ConflictsWithOneOfEqualCrcs`.
+
+No fix is possible. Version 2 stores and purges payload X in one history, and the colliding Y in another. A later send of Y
+is a conflict only in the first. `IndistinguishableHistoriesTest.purgedPayloadsWithEqualCrcs` shows that both store equal bytes.

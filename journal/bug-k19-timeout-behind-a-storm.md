@@ -2,7 +2,7 @@
 
 Found by a model that read the scheduler. Promise: WAIT-10.
 
-Status: open for waits of version 1, otherwise fixed
+Status: fixed
 
 ## How it showed
 
@@ -19,14 +19,17 @@ stores no group.
 From version 3 the group has 31 bits, and also depends on the magnitude of the wait's duration. [Batches of
 children](bug-core-10-child-batch-blocks-outbox.md) count toward each destination.
 
-Waits that opened under version 1 still share one group until their run's next change. A group for them needs
-a command for each such run, which was not built.
+For an entry of version 1, the leader computes the group from the run's record, which its scan reads shortly before the
+deadline. The sweep after the upgrade stores the groups, which ends those reads.
 
 ## Test
 
 `StormTest.stormDoesNotDelayAWorkflowWithASimilarHash` failed with groups of one byte.
-`stormOfVersion1DoesNotDelayTimeoutsOfAnotherWorkflow` is expected to fail.
+`stormOfVersion1DoesNotDelayTimeoutsOfAnotherWorkflow` and `sweepStoresTheGroupsOfWaitsFromVersion1` failed without
+the groups for version 1.
 
 ## Cost
 
 A wait with a deadline stores six more bytes.
+
+The sweep takes one paced command for each run of 0.1.0 that has a timer. A storm before it has passed costs one more read for each wait.

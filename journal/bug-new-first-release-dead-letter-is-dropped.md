@@ -52,3 +52,7 @@ failed without the fix. The tester's script exits with 0.
 An event with the same reference ID, name and payload that a client sent to the target in that interval still counts as
 the re-send. 0.1.0 stored the same bytes in both cases, so no rule can be right in both, and 0.1.0 itself answers `duplicate`.
 A re-send with another `referenceId` is delivered. `equalEventThatAClientSentUnderVersion1IsNoDuplicate` is expected to fail.
+
+The two histories: 0.1.0 re-sends the letter and dies before the acknowledgement, or a client sends an equal event at that
+moment. A re-send of 0.1.0 is a query and a plain `SendEvent`, so both put the same command into the target's log, and none
+into the source's. A later re-send must store nothing after the first (DEAD-7), and an event after the second (DEAD-8).

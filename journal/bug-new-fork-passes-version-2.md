@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,6 +34,11 @@ version before the controller raises it to 3. `PartitionEngine.beginBatch` then 
 From reading, not run: the reverse also holds. If a cluster is upgraded directly, and its volume snapshots from 0.1.0 are
 forked later, the steps that run again get other keys. A fork of 0.1.0 is therefore no faithful drill of the upgrade.
 
-## Proposed fix
+## Fix
 
-All nodes of a fork run the release that forked it, so give the map that release's state machine version.
+All nodes of a fork run the release that forked it, so the map gets that release's state machine version.
+
+## Test
+
+`CompatibilityTest.forkPassesNoIntermediateVersion` failed without the fix. The script exits with 0. It now also waits for
+the cluster's settings, which a fork of 0.1.0 gets from its first controller: the version no longer shows that moment.

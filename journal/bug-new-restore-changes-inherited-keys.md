@@ -53,3 +53,7 @@ position keys to the descendants that the source executed with occurrence keys.
 `KeySchemeRestoreTest.descendantsOfARunOfTheFirstReleaseKeepTheSchemeOfItsLastVersion` failed without the fix. The script exits with 0.
 
 **Still open.** Expected to fail: `KeySchemeRestoreTest.childKeepsItsSchemeIfTheSourcePassedVersion2AfterTheBackup`.
+
+No fix is possible. Two clusters have the same history up to a backup under 0.1.0, so their files are equal. One is then
+upgraded to the second release, whose child charges with occurrence keys. The other stays on 0.1.0, whose child charges with
+position keys. A restore has only the file, and must repeat different keys.

@@ -41,6 +41,10 @@ alternatives were rejected without an implementation. Refusing the file until th
 breaks every documented restore of such a backup. Raising the retention to its maximum keeps payloads for longer than
 either cluster allows. `restore` now prints the limit, and docs/backup.md states it. That is no fix.
 
+Two clusters of 0.1.0 with the same runs, and retentions of 5 s and 1 h, need different answers to a repeated send with start
+a minute later. Neither manifest has settings, and `IndistinguishableHistoriesTest.backupsOfClustersWithDifferentSettings`
+shows equal rows for different run retentions and quotas, given one history retention that has not ended.
+
 ## Test
 
 `CompatibilityTest.restoreOfTheFirstReleaseKeepsItsRetention` is expected to fail.

@@ -32,3 +32,7 @@ The second release also forgets a 0.1.0 build that ends without a lost task, so 
 nodes' upgrade count as its own.
 
 **Still open.** Expected to fail: `CodecRecordsTest.commitOfAProtocol1WorkerAtVersion2IsNoProtocol2Commit`.
+
+No fix is possible. At version 2, a worker of 0.1.0 or one of the second release commits a step of a run from 0.1.0, and
+leaves. The second release sends no key scheme for such a commit. The replay needs the rules of whichever worker it was, but
+`IndistinguishableHistoriesTest.commitsOfWorkersOfProtocols1And2` shows that the rows and the metadata are equal.

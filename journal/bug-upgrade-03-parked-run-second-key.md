@@ -10,8 +10,10 @@ Found by an independent tester, a model. Promise: STEP-2, DEPLOY-3.
 
 **Cost.** Such a run takes version 0 of a new change also if another build lost a task in those 16 minutes.
 
-**Limit.** A `resume` that version 2 has applied left no trace of the failure, and is not covered. Going back to the run's start was tried first; it would keep every long run of 0.1.0 that fails once on the old branch.
+**After an earlier `resume`.** That leaves no trace of the failure. So a run without a key scheme or a failure counts as runnable since its last history entry, or since its start if its first generation has none. If workers of both earlier releases lost its first step, it gets the keys of 0.1.0. Going back to the run's start was tried first; it would keep every long run of 0.1.0 that fails once on the old branch.
 
 **Test.** `FailedRunUpgradeTest`, which failed without the fix. The tester's script exits with 0.
 
-**Still open.** Expected to fail: `FailedRunUpgradeTest.resumptionAtVersion2KeepsTheEarlierBuild`.
+**Still open** if that entry is outside the record, which a dispatch would have to read, and for the empty history of a later generation. Expected to fail: `FailedRunUpgradeTest.resumptionAtVersion2KeepsTheEarlierBuildOfALaterGeneration`.
+
+The second case has no exact answer. In one history a generation begins under 0.1.0, parks in its first step and is resumed at version 2. In another it begins at the time of that resume, and a worker of the second release loses its first step. The first needs position keys, the second occurrence keys. `IndistinguishableHistoriesTest.resumedGenerationAndNewGeneration` shows that both store equal bytes.

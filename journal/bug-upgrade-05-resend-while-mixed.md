@@ -27,3 +27,8 @@ upgrade](bug-upgrade-09-resend-stored-twice.md) finds that event.
 Until the switch, re-sends have the guarantees of 0.1.0: two requests can move one dead letter to two runs.
 
 **Still open.** Expected to fail: `Version1ResendTest.letterWhoseAcknowledgementFailedGoesToNoSecondRun`.
+
+No fix is possible while a node runs 0.1.0. In one history that node re-sends a letter to run A and dies before the
+acknowledgement. In another, a client sends an equal event to A. Both put the same `SendEvent` into A's log, and nothing into
+the source's. A re-send to B must be refused after the first, and delivered after the second. The only mark that version 1
+can put on a letter is the final acknowledgement, so an upgraded node that set it first would lose the letter if it then died.

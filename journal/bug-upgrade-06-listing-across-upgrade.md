@@ -16,3 +16,10 @@ Found by an independent tester, a model. Promise: READ-2, READ-3.
 
 **Still open.** Expected to fail: `ListingsTest.listingAtVersion1HasARunOnceWhoseStatusChanges` and
 `listingContinuesAcrossTheSwitchFromVersion1ToVersion2`.
+
+Neither has a fix if an earlier release serves a page.
+
+- At version 1, a page of 0.1.0 lists run B and ends at the key of the running run C. In one history it has also listed the running run A. In another, A was parked, the page had another size, and A is resumed afterwards. Once A has committed, the token and the stored bytes are equal, but only the second listing must still return A.
+- At version 2, a slot has a completed run A and later running runs B and C. A page that ends before C has the key of C as its token in both releases. One of 0.1.0 has listed B, and one of the second release A and B. The token and the store are equal, but only the first listing must still return A.
+
+In the second test this release issues the cursor, and could mark it. That was not built: it would help only where all three releases serve one cluster.

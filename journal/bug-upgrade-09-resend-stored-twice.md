@@ -27,7 +27,19 @@ tester's script exits with 0.
 
 ## Cost
 
-One more lookup for such a re-send. A run that version 2 has already changed no longer shows that its dead
-letters date from version 1.
+One more lookup for such a re-send.
 
-**Still open.** Expected to fail: `Version1RunTest.resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2`.
+## By way of version 2
+
+A run that version 2 has changed no longer shows that its dead letters date from version 1. But version 2 keeps the last
+time of version 1 in its build ledger. The switch to version 3 stores it, and the letters of a run that closed by then
+count as those of version 1. An equal event that the target accepted after that time no longer counts as the re-send.
+`resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2` failed without this.
+
+**Still open** where that time is lost: in a backup of version 2, in a ledger of 64 builds, or after cluster time was set
+back. Expected to fail: `Version1RunTest.resendThatVersion1DeliveredIsStoredOnceAfterARestoreOfVersion2`.
+
+For the backup no fix is possible. In one history a run closes under 0.1.0, which delivers a re-send and loses its
+acknowledgement. In another it closes under version 2, and a client sends an equal event to the target. In both, version 2
+then acknowledges another letter. A re-send must store nothing in the first, and an event in the second.
+`IndistinguishableHistoriesTest.backupsOfLettersFromVersions1And2` shows that their rows are equal.

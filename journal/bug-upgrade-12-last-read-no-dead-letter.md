@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: DEAD-3.
 
-Status: open beyond the limits of the search, otherwise fixed
+Status: fixed
 
 ## How it showed
 
@@ -17,15 +17,16 @@ Version 1 does not track a run's last read, and the close did not consult the hi
 When such a run fails, is terminated or continues as new, `Version1Reads` searches its history backwards for
 the last event wait or `closeMailbox`, and for the steps since.
 
-One command must not stall its node, so the search ends after 16,384 entries, and takes the last 16 pages of a
-`closeMailbox`. Beyond that, the events stay `read`. A complete search would have to continue in purges after
-the close, which was not built.
+The first fix gave up after 16,384 entries, or 16 pages of a `closeMailbox`. Now one command reads about 4,096
+entries and events, or 4 MiB, and stores its position. Purges continue from there. The history stays until they end.
 
 ## Test
 
-Three tests of `Version1RunTest` failed without the fix. `readEventIsADeadLetterAfterManyLaterEntries` is
-expected to fail. The tester's script exits with 0.
+`Version1RunTest.readEventIsADeadLetterAfterManyLaterEntries`, `readEventOutlivesAGenerationWithManyLaterEntries` and
+`everyPageOfALongCloseMailboxHasDeadLetters` failed without the purges. The tester's script exits with 0. With 11 MB of
+step results after the read, the event was a dead letter too, with and without a continue-as-new.
 
 ## Cost
 
-Such a close reads the history since the last event wait.
+While purges search, a closed run still shows the events as `read`. A run that has continued as new gets no task, and
+shows its earlier history.

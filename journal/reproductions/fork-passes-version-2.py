@@ -234,6 +234,7 @@ def find_violations():
                     "--nodes", f"source=127.0.0.1:{node.port}")
     node.start()
     wait_until(lambda: node.get_cluster_status()["stateMachineVersion"] == 3)
+    wait_until(lambda: (node.get_cluster_status().get("settings") or {}).get("runRetentionMs"))
     run_command(launcher, "timeouts", "release", "--cluster", "--url", node.url)
     worker = start_worker(MAILRUN_HOME, node, "current")
     complete_runs(node, run_ids)
