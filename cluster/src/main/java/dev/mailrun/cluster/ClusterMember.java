@@ -22,6 +22,7 @@ import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.StateMachine;
@@ -160,9 +161,21 @@ public final class ClusterMember {
       }
 
       @Override
-      public void onWitnessedTime(long earliestMillis, long receivedMillis) {
+      public long getEpoch() {
+        return joined == null ? 0 : joined.getClock().getEpoch();
+      }
+
+      @Override
+      public List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos) {
+        return joined == null
+            ? List.of()
+            : joined.getClock().listUptimes(notBeforeNanos, notAfterNanos);
+      }
+
+      @Override
+      public void onWitnessedTime(WitnessedTime time) {
         if (joined != null) {
-          joined.getClock().onWitnessedTime(earliestMillis, receivedMillis);
+          joined.getClock().onWitnessedTime(time);
         }
       }
     };

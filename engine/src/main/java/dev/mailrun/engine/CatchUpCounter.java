@@ -2,6 +2,8 @@ package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.CatchUpState;
 import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.MachineUptime;
+import java.util.List;
 
 /**
  * Sums the time by which log time may have advanced faster than true time.
@@ -23,14 +25,22 @@ final class CatchUpCounter {
   /** While a lag is possible, a leader writes entries more often than this. */
   private static final long MAX_ENTRY_INTERVAL_MILLIS = 1_000;
 
+  /** A monotonic clock gains less than 1 in this. */
+  private static final long DRIFT_DIVISOR = 2_000;
+
   private long gapMillis;
   private long totalMillis;
   private long pendingMillis;
+  private List<MachineUptime> uptimes;
+
+  /** The part of the current entry's advance of log time that is certainly no jump. */
+  private long measuredMillis;
 
   CatchUpCounter(CatchUpState state) {
     this.gapMillis = state.getGapMs();
     this.totalMillis = state.getTotalMs();
     this.pendingMillis = state.getPendingMs();
+    this.uptimes = state.getUptimesList();
   }
 
   CatchUpState getState() {
@@ -38,6 +48,7 @@ final class CatchUpCounter {
         .setGapMs(gapMillis)
         .setTotalMs(totalMillis)
         .setPendingMs(pendingMillis)
+        .addAllUptimes(uptimes)
         .build();
   }
 
@@ -50,13 +61,12 @@ final class CatchUpCounter {
   }
 
   /**
-   * Follows {@link #recordEntry} in rewound time, where an advance that the leader has not measured
-   * may be a forward correction. Before version 3 nothing is measured, and both methods count a
-   * jump.
+   * Follows {@link #recordEntry} in rewound time, where an advance that no machine has measured may
+   * be a forward correction. Before version 3 nothing is measured, and both methods count a jump.
    */
   void recordRewoundEntry(CommandBatch batch, long advanceMillis, long previousTotalMillis) {
-    long jumpMillis = advanceMillis - batch.getElapsedMs();
-    if (jumpMillis > MAX_ENTRY_INTERVAL_MILLIS) {
+    if (advanceMillis - batch.getElapsedMs() > MAX_ENTRY_INTERVAL_MILLIS) {
+      long jumpMillis = advanceMillis - measuredMillis;
       totalMillis =
           batch.hasElapsedMs()
               ? Math.max(totalMillis, previousTotalMillis + jumpMillis)
@@ -72,13 +82,15 @@ final class CatchUpCounter {
    */
   void recordEntry(
       CommandBatch batch, long advanceMillis, long newGapMillis, long possibleLagMillis) {
+    measuredMillis = measureElapsedMillis(batch);
+    uptimes = batch.getUptimesList();
     if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
       return;
     }
     long reductionMillis = gapMillis - newGapMillis;
     long jumpMillis =
         batch.hasElapsedMs()
-            ? Math.max(pendingMillis + advanceMillis - batch.getElapsedMs(), 0)
+            ? Math.max(pendingMillis + advanceMillis - measuredMillis, 0)
             : TOLERANCE_MILLIS + advanceMillis;
     // A restarted leader cannot tell its outage from a catch-up. Only an unchanged gap excludes
     // one. Its slow first round trips widen both its interval and its range of the wall clocks.
@@ -97,5 +109,25 @@ final class CatchUpCounter {
       pendingMillis = batch.hasElapsedMs() ? Math.max(catchUpMillis, 0) : 0;
       gapMillis = Math.max(gapMillis, newGapMillis);
     }
+  }
+
+  /**
+   * Unlike the leader's measurement, an uptime spans restarts and pauses of processes. The width of
+   * the interval is subtracted, because that much of a jump may reach log time only later.
+   */
+  private long measureElapsedMillis(CommandBatch batch) {
+    long elapsedMillis = 0;
+    for (MachineUptime previous : uptimes) {
+      for (MachineUptime current : batch.getUptimesList()) {
+        if (current.getNodeId() == previous.getNodeId()
+            && current.getBootId() == previous.getBootId()) {
+          elapsedMillis = Math.max(elapsedMillis, current.getMinMs() - previous.getMaxMs());
+        }
+      }
+    }
+    long widthMillis = Math.max(batch.getLatest() - batch.getEarliest(), 0);
+    return Math.max(
+        batch.getElapsedMs(),
+        elapsedMillis - Math.ceilDiv(elapsedMillis, DRIFT_DIVISOR) - widthMillis);
   }
 }

@@ -19,6 +19,17 @@ class CatchUpCounterTest {
     assertThat(counter.getTotalMillis()).isZero();
   }
 
+  @Test
+  void storedUptimeSeparatesAnOutageFromTheCatchUpThatEndsIt() {
+    var counter = new CatchUpCounter(CatchUpState.getDefaultInstance());
+    counter.recordEntry(RewindTest.createBatch(1, 1, 0).build(), 0, 60_000, 60_000);
+    var restarted = new CatchUpCounter(counter.getState());
+
+    restarted.recordEntry(RewindTest.createBatch(1, 1, 20_000).build(), 80_000, 0, 0);
+
+    assertThat(restarted.getTotalMillis()).isEqualTo(60_010);
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "a wrong clock is outvoted, 3600000, 69, 106, 106, true, 0",

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.MachineUptime;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster time goes back by a day. */
 class RewindTest extends EngineTestBase {
   private static final long DAY_MILLIS = 86_400_000;
   private static final long TIMEOUT_MILLIS = 1_000;
+  private static final long OUTAGE_MILLIS = 20_000;
+  private static final long MAX_DRIFT_MILLIS = 10;
+  private static final int NODE_ID = 1;
+  private static final long BOOT_ID = 7;
 
   @Test
   void newTimeoutLastsItsDuration() {
@@ -57,23 +64,73 @@ class RewindTest extends EngineTestBase {
 
   @Test
   void outageThatTheNextLeaderMeasuredDoesNotExtendANewTimeout() {
-    assertOutageDoesNotExtendTimeout(20_000);
+    openWaitBeforeOutage();
+    endOutage(OUTAGE_MILLIS, CommandBatch.newBuilder().setElapsedMs(OUTAGE_MILLIS));
+
+    assertTimeoutAfter(TIMEOUT_MILLIS);
   }
 
   @Test
-  @ExpectedToFail("A restarted leader cannot tell its outage from the correction of slow clocks")
   void outageBeforeARestartDoesNotExtendANewTimeout() {
-    assertOutageDoesNotExtendTimeout(0);
+    openWaitBeforeOutage();
+    endOutage(OUTAGE_MILLIS, createBatch(NODE_ID, BOOT_ID, OUTAGE_MILLIS));
+
+    assertTimeoutAfter(TIMEOUT_MILLIS + MAX_DRIFT_MILLIS);
   }
 
-  private void assertOutageDoesNotExtendTimeout(long measuredMillis) {
-    moveTime(-DAY_MILLIS);
-    run.openWait(createWait("a").setTimeoutMs(20_000 + TIMEOUT_MILLIS));
-    partition.now += 20_000;
-    partition.engine.beginBatch(
-        CommandBatch.newBuilder().setEarliest(partition.now).setElapsedMs(measuredMillis).build());
+  @Test
+  @ExpectedToFail("No clock tells a reboot of all machines from the correction of slow clocks")
+  void outageBeforeARebootOfAllMachinesDoesNotExtendANewTimeout() {
+    openWaitBeforeOutage();
+    endOutage(OUTAGE_MILLIS, createBatch(NODE_ID, BOOT_ID + 1, 0));
 
     assertTimeoutAfter(TIMEOUT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void uptimeOfAnotherMachineDoesNotShortenANewTimeout(int nodeIdChange, long bootIdChange) {
+    openWaitBeforeOutage();
+    endOutage(
+        DAY_MILLIS / 2, createBatch(NODE_ID + nodeIdChange, BOOT_ID + bootIdChange, DAY_MILLIS));
+
+    assertTimeoutAfter(OUTAGE_MILLIS + TIMEOUT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 0", "500, 800", "3600000, 0", "3600000, 800"})
+  void correctionDuringARestartDoesNotShortenANewTimeout(long correctionMillis, long widthMillis) {
+    openWaitBeforeOutage();
+    long trueTime = partition.now + OUTAGE_MILLIS + correctionMillis;
+    endOutage(
+        OUTAGE_MILLIS + correctionMillis - widthMillis,
+        createBatch(NODE_ID, BOOT_ID, OUTAGE_MILLIS).setLatest(trueTime));
+    moveTime(widthMillis);
+
+    assertTimeoutAfter(TIMEOUT_MILLIS + MAX_DRIFT_MILLIS);
+  }
+
+  private void openWaitBeforeOutage() {
+    moveTime(-DAY_MILLIS);
+    run.openWait(createWait("a").setTimeoutMs(OUTAGE_MILLIS + TIMEOUT_MILLIS));
+    partition.engine.beginBatch(
+        createBatch(NODE_ID, BOOT_ID, 0).setEarliest(partition.now).build());
+  }
+
+  private void endOutage(long advanceMillis, CommandBatch.Builder batch) {
+    partition.now += advanceMillis;
+    partition.engine.beginBatch(batch.setEarliest(partition.now).build());
+  }
+
+  static CommandBatch.Builder createBatch(int nodeId, long bootId, long uptimeMillis) {
+    return CommandBatch.newBuilder()
+        .setElapsedMs(0)
+        .addUptimes(
+            MachineUptime.newBuilder()
+                .setNodeId(nodeId)
+                .setBootId(bootId)
+                .setMinMs(uptimeMillis)
+                .setMaxMs(uptimeMillis));
   }
 
   @Test
@@ -107,7 +164,10 @@ class RewindTest extends EngineTestBase {
   }
 
   private void assertTimeoutAfter(long millis) {
-    moveTime(millis - 1);
+    // An unmeasured advance of over 1 s would count as a correction.
+    for (long remainingMillis = millis - 1; remainingMillis > 0; remainingMillis -= 1_000) {
+      moveTime(Math.min(remainingMillis, 1_000));
+    }
     assertThat(run.describe().hasOpenWait()).isTrue();
     moveTime(1);
     assertThat(run.describe().hasOpenWait()).isFalse();

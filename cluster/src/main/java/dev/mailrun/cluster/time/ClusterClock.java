@@ -1,5 +1,7 @@
 package dev.mailrun.cluster.time;
 
+import dev.mailrun.protocol.MachineUptime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds on true time that a majority of clocks agree on. Confined to the node's loop. */
@@ -13,11 +15,35 @@ public interface ClusterClock {
   }
 
   /**
-   * Takes a lower bound on true time that a worker has carried forward from {@code receivedMillis}
-   * on its monotonic clock. By itself it moves nothing: it has the bounds confirmed again, or
-   * supports this node's wall clock.
+   * Identifies the start at which the wall clocks last established cluster time. It is 0 if
+   * unknown, or if nodes of an earlier release did that.
    */
-  default void onWitnessedTime(long earliestMillis, long receivedMillis) {}
+  default long getEpoch() {
+    return 0;
+  }
+
+  /**
+   * Returns bounds on the uptimes of this machine and those of the sampled peers, at an instant
+   * between two readings of {@link MachineClocks#monotonicNanos}.
+   */
+  default List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos) {
+    return List.of();
+  }
+
+  /**
+   * Takes a worker's bounds. By themselves they move nothing: they have the interval confirmed
+   * again, or support this node's wall clock.
+   */
+  default void onWitnessedTime(WitnessedTime time) {}
+
+  /**
+   * Lower bounds on true time that a worker has carried forward on its monotonic clock.
+   *
+   * @param earliestMillis the bound that derives from {@code receivedMillis}, of any epoch
+   * @param epochEarliestMillis the bound that derives from the cluster time of {@code epoch}
+   */
+  record WitnessedTime(
+      long earliestMillis, long receivedMillis, long epoch, long epochEarliestMillis) {}
 
   /**
    * Milliseconds since the epoch, rounded outward: earliest ≤ true time ≤ latest +

@@ -7,6 +7,7 @@ import static dev.mailrun.cluster.wire.ClockStatus.CLOCK_STATUS_UNSYNCHRONIZED;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.wire.ClockMessage;
+import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
@@ -47,6 +48,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       Comparator.comparing(PeerSample::status)
           .thenComparingLong(sample -> sample.possibleOffsets().lower());
 
+  private final int selfNodeId;
   private final EventLoop loop;
   private final PeerMessenger messenger;
   private final Supplier<ClockMembers> members;
@@ -90,6 +92,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       MachineClocks clocks,
       Supplier<ClockMembers> members,
       ClockSettings settings) {
+    this.selfNodeId = selfNodeId;
     this.loop = loop;
     this.messenger = messenger;
     this.members = members;
@@ -139,19 +142,43 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   @Override
-  public void onWitnessedTime(long earliestMillis, long receivedMillis) {
+  public long getEpoch() {
+    return steadyClock.getEpoch();
+  }
+
+  @Override
+  public List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos) {
+    long notBefore = steadyClock.toMonotonicTime(notBeforeNanos);
+    long notAfter = steadyClock.toMonotonicTime(notAfterNanos);
+    List<MachineUptime> bounds = new ArrayList<>();
+    bounds.add(steadyClock.createUptimeReading(notBefore).toMessage(selfNodeId, notAfter));
+    samples.forEach(
+        (nodeId, sample) -> {
+          if (sample.receiveTime() <= notBefore) {
+            bounds.add(sample.uptime().toMessage(nodeId, notAfter));
+          }
+        });
+    bounds.removeIf(uptime -> uptime.getBootId() == MachineClocks.UNKNOWN_BOOT_ID);
+    return bounds;
+  }
+
+  @Override
+  public void onWitnessedTime(WitnessedTime time) {
     if (nextRound == null) {
       return;
     }
     long now = checkContinuity();
-    long witnessedOffset = SteadyClock.toNanos(earliestMillis) - now;
+    long witnessedOffset = SteadyClock.toNanos(time.earliestMillis()) - now;
     OffsetRange wallRange = agreement == null ? null : agreement.wallRange();
-    if (steadyClock.catchUpIfWitnessed(witnessedOffset, wallRange)) {
+    // The time of another epoch may have been ahead, so it confirms no step.
+    boolean isSameEpoch = getEpoch() == 0 || getEpoch() == time.epoch();
+    long epochOffset = SteadyClock.toNanos(time.epochEarliestMillis()) - now;
+    if (isSameEpoch && steadyClock.catchUpIfWitnessed(epochOffset, wallRange)) {
       resample();
     } else if (agreement != null
         && witnessedOffset > agreement.getRange(now).upper() + agreement.possibleLag()) {
       // Both clocks may have stopped, unless the bound derives from time that was since corrected.
-      if (SteadyClock.toNanos(receivedMillis) - now <= agreement.getRange(now).upper()) {
+      if (SteadyClock.toNanos(time.receivedMillis()) - now <= agreement.getRange(now).upper()) {
         unconfirmedOffset =
             now < witnessExpiryTime
                 ? Math.max(unconfirmedOffset, witnessedOffset)
@@ -279,6 +306,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
         onReply(nodeId, message, PeerSample.fromReply(message, now));
       }
     }
+    steadyClock.mergeEpoch(message.getEpoch());
   }
 
   private boolean hasPeerJumpedAhead(int nodeId, ClockMessage message, long now) {
@@ -368,6 +396,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     int quorum = Math.max(voters.getQuorum(), clocks.size() / 2 + 1);
     Agreement counted =
         Agreement.countVotes(clocks, quorum, settings.maxSkew().toNanos(), mayUseWallClocks, now);
+    if (counted != null && clocks.stream().noneMatch(PeerSample::hasSynchronized)) {
+      steadyClock.beginEpoch(counted);
+    }
     if (counted == null || !Agreement.dependsOnSuspendedClock(clocks)) {
       return counted;
     }

@@ -22,6 +22,7 @@ record PeerSample(
     ClockStatus status,
     boolean restarted,
     boolean mayLag,
+    UptimeReading uptime,
     @Nullable Agreement agreement) {
 
   static PeerSample fromReply(ClockMessage reply, long now) {
@@ -47,6 +48,7 @@ record PeerSample(
         reply.getStatus(),
         reply.getRestarted(),
         reply.getMayLag(),
+        new UptimeReading(reply.getBootId(), reply.getUptimeNanos(), requestTime),
         agreement);
   }
 
@@ -96,6 +98,7 @@ record PeerSample(
         status,
         restarted,
         mayLag,
+        uptime,
         agreement);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The latest sample of each of a bounded number of peers, and the choice of those peers. */
@@ -46,6 +47,10 @@ final class PeerSamples {
 
   Collection<PeerSample> getAll() {
     return samplesByNodeId.values();
+  }
+
+  void forEach(BiConsumer<Integer, PeerSample> action) {
+    samplesByNodeId.forEach(action);
   }
 
   @Nullable PeerSample get(int nodeId) {

@@ -48,6 +48,7 @@ final class SteadyClock {
   private long agreementTime;
   private long agreementUncertainty;
   private boolean restarted = true;
+  private long epoch;
 
   /**
    * The offsets that no agreement has excluded, or null before the first. Only the wall clock chose
@@ -72,7 +73,30 @@ final class SteadyClock {
 
   /** Returns the monotonic nanoseconds since construction, to which all offsets refer. */
   long getMonotonicTime() {
-    return clocks.monotonicNanos().getAsLong() - originNanos;
+    return toMonotonicTime(clocks.monotonicNanos().getAsLong());
+  }
+
+  long toMonotonicTime(long uptimeNanos) {
+    return uptimeNanos - originNanos;
+  }
+
+  UptimeReading createUptimeReading(long time) {
+    return new UptimeReading(clocks.bootId(), originNanos + time, time);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  void beginEpoch(Agreement wallAgreement) {
+    epoch = wallAgreement.time() + wallAgreement.range().upper();
+  }
+
+  /** Nodes that establish time at the same moment converge on one epoch. */
+  void mergeEpoch(long peerEpoch) {
+    if (hasSynchronized()) {
+      epoch = Math.max(epoch, peerEpoch);
+    }
   }
 
   boolean hasSynchronized() {
@@ -101,6 +125,7 @@ final class SteadyClock {
         status,
         restarted,
         mayLag(),
+        createUptimeReading(now),
         null);
   }
 
@@ -175,6 +200,7 @@ final class SteadyClock {
         .setSenderTimeNanos(now)
         .setUptimeNanos(originNanos + now)
         .setBootId(clocks.bootId())
+        .setEpoch(epoch)
         .setRestarted(restarted)
         .setMayLag(mayLag())
         .setStatus(status);

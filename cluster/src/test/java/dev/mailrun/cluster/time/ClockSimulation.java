@@ -213,7 +213,13 @@ final class ClockSimulation {
 
     /** Delivers a worker's bound on true time, which is ahead by {@code error}. */
     void receiveWitnessedTime(Duration error) {
-      clock.onWitnessedTime(getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis(), 0);
+      receiveWitnessedTime(error, clock.getEpoch());
+    }
+
+    void receiveWitnessedTime(Duration error, long epoch) {
+      long earliestMillis = getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis();
+      clock.onWitnessedTime(
+          new ClusterClock.WitnessedTime(earliestMillis, 0, epoch, earliestMillis));
     }
 
     /** Returns the middle of the interval minus true time. */

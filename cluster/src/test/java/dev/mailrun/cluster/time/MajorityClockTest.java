@@ -275,6 +275,24 @@ class MajorityClockTest {
   }
 
   @Test
+  void uptimeBoundsHoldWhilePeersDriftAndAreSuspended() {
+    var cluster = new ClockSimulation(3, 1);
+    Node node = cluster.getNode(0);
+    node.driftPartsPerMillion = -450;
+    cluster.getNode(1).driftPartsPerMillion = 450;
+    cluster.startAll();
+    node.isolated = true;
+    cluster.getNode(2).suspend(ofSeconds(2));
+
+    assertThat(node.clock.listUptimes(node.getNanoTime(), node.getNanoTime()))
+        .hasSize(3)
+        .allSatisfy(
+            uptime ->
+                assertThat(cluster.getNode(uptime.getNodeId()).getNanoTime())
+                    .isBetween(uptime.getMinMs() * 1_000_000, uptime.getMaxMs() * 1_000_000));
+  }
+
+  @Test
   void driftDoesNotAccumulate() {
     var cluster = new ClockSimulation(3, 1);
     cluster.nodes.forEach(node -> node.driftPartsPerMillion = 450);

@@ -99,6 +99,47 @@ class WitnessTest {
     cluster.assertSafeFor(ofSeconds(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 25})
+  void onlyARestartOfAllNodesChangesTheEpoch(int nodeCount) {
+    var cluster = new ClockSimulation(nodeCount, 1).startAll();
+    long epoch = cluster.getNode(0).clock.getEpoch();
+    for (Node node : cluster.nodes) {
+      node.kill();
+      node.start();
+      cluster.advance(ofSeconds(1));
+    }
+    assertThat(cluster.nodes).allMatch(node -> node.clock.getEpoch() == epoch);
+
+    cluster.nodes.forEach(Node::kill);
+    long nextEpoch = cluster.startAll().getNode(0).clock.getEpoch();
+
+    assertThat(nextEpoch).isNotIn(0L, epoch);
+    assertThat(cluster.nodes).allMatch(node -> node.clock.getEpoch() == nextEpoch);
+  }
+
+  /**
+   * The nodes observe the same whether the clocks were fast before the restart or slow after it.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {20, 0})
+  void boundOfAnEarlierEpochIsAPossibleLagButConfirmsNoStep(long earlierErrorSeconds) {
+    Duration error = ofSeconds(earlierErrorSeconds);
+    var cluster = new ClockSimulation(3, 1);
+    cluster.nodes.forEach(node -> node.stepWallClock(error));
+    long epoch = cluster.startAll().getNode(0).clock.getEpoch();
+    cluster.nodes.forEach(Node::kill);
+    cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(-20)));
+    cluster.advance(ofSeconds(30));
+    cluster.startAll().nodes.forEach(node -> node.receiveWitnessedTime(error, epoch));
+    cluster.assertLagCoveredFor(ofSeconds(1));
+
+    cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(20)));
+    cluster.nodes.forEach(node -> node.receiveWitnessedTime(error, epoch));
+
+    cluster.assertLagCoveredFor(ofSeconds(5));
+  }
+
   @Test
   void witnessEndsTheLagThatItProves() {
     var cluster = new ClockSimulation(3, 1).startAll();

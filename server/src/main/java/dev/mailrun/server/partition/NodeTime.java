@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MachineClocks;
+import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,9 @@ public final class NodeTime {
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final LongSupplier monotonicNanos;
+  private ClusterClock clock = () -> null;
   private long sampleNanos;
+  private long sampleEndNanos;
   private ClusterClock.@Nullable Interval interval;
   private long earliest;
   private EventLoop.@Nullable ScheduledTask alarm;
@@ -33,8 +37,10 @@ public final class NodeTime {
   }
 
   void sample(ClusterClock clock) {
+    this.clock = clock;
     sampleNanos = readMonotonicNanos();
     interval = clock.getInterval();
+    sampleEndNanos = readMonotonicNanos();
     if (interval != null) {
       earliest =
           Math.max(
@@ -73,6 +79,11 @@ public final class NodeTime {
   long getMillisSince(long startNanos) {
     long elapsedNanos = Math.max(sampleNanos - startNanos, 0);
     return NANOSECONDS.toMillis(elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos));
+  }
+
+  /** Returns the uptimes at this turn's sample. */
+  List<MachineUptime> listUptimes() {
+    return clock.listUptimes(sampleNanos, sampleEndNanos);
   }
 
   /** Ensures that a turn starts no later than about {@code clusterTime}. */

@@ -194,6 +194,10 @@ final class Proposer {
     if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 3) {
       batchTimer.setElapsedTime(builder);
     }
+    if ((builder.hasElapsedMs() || builder.getPossibleLagMs() > 0 || isRewindDue())
+        && policy.getStateMachineVersion() >= 3) {
+      builder.addAllUptimes(context.time().listUptimes());
+    }
     CommandBatch batch =
         builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
     Proposal proposal = queue.isEmpty() ? new Proposal(0) : queue.getFirst();

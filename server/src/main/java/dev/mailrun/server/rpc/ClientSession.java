@@ -172,7 +172,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (worker != null && frame.getEarliestMillis() != 0) {
       service
           .getClock()
-          .onWitnessedTime(frame.getEarliestMillis(), frame.getReceivedEarliestMillis());
+          .onWitnessedTime(
+              new ClusterClock.WitnessedTime(
+                  frame.getEarliestMillis(),
+                  frame.getReceivedEarliestMillis(),
+                  frame.getTimeEpoch(),
+                  frame.getEpochEarliestMillis()));
     }
     if (worker == null && clientHello.getNodeHello().isEmpty()) {
       service.getReachability().recordFrame(clientHello.getRelayed(), lastFrameNanos);
@@ -390,6 +395,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
         lastSentNanos.ifPresent(frame.header::setAcknowledgedNanos);
         ClusterClock.Interval interval = service.getClock().getInterval();
         frame.header.setEarliestMillis(interval == null ? 0 : interval.earliest());
+        frame.header.setTimeEpoch(service.getClock().getEpoch());
       }
       frame.header.setNodeMillis(service.getExpiryClock().readMillis(service.getNanoTime()));
       connection.send(frame.buildFrame());

@@ -211,6 +211,8 @@ public final class NodeConnection {
         frame.setSentNanos(nowNanos);
         frame.setEarliestMillis(context.timeWitness().getEarliestMillis(nowNanos));
         frame.setReceivedEarliestMillis(context.timeWitness().getReceivedEarliestMillis());
+        frame.setTimeEpoch(context.timeWitness().getEpoch());
+        frame.setEpochEarliestMillis(context.timeWitness().getEpochEarliestMillis(nowNanos));
       }
       connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
     }
@@ -281,7 +283,9 @@ public final class NodeConnection {
       nodeMillis = OptionalLong.of(frame.getNodeMillis());
       lastFrameNanos = context.loop().getNanoTime();
     }
-    context.timeWitness().recordBound(frame.getEarliestMillis(), lastFrameNanos);
+    context
+        .timeWitness()
+        .recordBound(frame.getEarliestMillis(), frame.getTimeEpoch(), lastFrameNanos);
     if (!ready && !frame.hasRejection()) {
       ready = true;
       requestFlush();

@@ -6,6 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * Carries the nodes' lower bound on true time forward on this process's monotonic clock. A node
  * whose machine was suspended learns from it that time has passed. No wall clock is involved.
+ *
+ * <p>A restart of all nodes begins a new epoch of cluster time. If that is behind the previous one,
+ * either may be wrong, so there is a bound for the current epoch and one across epochs.
  */
 public final class TimeWitness {
   /** A monotonic clock gains less than 1 in this. */
@@ -28,9 +31,12 @@ public final class TimeWitness {
   private long lastFrameNanos;
   private long contradictionNanos;
   private boolean hasTimeDecreased;
+  private long epoch;
+  private long epochEarliestMillis;
+  private long epochReceiveNanos;
 
-  /** Ignores a {@code nodeEarliestMillis} of 0. */
-  void recordBound(long nodeEarliestMillis, long nowNanos) {
+  /** Ignores a {@code nodeEarliestMillis} of 0. A {@code nodeEpoch} of 0 is unknown. */
+  void recordBound(long nodeEarliestMillis, long nodeEpoch, long nowNanos) {
     if (nodeEarliestMillis == 0) {
       return;
     }
@@ -38,7 +44,16 @@ public final class TimeWitness {
     lastFrameNanos = nowNanos;
     hasTimeDecreased |= nodeEarliestMillis < earliestMillis - MAX_SKEW_MILLIS;
     long timeoutNanos = hasTimeDecreased ? CORRECTION_TIMEOUT_NANOS : STOPPED_CLOCK_TIMEOUT_NANOS;
-    if (nodeEarliestMillis > getEarliestMillis(nowNanos) || contradictionNanos > timeoutNanos) {
+    boolean hasExpired = contradictionNanos > timeoutNanos;
+    if (nodeEpoch != 0 && nodeEpoch != epoch) {
+      epoch = nodeEpoch;
+      epochEarliestMillis = 0;
+    }
+    if (nodeEarliestMillis > getEpochEarliestMillis(nowNanos) || hasExpired) {
+      epochEarliestMillis = nodeEarliestMillis;
+      epochReceiveNanos = nowNanos;
+    }
+    if (nodeEarliestMillis > getEarliestMillis(nowNanos) || hasExpired) {
       earliestMillis = nodeEarliestMillis;
       receiveNanos = nowNanos;
       contradictionNanos = 0;
@@ -52,7 +67,18 @@ public final class TimeWitness {
 
   /** Returns 0 until a node has sent a bound. */
   long getEarliestMillis(long nowNanos) {
-    long elapsedNanos = nowNanos - receiveNanos;
+    return extrapolateBound(earliestMillis, nowNanos - receiveNanos);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  long getEpochEarliestMillis(long nowNanos) {
+    return extrapolateBound(epochEarliestMillis, nowNanos - epochReceiveNanos);
+  }
+
+  private static long extrapolateBound(long earliestMillis, long elapsedNanos) {
     return earliestMillis == 0
         ? 0
         : earliestMillis + NANOSECONDS.toMillis(elapsedNanos - elapsedNanos / DRIFT_DIVISOR);

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeWitnessTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
 
   private final TimeWitness witness = new TimeWitness();
   private long elapsedMillis;
+  private long epoch = 1;
 
   @Test
   void boundSurvivesALongSuspensionThatFollowsADelayedFrame() {
@@ -53,16 +53,7 @@ class TimeWitnessTest {
 
   @Test
   void boundFollowsACorrectionOfUnderAMinute() {
-    assertBoundFollowsCorrectionAfter(5_000);
-  }
-
-  @Test
-  @ExpectedToFail("The nodes' time never decreases, as after a suspension that stopped all clocks")
-  void boundFollowsACorrectionThatIsShorterThanTheDowntime() {
-    assertBoundFollowsCorrectionAfter(30_000);
-  }
-
-  private void assertBoundFollowsCorrectionAfter(long downtimeMillis) {
+    long downtimeMillis = 5_000;
     receiveFrame(500, 0);
     receiveFrame(downtimeMillis, 20_000);
     while (elapsedMillis < downtimeMillis + 62_000) {
@@ -72,10 +63,38 @@ class TimeWitnessTest {
     assertThat(getLagMillis()).isEqualTo(20_000);
   }
 
+  @Test
+  void boundOfTheEpochFollowsACorrectionThatIsShorterThanTheDowntime() {
+    receiveFrame(500, 0);
+    epoch++;
+    receiveFrame(30_000, 20_000);
+
+    assertThat(witness.getEpoch()).isEqualTo(epoch);
+    assertThat(getEpochLagMillis()).isEqualTo(20_000);
+    assertThat(getLagMillis()).isBetween(0L, 15L);
+  }
+
+  @Test
+  void boundOfTheEpochSurvivesASuspensionAndAFrameOfUnknownEpoch() {
+    receiveFrame(500, 0);
+    receiveFrame(20_000, 20_000);
+    epoch = 0;
+    receiveFrame(500, 20_000);
+
+    assertThat(witness.getEpoch()).isEqualTo(1);
+    assertThat(getEpochLagMillis()).isBetween(0L, 11L);
+  }
+
+  private long getEpochLagMillis() {
+    return START_MILLIS
+        + elapsedMillis
+        - witness.getEpochEarliestMillis(MILLISECONDS.toNanos(elapsedMillis));
+  }
+
   private void receiveFrame(long intervalMillis, long lagMillis) {
     elapsedMillis += intervalMillis;
     witness.recordBound(
-        START_MILLIS + elapsedMillis - lagMillis, MILLISECONDS.toNanos(elapsedMillis));
+        START_MILLIS + elapsedMillis - lagMillis, epoch, MILLISECONDS.toNanos(elapsedMillis));
   }
 
   private long getLagMillis() {
