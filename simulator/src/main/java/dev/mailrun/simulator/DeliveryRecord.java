@@ -2,12 +2,14 @@ package dev.mailrun.simulator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.Envelope;
 import dev.mailrun.cluster.wire.PeerFrame;
 import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.proto.EntryType;
@@ -21,6 +23,7 @@ import dev.mailrun.transport.peer.PeerChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,8 +36,8 @@ import java.util.stream.Stream;
  * decides from them which partitions of a fork may refuse to serve.
  */
 final class DeliveryRecord {
-  /** An entry of the partition with the first slot {@code slot}. */
-  private record Position(int slot, long index) {}
+  /** An entry, and the slots of its partition at that time. */
+  private record Position(SlotRange slots, long index) {}
 
   /** A fork that has {@code effect} without {@code cause} loses or repeats a delivery. */
   private record Dependency(Position effect, Position cause) {}
@@ -59,20 +62,25 @@ final class DeliveryRecord {
   }
 
   /**
-   * Runs {@code fork} for 3 s. The first call reads its logs, which grow only once all nodes are
-   * up.
+   * Runs {@code fork} for 3 s. The first call reads its logs, which grow only once all nodes have
+   * replayed them.
    */
   void startFork(List<SimulatedNode> fork) {
     long startNanos = simulation.scheduler.getNowNanos();
     fork.forEach(SimulatedNode::start);
     if (copiedReplicas.isEmpty()) {
       simulation.scheduler.runUntil(
-          () -> fork.stream().allMatch(SimulatedNode::hasOpenedDisk), Simulation.PROGRESS_TIMEOUT);
+          () -> fork.stream().allMatch(DeliveryRecord::hasReplayed), Simulation.PROGRESS_TIMEOUT);
       List<ReplicaStatus> copies = streamReplicas(fork).toList();
       copiedReplicas = copies.stream().filter(copy -> !lacksSibling(copy, copies)).toList();
     }
     long elapsedNanos = simulation.scheduler.getNowNanos() - startNanos;
     simulation.scheduler.runFor(Duration.ofSeconds(3).minusNanos(elapsedNanos));
+  }
+
+  private static boolean hasReplayed(SimulatedNode node) {
+    ClusterMember member = node.getMember();
+    return member != null && !member.isReplaying();
   }
 
   /** A fork cannot use one half of a split if only an unsplit copy has the other half. */
@@ -107,7 +115,7 @@ final class DeliveryRecord {
 
   private Stream<ReplicaStatus> streamCopiesWith(Position entry) {
     return copiedReplicas.stream()
-        .filter(copy -> copy.slots().contains(entry.slot()) && copy.lastIndex() >= entry.index());
+        .filter(copy -> copy.slots().overlaps(entry.slots()) && copy.lastIndex() >= entry.index());
   }
 
   private void recordFrame(MessageLite message) {
@@ -142,11 +150,12 @@ final class DeliveryRecord {
 
   private void recordCommand(int groupId, long index, Command command) {
     if (CommandValidator.isOutboxCommand(command)) {
-      var reception = new Position(findFirstSlot(groupId), index);
-      lastReceptions.put(List.of(command.getSenderSlot(), reception.slot()), reception);
+      var reception = new Position(findSlots(groupId), index);
+      lastReceptions.put(
+          List.of(command.getSenderSlot(), reception.slots().firstSlot()), reception);
       dependencies.add(new Dependency(reception, findAppliedPosition(command.getSenderSlot())));
     } else if (command.hasCompleteDelivery()) {
-      var completion = new Position(findFirstSlot(groupId), index);
+      var completion = new Position(findSlots(groupId), index);
       recordAnswer(completion, command.getCompleteDelivery().getResult());
       command
           .getCompleteDelivery()
@@ -156,29 +165,28 @@ final class DeliveryRecord {
   }
 
   private void recordAnswer(Position completion, CommandResult answer) {
-    Position reception = lastReceptions.get(List.of(completion.slot(), answer.getFirstSlot()));
+    Position reception =
+        lastReceptions.get(List.of(completion.slots().firstSlot(), answer.getFirstSlot()));
     if (reception != null && answer.getLogPosition() != 0) {
       dependencies.add(new Dependency(completion, reception));
     }
   }
 
-  private int findFirstSlot(int groupId) {
+  private SlotRange findSlots(int groupId) {
     return streamReplicas(simulation.cluster.getNodes())
         .filter(replica -> replica.groupId() == groupId)
         .findAny()
         .orElseThrow()
-        .slots()
-        .firstSlot();
+        .slots();
   }
 
   private Position findAppliedPosition(int slot) {
-    long index =
+    ReplicaStatus newest =
         streamReplicas(simulation.cluster.getNodes())
             .filter(replica -> replica.slots().contains(slot))
-            .mapToLong(ReplicaStatus::appliedIndex)
-            .max()
+            .max(Comparator.comparingLong(ReplicaStatus::appliedIndex))
             .orElseThrow();
-    return new Position(slot, index);
+    return new Position(newest.slots(), newest.appliedIndex());
   }
 
   private static Stream<ReplicaStatus> streamReplicas(List<SimulatedNode> nodes) {
