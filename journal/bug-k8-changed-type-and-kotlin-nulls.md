@@ -14,6 +14,11 @@ error that the handler saw. Kotlin's nullability is not visible to Java reflecti
 events that 0.1.0 itself read, and whose new type its rules cannot decode. Parking there would park every run
 that caught an error under 0.1.0.
 
+No fix exists for that case. Take two programs on 0.1.0 that decode `{"cents":"many"}` in `try`, and then execute the step "act" on
+both paths. In A the field is a `long`, so the `catch` ran. In B it is a `String`, and the upgrade changes it to `long`. After the
+upgrade both have the same history and the same code, which are all that a replay sees. UPGRADE-1 and VALUE-6 require that A enters
+its `catch`, and VALUE-7 that B parks.
+
 For Kotlin, `KotlinNullability` reads the types of properties from the annotation `kotlin.Metadata`. A null in a property or
 element that is not nullable is an error that names the field. Values of the second release replay as before. Type
 parameters, `lateinit` properties and properties of a value class are not checked.

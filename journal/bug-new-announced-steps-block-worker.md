@@ -36,4 +36,4 @@ free handler, and it is never released as overdue.
 **Test.** `CreditTest.announcedStepsWithoutALeaderFreeTheirHandlers` failed without the fix, and `HandlerSchedulerTest` checks
 the order. The script passed 3 of 3 runs: 8 handlers with each signal, at about 80 steps a second, and 1 handler with a kill.
 
-**Cost.** Such a step may wait for a handler. If its worker closes before one is free, it fails without having started.
+**Cost.** Such a step may wait for a handler, until it is [withdrawn](bug-new-announced-step-waits-behind-long-steps.md).

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,15 @@ Both receivers get the whole payment without the bound (`CONTROL=1`), and with e
 `ValueComparison.compareWithOwnCopy` decodes with `value.getClass()`, which has no type arguments, so Jackson uses the bound.
 `Payloads.encodeUnchanged` and `RunMessenger.send` know the key's type, but do not pass it on. From reading, inputs and results share it.
 
-## Proposed fix
+## Fix
 
-Decode with the key's type if there is one. Otherwise treat a field whose type has a type variable as untyped, as for `Object`.
+If the copy has the bound of a type variable of the decoded class in a generic field, the object is compared with a copy of its own
+class, as for `Object`. That needs no key, so it covers inputs and results.
+
+## Test
+
+`AnnotatedClassTest.boundOfATypeVariableIsNotTheTypeOfTheReader`. The script exits with 0.
+
+## Cost
+
+In such a class, a `List<Message>` that holds a `Payment` is not refused either.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,15 @@ Only the old branch executes with explicit build IDs (`CONTROL=1`), and with ea9
 `BuildIds.addClasses` adds the registered handlers to a sorted set that already has every class that uses `WorkflowContext`.
 So the checksum no longer depends on what is registered. From reading, a switch to a fixed handler also retries no parked run.
 
-## Proposed fix
+## Fix
 
-Also add each workflow's name and the name of its handler's class (for a lambda, of its nest host), sorted by workflow name.
+The checksum also covers each workflow's name and the class file of its handler, sorted by name. A lambda has no class file, so
+two lambdas of one class still share an ID, as at ea95f00.
+
+## Test
+
+`BuildIdsTest.changesWithTheRegisteredHandler`. The script exits with 0.
+
+## Cost
+
+Workers of one JAR that register different workflows count as different builds.

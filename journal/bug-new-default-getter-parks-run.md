@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,12 @@ The upgrade step of CHANGELOG.md, `transient`, would stop storing the property.
 A step result with Guava's `ImmutableSortedSet.of("a", "b")` in a `Set` also parks only since ea95f00, with "changes its comparator"
 (one run). `hasSameComparator` does not take `Ordering.natural()` for the natural order.
 
-## Proposed fix
+## Fix
 
-If a field is null in the value and not in the copy, and its property is written by a getter, compare the results of that getter.
+If a field is null only in the value, `ValueComparison.compareField` compares the results of its getter. A recorded value must
+also be `equals` to its copy. A field that is not null is still compared itself, because a getter that masks it would lose data.
+Guava's natural orderings count as the natural order. That has no test, because the tests do not depend on Guava.
+
+## Test
+
+`AnnotatedClassTest.defaultOfAGetterIsNoChange`. The script exits with 0.

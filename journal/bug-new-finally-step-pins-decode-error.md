@@ -38,6 +38,12 @@ fixed code must catch it. This is from reasoning; no fix was built.
 Recognizing `finally` in the bytecode would not suffice. Its step is recorded before any step of the rest of the `try` block,
 so code that decodes the event and then executes one would depart from the history.
 
+Precisely: let F be `try { decode; } finally { step; }`, and C be `try { decode; } catch (Throwable e) { step; throw e; } step;`.
+The Java language gives both the same behaviour, so they make the same calls and write the same history. VALUE-6 says "A caught
+`PayloadDecodeException` is recorded and thrown by every replay", which covers C, and of an uncaught one "fixed code can still decode
+the event", which covers F. Given that history and the same fixed code, a replay would have to throw for C and to decode for F.
+Only an analysis of bytecode could tell them apart, and the previous paragraph shows that it would not make F recoverable.
+
 ## Test
 
 `StepReplayTest.fixedCodeDecodesAnEventWhoseErrorHasPassedAStepInFinally` is expected to fail.

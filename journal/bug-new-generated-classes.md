@@ -19,7 +19,6 @@ name that its creator reads, and `TransientProperties` omits the getter of an ig
 **Test.** `GeneratedClassTest` compiles 400 classes from seeds; 2,500 passed once. It and two cases of
 `MappedClassTest` failed without the fix.
 
-**Limit.** A `@JsonFormat` on a builder's property in capitals, such as `URL`, still gives an error that names
-the field. The generator omits that combination.
-
-**Still open.** Expected to fail: `MappedClassTest.formattedBuilderPropertyInCapitalsRoundTrips`.
+**Formats.** A `@JsonFormat` on a builder's property in capitals, such as `URL`, reached neither the builder's field nor the
+getter. `FieldIntrospector.findFormat` gives both the format of the builder's method.
+`MappedClassTest.formattedBuilderPropertyInCapitalsRoundTrips` failed without that, and the generator now includes the case.

@@ -49,9 +49,10 @@ failed without the fix. The script as first written is undecided with the fix, b
 starts a new one if the run has not completed after 20 s, and exits with 1 without the fix and with 0 with it.
 These tests replace a `DispatcherTest` case that was expected to fail. It required the node to exclude the old worker without any commit.
 
-## Limits
+## Two further cases
 
-From reading: there is no such commit before a parallel round in which a lost task of an earlier SDK has announced an
-at-most-once step, since that step would then be repeated. The input is not compared with its value by the rules of 0.1.0.
-Expected to fail: `CodecVersionTest.rulesAreCommittedBeforeAStepInParallelWithOneThatAnEarlierWorkerAnnounced` and
-`rulesAreCommittedBeforeAStepIfOnlyTheFirstReleaseDecodesTheInputDifferently`.
+The commit was omitted before a parallel round in which an earlier SDK had announced an at-most-once step, because an empty commit
+made the announcement count as the task's own. `HistoryCursor.hasReachedStep` now requires that the task has committed entries.
+For a run with keys by position, the input is also compared with its value by the rules of 0.1.0.
+`CodecVersionTest.rulesAreCommittedBeforeAStepInParallelWithOneThatAnEarlierWorkerAnnounced` and
+`rulesAreCommittedBeforeAStepIfOnlyTheFirstReleaseDecodesTheInputDifferently` failed without these changes.

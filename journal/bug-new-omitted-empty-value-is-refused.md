@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,6 +34,16 @@ Both calls work if the list has an element (`CONTROL=1`), and with ea95f00.
 The reader may have another class, or be an HTTP client. It is the cause of [the formatted time](bug-new-formatted-time-is-refused.md),
 which is the only case that the README names. The failure depends on the data, so a test with a filled object misses it.
 
-## Proposed fix
+## Fix
 
-In `Mode.TRANSFERRED`, skip a property that the writer's own annotation omits or converts, and take null and an empty `Optional` as equal.
+For a value that goes to another run or a client, `ValueComparison` accepts what the property's own annotation declares: a
+one-way property, an omitted value that decodes as null, and a converted value whose copy writes the same JSON. Null equals an empty
+`Optional`, and a `Calendar` needs only its instant and the rules of its zone.
+
+These are still refused, because no annotation declares the change (VALUE-1): an omitted value that decodes as another default,
+a serializer that changes its copy again, and a `Calendar` whose time zone would be lost. Step results are compared as before.
+
+## Test
+
+`AnnotatedClassTest.whatAnAnnotationOmitsOrConvertsIsSent`. The script exits with 0. `GeneratedClassTest` required an error for a
+one-way property of an event, and now requires exactly null.

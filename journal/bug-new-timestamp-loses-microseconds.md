@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b5407.
 
-Status: fixed for `Timestamp`, open for `Date` and `Calendar`
+Status: fixed
 
 ## Promise broken
 
@@ -27,9 +27,16 @@ Jackson's `StdDateFormat` drops the digits after the third, and `TextualTimes` c
 `SqlTimestamps` reads and writes all nine digits of a `Timestamp` in the default format. Earlier values replay unchanged.
 `AnnotatedClassTest.timestampKeepsItsNanoseconds` failed without the fix.
 
-## Why the rest is open
+`Date` and `Calendar` cannot hold the digits, so `ExactDates` reports an error that names the field, also for a map key.
+`@JsonFormat(lenient = OptBoolean.TRUE)` drops them instead. A value that either earlier release decoded replays as before.
 
-`Date` and `Calendar` cannot hold the digits, so the only fix is an error. A program that works with the second release
-would then make a dead letter of almost every event from a sender that writes microseconds. That was judged worse than the
-loss of under a millisecond, and was not tried. `AnnotatedClassTest.dateRefusesMicroseconds` is expected to fail, and the
-script exits with 1.
+## Test
+
+`AnnotatedClassTest.dateRefusesMicroseconds`, `dateFieldsDropNoDigitsUnlessLenientOrRecordedEarlier` and
+`CodecVersionTest.dateThatTheFirstReleaseTruncatedStillReplays`. The script exits with 0.
+
+## Cost
+
+A program whose senders write microseconds into a `Date` gets the error that the documents of ea95f00 promise, where that release
+dropped the digits. It needs the annotation or an `Instant` before the upgrade; CHANGELOG.md says so. A run parks if an unreleased
+build of codec version 3 has decoded such a value.

@@ -33,11 +33,12 @@ does not reach the inner codec. From reading, the other differences of version 2
 
 ## Fix
 
-The version is set for the thread while a value is decoded, and every `JacksonCodec` selects its rules by it. A codec that
-calls a mapper of `createMapperBuilder` directly, or decodes on another thread, still gets the current rules.
+The version is set for the thread while a value is decoded, and every `JacksonCodec` selects its rules by it. So does
+`VersionedMapper`, which `createMapperBuilder` builds, with its readers. A codec that decodes on another thread, or with a
+`MappingIterator`, still gets the current rules.
 
 ## Test
 
 `CodecVersionTest.codecThatDelegatesToJacksonKeepsTheRulesOfEarlierWorkers` failed without the fix. The script exits with 0.
 
-**Still open.** Expected to fail: `CodecVersionTest.codecThatCallsAMapperKeepsTheRulesOfEarlierWorkers`.
+`codecThatCallsAMapperKeepsTheRulesOfEarlierWorkers` failed without `VersionedMapper`.

@@ -10,31 +10,42 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import com.fasterxml.jackson.annotation.OptBoolean;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TimeZone;
 import java.util.stream.Stream;
+import lombok.EqualsAndHashCode;
+import lombok.Setter;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jackson's annotations keep their meaning beside the rules that the default codec adds. */
 final class AnnotatedClassTest {
@@ -381,7 +392,6 @@ final class AnnotatedClassTest {
       @JsonFormat(pattern = "yyyy-MM-dd") Date dueDate) {}
 
   @Test
-  @ExpectedToFail("journal/bug-new-formatted-time-is-refused.md")
   void timeIsSentWithThePrecisionOfItsPattern() {
     Instant time = Instant.parse("2026-01-01T12:00:05.123Z");
     var receipt =
@@ -416,10 +426,153 @@ final class AnnotatedClassTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-timestamp-loses-microseconds.md")
   void dateRefusesMicroseconds() {
     assertThatThrownBy(() -> decodeJson("\"2026-01-01T00:00:00.123456Z\"", Date.class))
         .isInstanceOf(IOException.class);
+  }
+
+  record Visit(
+      Optional<Date> date,
+      Optional<Calendar> calendar,
+      Optional<Map<Date, Integer>> counts,
+      @JsonFormat(lenient = OptBoolean.TRUE) Optional<Date> lenientDate) {}
+
+  @Test
+  void dateFieldsDropNoDigitsUnlessLenientOrRecordedEarlier() throws IOException {
+    Map<String, String> valuesByName =
+        Map.of("date", "%s", "calendar", "%s", "counts", "{%s: 1}", "lenientDate", "%s");
+    for (String name : valuesByName.keySet()) {
+      String template = "{\"" + name + "\": " + valuesByName.get(name) + "}";
+      Visit truncated =
+          decodeJson(template.formatted("\"2026-01-01T00:00:00.123000Z\""), Visit.class);
+      String json = template.formatted("\"2026-01-01T00:00:00.123001Z\"");
+      var payload = EncodedValue.ofBytes(json.getBytes(UTF_8), EncodedValue.JSON_CONTENT_TYPE);
+
+      assertThat(VersionedCodec.toFirstStrict(CODEC).decode(payload, Visit.class))
+          .isEqualTo(truncated);
+      if (name.equals("lenientDate")) {
+        assertThat(decodeJson(json, Visit.class)).isEqualTo(truncated);
+      } else {
+        assertThatThrownBy(() -> decodeJson(json, Visit.class)).hasMessageContaining("/" + name);
+      }
+    }
+  }
+
+  record Appointment(
+      @JsonFormat(
+              shape = JsonFormat.Shape.NUMBER,
+              without = {
+                JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS,
+                JsonFormat.Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS
+              })
+          Instant bookedAt,
+      @JsonFormat(pattern = "yyyy-MM-dd hh:mm") Date startsAt) {}
+
+  @Test
+  void formatMayDropOnlyUnitsBelowItsSmallest() {
+    Instant morning = Instant.parse("2026-01-01T09:00:05.123456Z");
+    Instant evening = Instant.parse("2026-01-01T21:00:05.123456Z");
+
+    assertThat(
+            ValueComparison.findTransferDifference(
+                CODEC, new Appointment(morning, Date.from(morning))))
+        .isNull();
+    assertThat(
+            ValueComparison.findTransferDifference(
+                CODEC, new Appointment(evening, Date.from(evening))))
+        .contains(".startsAt");
+  }
+
+  static final class PriceSerializer extends JsonSerializer<BigDecimal> {
+    @Override
+    public void serialize(BigDecimal price, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      json.writeString(price.setScale(2).toString());
+    }
+  }
+
+  static final class CentsSerializer extends JsonSerializer<Long> {
+    @Override
+    public void serialize(Long euros, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      json.writeNumber(100 * euros);
+    }
+  }
+
+  static final class Statement {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<String> warnings;
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public Optional<String> password;
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public String link;
+
+    @JsonSerialize(using = PriceSerializer.class)
+    public BigDecimal price = BigDecimal.TEN;
+
+    @JsonSerialize(using = CentsSerializer.class)
+    public long fee;
+
+    public Optional<String> note;
+    public Map<String, Object> attributes = Map.of("note", Optional.empty());
+    public Calendar createdAt = Calendar.getInstance(TimeZone.getTimeZone("Etc/UTC"));
+  }
+
+  @Test
+  void whatAnAnnotationOmitsOrConvertsIsSent() {
+    var statement = new Statement();
+    statement.warnings = List.of();
+    statement.password = Optional.of("secret");
+    statement.link = "/statements/1";
+    assertThat(EncodedValue.of(statement).decode(Statement.class).price).isEqualTo("10.00");
+    assertThat(ValueComparison.findTransferDifference(CODEC, statement)).isNull();
+
+    statement.createdAt.setTimeZone(TimeZone.getTimeZone("Europe/Berlin"));
+    assertThat(ValueComparison.findTransferDifference(CODEC, statement)).contains(".createdAt");
+    statement.fee = 1;
+    assertThat(ValueComparison.findTransferDifference(CODEC, statement)).contains(".fee");
+  }
+
+  static class Notice {
+    public String source = "shop";
+  }
+
+  static final class RefundNotice extends Notice {
+    public long cents = 5;
+  }
+
+  record NoticeBatch<T extends Notice>(List<T> notices, Notice summary) {}
+
+  @Test
+  void boundOfATypeVariableIsNotTheTypeOfTheReader() {
+    var refund = new RefundNotice();
+
+    assertThat(
+            ValueComparison.findTransferDifference(
+                CODEC, new NoticeBatch<>(List.of(refund), new Notice())))
+        .isNull();
+    assertThat(ValueComparison.findTransferDifference(CODEC, new NoticeBatch<>(List.of(), refund)))
+        .contains(".summary");
+  }
+
+  @EqualsAndHashCode
+  static final class Confirmation {
+    @Setter private List<String> warnings;
+
+    public List<String> getWarnings() {
+      return warnings == null ? List.of() : warnings;
+    }
+  }
+
+  @Test
+  void defaultOfAGetterIsNoChange() {
+    var value = new Confirmation();
+    Confirmation copy = EncodedValue.of(value).decode(Confirmation.class);
+
+    assertThat(ValueComparison.findDifference(CODEC, value, copy)).isNull();
+    assertThat(ValueComparison.findTransferDifference(CODEC, value)).isNull();
   }
 
   private static <T> T decodeJson(String json, Class<T> type) throws IOException {

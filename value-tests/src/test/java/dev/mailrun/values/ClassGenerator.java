@@ -91,10 +91,7 @@ final class ClassGenerator {
     List<String> names = new ArrayList<>(NAMES);
     Collections.shuffle(names, random);
     List<Property> properties =
-        names.stream()
-            .limit(random.nextInt(1, 5))
-            .map(name -> generateProperty(name, style))
-            .toList();
+        names.stream().limit(random.nextInt(1, 5)).map(this::generateProperty).toList();
     boolean isLossy = style != Style.RECORD && style != Style.BUILDER && random.nextInt(4) == 0;
     String members = isLossy ? chooseElement(LOSSY_MEMBERS) : "";
     if (random.nextBoolean()) {
@@ -116,12 +113,10 @@ final class ClassGenerator {
     return new GeneratedClass(className, source, isLossy ? "lossy" : null);
   }
 
-  private Property generateProperty(String name, Style style) {
+  private Property generateProperty(String name) {
     String type = chooseElement(name.startsWith("is") ? List.of("boolean", "Boolean") : types);
     String annotations = random.nextInt(5) == 0 ? "@JsonProperty(\"key-" + name + "\") " : "";
-    // Jackson cannot apply a format to a builder's property whose name it converts to lower case.
-    boolean allowsFormat = style != Style.BUILDER || !name.equals("URL");
-    if (type.equals("LocalDate") && random.nextBoolean() && allowsFormat) {
+    if (type.equals("LocalDate") && random.nextBoolean()) {
       annotations += "@JsonFormat(pattern = \"dd.MM.yyyy\") ";
     }
     return new Property(annotations, type, name);

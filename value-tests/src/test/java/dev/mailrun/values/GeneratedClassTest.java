@@ -3,6 +3,8 @@ package dev.mailrun.values;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.PayloadDecodeException;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -111,14 +114,35 @@ final class GeneratedClassTest {
     EventKey<T> key = EventKey.of("value", type);
     checkPath(
         generated,
-        value,
+        formatState(value),
         (context, input) -> context.step("load", type, step -> value),
         client -> {});
     checkPath(
         generated,
-        value,
+        formatSentState(value),
         (context, input) -> readEvent(context, key),
         client -> client.send("run", key, value));
+  }
+
+  private static String formatSentState(Object value) {
+    return formatState(
+        Stream.of(value.getClass().getDeclaredFields())
+            .map(field -> readSentField(field, value))
+            .toList());
+  }
+
+  /**
+   * Applies what annotations declare: a one-way property is lost, and a pattern ends at minutes.
+   */
+  private static Object readSentField(Field field, Object owner) {
+    JsonProperty property = field.getAnnotation(JsonProperty.class);
+    if (property != null && property.access() != JsonProperty.Access.AUTO) {
+      return null;
+    }
+    Object value = readField(field, owner);
+    return value instanceof Instant time && field.isAnnotationPresent(JsonFormat.class)
+        ? time.truncatedTo(ChronoUnit.MINUTES)
+        : value;
   }
 
   /** Fails the run at once, and not after the retries of the task. */
@@ -132,7 +156,7 @@ final class GeneratedClassTest {
 
   private static void checkPath(
       GeneratedClass generated,
-      Object value,
+      String expectedState,
       Workflow<Void, Object> reader,
       Consumer<MailrunClient> sender) {
     List<String> outcomes = new ArrayList<>();
@@ -160,7 +184,7 @@ final class GeneratedClassTest {
       error = e.getMessage();
     }
     if (error == null) {
-      assertThat(outcomes).as(generated.source()).containsOnly(formatState(value));
+      assertThat(outcomes).as(generated.source()).containsOnly(expectedState);
     } else {
       assertThat(generated.lossyField()).as("%s: %s", error, generated.source()).isNotNull();
       assertThat(error).as(generated.source()).contains(generated.lossyField());

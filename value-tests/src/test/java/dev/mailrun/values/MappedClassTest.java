@@ -64,7 +64,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary Jackson and Lombok classes round-trip, and a value that would change is an error. */
 final class MappedClassTest {
@@ -617,7 +616,6 @@ final class MappedClassTest {
   }
 
   @Test
-  @ExpectedToFail("The format does not reach a builder property whose name is in capitals")
   void formattedBuilderPropertyInCapitalsRoundTrips() {
     Arrival arrival = Arrival.builder().ETA(LocalDate.of(2030, 1, 2)).build();
 

@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.worker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,11 +54,17 @@ final class BuildIds {
   static String compute(List<WorkflowDefinition<?>> workflows) {
     var buildId = new BuildIds();
     Map<ClassLoader, List<Class<?>>> rootsByLoader = new LinkedHashMap<>();
-    for (WorkflowDefinition<?> workflow : workflows) {
+    for (WorkflowDefinition<?> workflow :
+        workflows.stream().sorted(Comparator.comparing(WorkflowDefinition::name)).toList()) {
+      Class<?> handlerClass = workflow.handler().getClass();
       // The nest host of a lambda is the class that contains it.
-      Class<?> root = workflow.handler().getClass().getNestHost();
+      Class<?> root = handlerClass.getNestHost();
+      // One class path may have several handlers for a workflow. A lambda has no class file.
+      Class<?> namedClass = handlerClass.isHidden() ? root : handlerClass;
       ClassLoader loader =
           requireNonNullElse(root.getClassLoader(), ClassLoader.getSystemClassLoader());
+      buildId.checksum.update(workflow.name().getBytes(UTF_8));
+      buildId.checksum.update(readClassFile(loader, toPath(namedClass.getName())));
       rootsByLoader.computeIfAbsent(loader, unused -> new ArrayList<>()).add(root);
     }
     rootsByLoader.forEach(buildId::addClasses);

@@ -2,27 +2,30 @@ package dev.mailrun.sdk.worker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 
 /** Finds the classes of an application whose class files contain a text. It loads none of them. */
@@ -35,8 +38,14 @@ final class ClassPathScanner {
           "(META-INF|javax?|jdk|sun|kotlin|scala|dev/mailrun|com/fasterxml|com/google/(common|protobuf)"
               + "|io/(micrometer|netty|prometheus)|org/(bouncycastle|rocksdb|slf4j)|ch/qos|picocli|net/jpountz)/");
 
-  private static final Pattern PACKAGE_SEGMENT =
-      Pattern.compile("\\p{javaJavaIdentifierStart}\\p{javaJavaIdentifierPart}*");
+  private static final Pattern PACKAGE_OR_CLASS_FILE =
+      Pattern.compile("\\p{javaJavaIdentifierStart}\\p{javaJavaIdentifierPart}*(\\.class)?");
+
+  /**
+   * A tree with this many consecutive entries that are no loadable class holds no further packages.
+   * That bounds the search of a working directory, and of cyclic links.
+   */
+  private static final int MAX_UNRELATED_ENTRIES = 10_000;
 
   private final String text;
   private final SortedSet<String> names = new TreeSet<>();
@@ -128,32 +137,53 @@ final class ClassPathScanner {
   }
 
   private void scanDirectory(Path root) throws IOException {
-    Files.walkFileTree(
-        root,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-            return directory.equals(root)
-                    || PACKAGE_SEGMENT.matcher(String.valueOf(directory.getFileName())).matches()
-                ? FileVisitResult.CONTINUE
-                : FileVisitResult.SKIP_SUBTREE;
-          }
+    for (Path entry : listEntries(root)) {
+      scanTree(root, entry);
+    }
+  }
 
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-              throws IOException {
-            String fileName = root.relativize(file).toString().replace(File.separatorChar, '/');
-            if (isCandidate(fileName) && Files.isReadable(file)) {
-              addIfMatching(fileName, Files.readAllBytes(file));
-            }
-            return FileVisitResult.CONTINUE;
-          }
+  /** Searches breadth-first, and follows symbolic links as a class loader does. */
+  private void scanTree(Path root, Path start) throws IOException {
+    Queue<Path> pendingPaths = new ArrayDeque<>(List.of(start));
+    int unrelatedCount = 0;
+    while (!pendingPaths.isEmpty() && unrelatedCount++ < MAX_UNRELATED_ENTRIES) {
+      Path path = pendingPaths.remove();
+      String fileName = root.relativize(path).toString().replace(File.separatorChar, '/');
+      if (isCandidate(fileName) && Files.isRegularFile(path) && Files.isReadable(path)) {
+        byte[] classFile = Files.readAllBytes(path);
+        if (hasNameConstant(classFile, toClassName(fileName))) {
+          addIfMatching(fileName, classFile);
+          unrelatedCount = 0;
+        }
+      } else if (!LIBRARY_PATH.matcher(fileName + "/").lookingAt() && Files.isDirectory(path)) {
+        pendingPaths.addAll(listEntries(path));
+      }
+    }
+  }
 
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException error) {
-            return FileVisitResult.CONTINUE;
-          }
-        });
+  /** Returns the entries that have the name of a package or a class file, in sorted order. */
+  private static List<Path> listEntries(Path directory) {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries
+          .filter(
+              entry -> PACKAGE_OR_CLASS_FILE.matcher(String.valueOf(entry.getFileName())).matches())
+          .sorted()
+          .toList();
+    } catch (IOException | UncheckedIOException e) {
+      // A class loader skips an unreadable directory too.
+      return List.of();
+    }
+  }
+
+  /** Is false for a copy in another directory, which no loader accepts under that path. */
+  private static boolean hasNameConstant(byte[] classFile, String className) throws IOException {
+    var constant = new ByteArrayOutputStream();
+    new DataOutputStream(constant).writeUTF(className);
+    return new String(classFile, ISO_8859_1).contains(constant.toString(ISO_8859_1));
+  }
+
+  private static String toClassName(String fileName) {
+    return fileName.substring(0, fileName.length() - CLASS_SUFFIX.length());
   }
 
   private static boolean isCandidate(String fileName) {
@@ -162,7 +192,7 @@ final class ClassPathScanner {
 
   private void addIfMatching(String fileName, byte[] classFile) {
     if (new String(classFile, ISO_8859_1).contains(text)) {
-      names.add(fileName.substring(0, fileName.length() - CLASS_SUFFIX.length()));
+      names.add(toClassName(fileName));
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.mailrun.sdk.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -14,6 +16,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +48,61 @@ final class BuildIdsTest {
     String buildId = computeBuildIdOfImplementation(1, usesJar);
     assertThat(computeBuildIdOfImplementation(1, usesJar)).isEqualTo(buildId);
     assertThat(computeBuildIdOfImplementation(2, usesJar)).isNotEqualTo(buildId);
+  }
+
+  @Test
+  void changesWithCodeBehindASymbolicLink(@TempDir Path target) throws Exception {
+    Files.createSymbolicLink(directory.resolve("customs"), target);
+    Files.createSymbolicLink(target.resolve("cycle"), directory);
+
+    assertThat(computeBuildIdOfImplementation(1, false))
+        .isNotEqualTo(computeBuildIdOfImplementation(2, false));
+  }
+
+  @Test
+  void ignoresClassFilesThatTheLoaderCannotLoad() throws Exception {
+    String buildId = computeBuildIdOfImplementation(1, false);
+    Path backup = Files.createDirectories(directory.resolve("backup/customs"));
+    Files.copy(directory.resolve("customs/Rules.class"), backup.resolve("Rules.class"));
+
+    assertThat(computeBuildIdOfImplementation(1, false)).isEqualTo(buildId);
+  }
+
+  /** The links form a tree of 4^40 paths. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void scanOfATreeWithoutClassesIsBounded() throws Exception {
+    String buildId = computeBuildIdOfImplementation(1, false);
+    Path data = Files.createDirectory(directory.resolve("data"));
+    for (int index = 0; index < 4; index++) {
+      Files.createSymbolicLink(data.resolve("link" + index), data);
+    }
+
+    assertThat(computeBuildIdOfImplementation(1, false)).isEqualTo(buildId);
+  }
+
+  record FirstHandler() implements Workflow<Void, Integer> {
+    @Override
+    public Integer run(WorkflowContext context, Void input) {
+      return 1;
+    }
+  }
+
+  record SecondHandler() implements Workflow<Void, Integer> {
+    @Override
+    public Integer run(WorkflowContext context, Void input) {
+      return 2;
+    }
+  }
+
+  @Test
+  void changesWithTheRegisteredHandler() {
+    assertThat(
+            BuildIds.compute(
+                List.of(WorkflowDefinition.of("order", Void.class, new FirstHandler()))))
+        .isNotEqualTo(
+            BuildIds.compute(
+                List.of(WorkflowDefinition.of("order", Void.class, new SecondHandler()))));
   }
 
   private String computeBuildIdOfImplementation(int version, boolean usesJar) throws Exception {

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.codec;
 
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 
 /**
@@ -13,7 +14,8 @@ public final class CodecVersion {
 
   /**
    * Strict, but most sets are in hash order, a collection without a setter stays empty, a type ID
-   * sets no field, and any {@code @JsonFormat} admits any number.
+   * sets no field, a date drops digits after the milliseconds, and any {@code @JsonFormat} admits
+   * any number.
    */
   public static final int FIRST_STRICT = 2;
 
@@ -21,7 +23,11 @@ public final class CodecVersion {
 
   private CodecVersion() {}
 
-  /** Returns whether {@code config} is that of {@link StrictJson#copyAsFirstStrict}. */
+  static DeserializationConfig toFirstStrict(DeserializationConfig config) {
+    return config.withAttribute(CodecVersion.class, FIRST_STRICT);
+  }
+
+  /** Returns whether {@code config} is from {@link #toFirstStrict}. */
   static boolean isFirstStrict(MapperConfig<?> config) {
     return config.getAttributes().getAttribute(CodecVersion.class) != null;
   }

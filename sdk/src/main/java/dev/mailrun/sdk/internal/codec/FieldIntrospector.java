@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.codec;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
@@ -94,6 +96,37 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
             .anyMatch(property -> property != null && property.value().equals(field.getName()))
         ? PropertyName.USE_DEFAULT
         : null;
+  }
+
+  /**
+   * Applies the format of a builder's method {@code ETA} to the builder's field {@code ETA} and to
+   * the getter {@code getETA}. Jackson names the methods "eta", and does not link them to a field.
+   */
+  @Override
+  public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+    if (annotated.hasAnnotation(JsonFormat.class)) {
+      return null;
+    }
+    if (annotated instanceof AnnotatedField field
+        && Character.isUpperCase(field.getName().charAt(0))) {
+      return findBuilderFormat(field.getDeclaringClass(), field.getName());
+    }
+    if (annotated instanceof AnnotatedMethod getter && getter.getName().startsWith("get")) {
+      JsonDeserialize settings = getter.getDeclaringClass().getAnnotation(JsonDeserialize.class);
+      return settings == null
+          ? null
+          : findBuilderFormat(settings.builder(), getter.getName().substring(3));
+    }
+    return null;
+  }
+
+  private static JsonFormat.@Nullable Value findBuilderFormat(Class<?> builder, String methodName) {
+    return Arrays.stream(builder.getMethods())
+        .filter(method -> method.getName().equals(methodName) && method.getParameterCount() == 1)
+        .flatMap(method -> Stream.ofNullable(method.getAnnotation(JsonFormat.class)))
+        .map(JsonFormat.Value::from)
+        .findFirst()
+        .orElse(null);
   }
 
   private static boolean hasIgnoredGetter(AnnotatedField field) {

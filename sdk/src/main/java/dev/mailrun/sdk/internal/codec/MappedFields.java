@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -9,15 +10,18 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import java.lang.reflect.Field;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -28,8 +32,18 @@ final class MappedFields {
    *
    * @param hasOwnSerializer whether code other than Jackson's decides what the state of the class
    *     is
+   * @param mappings the property that writes each field
+   * @param oneWayFields the fields whose properties are declared read-only or write-only
    */
-  record Layout(List<Field> fields, boolean hasOwnSerializer) {}
+  record Layout(
+      List<Field> fields,
+      boolean hasOwnSerializer,
+      Map<Field, PropertyMapping> mappings,
+      Set<Field> oneWayFields) {
+    Layout(List<Field> fields, boolean hasOwnSerializer) {
+      this(fields, hasOwnSerializer, Map.of(), Set.of());
+    }
+  }
 
   private final ObjectMapper mapper;
   // The number of classes in the program bounds the cache.
@@ -65,11 +79,60 @@ final class MappedFields {
                   field ->
                       ignoredNames.stream().noneMatch(name -> InstanceFields.hasName(field, name)))
               .toList(),
-          false);
+          false,
+          findMappings(type),
+          findOneWayFields(type));
     } catch (JsonMappingException | IllegalArgumentException e) {
       // Jackson cannot map the class, so the serializer of an enclosing object has written it.
       return new Layout(fields, true);
     }
+  }
+
+  /** Returns whether both objects write the same JSON for {@code property}. */
+  boolean hasSameJson(PropertyMapping property, Object first, Object second) {
+    return mapper
+        .valueToTree(first)
+        .path(property.name())
+        .equals(mapper.valueToTree(second).path(property.name()));
+  }
+
+  private Map<Field, PropertyMapping> findMappings(Class<?> type) {
+    SerializationConfig config = mapper.getSerializationConfig();
+    BeanDescription written = config.introspect(mapper.constructType(type));
+    Map<Field, PropertyMapping> mappings = new HashMap<>();
+    for (BeanPropertyDefinition property : written.findProperties()) {
+      if (property.couldSerialize()) {
+        // A field "URL" and its getter are two properties, of which the field has the annotations.
+        listFields(type, property)
+            .filter(field -> property.hasField() || !mappings.containsKey(field))
+            .forEach(field -> mappings.put(field, PropertyMapping.of(config, written, property)));
+      }
+    }
+    return Map.copyOf(mappings);
+  }
+
+  private Set<Field> findOneWayFields(Class<?> type) {
+    JavaType javaType = mapper.constructType(type);
+    return Stream.of(
+            mapper.getSerializationConfig().introspect(javaType),
+            mapper.getDeserializationConfig().introspect(javaType))
+        .flatMap(description -> description.findProperties().stream())
+        .filter(MappedFields::isOneWay)
+        .flatMap(property -> listFields(type, property))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static boolean isOneWay(BeanPropertyDefinition property) {
+    AnnotatedMember member = property.getPrimaryMember();
+    JsonProperty settings = member == null ? null : member.getAnnotation(JsonProperty.class);
+    return settings != null
+        && (settings.access() == JsonProperty.Access.READ_ONLY
+            || settings.access() == JsonProperty.Access.WRITE_ONLY);
+  }
+
+  private static Stream<Field> listFields(Class<?> type, BeanPropertyDefinition property) {
+    return InstanceFields.listWithTransient(type)
+        .filter(field -> InstanceFields.hasName(field, property.getInternalName()));
   }
 
   private Stream<Field> listStoredTransientFields(Class<?> type) {

@@ -1,13 +1,16 @@
 package dev.mailrun.sdk.internal.codec;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,34 @@ public final class ObjectGraphs {
       }
     }
     return true;
+  }
+
+  /**
+   * Tests up to {@code maxCount} objects breadth-first, by their fields, elements and map values.
+   */
+  public static boolean containsMatch(
+      @Nullable Object root, int maxCount, Predicate<Object> condition) {
+    List<Object> objects = new ArrayList<>(Stream.ofNullable(root).toList());
+    for (int index = 0; index < objects.size(); index++) {
+      Object object = objects.get(index);
+      if (condition.test(object)) {
+        return true;
+      }
+      try {
+        Collection<?> references =
+            isOfJdkClass(object) ? ValueComparison.listContents(object) : listReferences(object);
+        if (references != null) {
+          references.stream()
+              .limit(maxCount - objects.size())
+              .filter(Objects::nonNull)
+              .forEach(objects::add);
+        }
+      } catch (RuntimeException | LinkageError ignored) {
+        // Another thread is changing the collection, or the type of a field is not on the class
+        // path.
+      }
+    }
+    return false;
   }
 
   /** Returns false for a difference, and otherwise queues what the two objects refer to. */

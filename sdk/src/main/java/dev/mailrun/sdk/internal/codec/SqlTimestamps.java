@@ -34,8 +34,15 @@ final class SqlTimestamps {
   private SqlTimestamps() {}
 
   /** Compares names, because a runtime may lack the module java.sql. */
-  private static boolean isTimestamp(BeanDescription description) {
-    return description.getBeanClass().getName().equals("java.sql.Timestamp");
+  static boolean isTimestamp(Class<?> type) {
+    return type.getName().equals("java.sql.Timestamp");
+  }
+
+  static JsonFormat.Value findFormat(
+      DeserializationContext context, @Nullable BeanProperty property, Class<?> type) {
+    return property == null
+        ? context.getDefaultPropertyFormat(type)
+        : property.findPropertyFormat(context.getConfig(), type);
   }
 
   static final class SerializerModifier extends BeanSerializerModifier {
@@ -44,7 +51,7 @@ final class SqlTimestamps {
     @Override
     public JsonSerializer<?> modifySerializer(
         SerializationConfig config, BeanDescription description, JsonSerializer<?> standard) {
-      return isTimestamp(description) && standard.equals(DateSerializer.instance)
+      return isTimestamp(description.getBeanClass()) && standard.equals(DateSerializer.instance)
           ? new Serializer(null, null)
           : standard;
     }
@@ -56,7 +63,7 @@ final class SqlTimestamps {
     @Override
     public JsonDeserializer<?> modifyDeserializer(
         DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
-      return isTimestamp(description)
+      return isTimestamp(description.getBeanClass())
               && !CodecVersion.isFirstStrict(config)
               && standard.getDelegatee() instanceof DateDeserializers.TimestampDeserializer
           ? new Deserializer(standard)
@@ -112,10 +119,7 @@ final class SqlTimestamps {
         DeserializationContext context, @Nullable BeanProperty property)
         throws JsonMappingException {
       JsonDeserializer<?> contextual = super.createContextual(context, property);
-      JsonFormat.Value format =
-          property == null
-              ? context.getDefaultPropertyFormat(Timestamp.class)
-              : property.findPropertyFormat(context.getConfig(), Timestamp.class);
+      JsonFormat.Value format = findFormat(context, property, Timestamp.class);
       return !format.hasPattern()
               && !format.getShape().isNumeric()
               && context.getConfig().getDateFormat() instanceof StdDateFormat

@@ -35,7 +35,8 @@ public final class StrictJson {
             .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
             .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
             .build();
-    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(readLimits).build())
+    JsonFactory factory = JsonFactory.builder().streamReadConstraints(readLimits).build();
+    return new JsonMapper.Builder(new VersionedMapper(factory))
         .addModules(new JavaTimeModule(), new Jdk8Module(), new StrictModule())
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
         .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
@@ -67,9 +68,7 @@ public final class StrictJson {
   /** Returns a copy of {@code mapper} that decodes as {@link CodecVersion#FIRST_STRICT}. */
   static ObjectMapper copyAsFirstStrict(ObjectMapper mapper) {
     ObjectMapper copy = mapper.copy();
-    return copy.setConfig(
-        copy.getDeserializationConfig()
-            .withAttribute(CodecVersion.class, CodecVersion.FIRST_STRICT));
+    return copy.setConfig(CodecVersion.toFirstStrict(copy.getDeserializationConfig()));
   }
 
   /** Returns false for a serializer that an application or a module has for a specific class. */
@@ -115,6 +114,7 @@ public final class StrictJson {
       context.addBeanDeserializerModifier(new RecordDeserializer.Modifier());
       context.addBeanDeserializerModifier(new RequiredFields());
       context.addBeanDeserializerModifier(new ExactNumbers());
+      context.addBeanDeserializerModifier(new ExactDates());
       context.addBeanDeserializerModifier(new SqlTimestamps.DeserializerModifier());
       context.addBeanDeserializerModifier(new TextualTimes());
       context.addBeanSerializerModifier(new SqlTimestamps.SerializerModifier());

@@ -147,7 +147,8 @@ final class TextualTimes extends BeanDeserializerModifier {
                   ? replaceYearOfEra(property, format)
                   : property,
               context.constructType(type));
-      if (numbers == Numbers.ALL || property.getAnnotation(JsonFormat.class) == null) {
+      if (numbers == Numbers.ALL
+          || (property.getAnnotation(JsonFormat.class) == null && !format.hasPattern())) {
         return newDelegatingInstance(contextual);
       }
       return CodecVersion.isFirstStrict(context.getConfig())

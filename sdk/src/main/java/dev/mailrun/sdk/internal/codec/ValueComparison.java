@@ -2,8 +2,10 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.NumericNode;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
@@ -13,8 +15,10 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -45,6 +49,13 @@ public final class ValueComparison {
   /** Object IDs let flat JSON describe a chain of references that is longer than the stack. */
   private static final int MAX_DEPTH = 128;
 
+  private static final Set<String> NATURAL_ORDER_CLASS_NAMES =
+      Set.of(
+          Comparator.naturalOrder().getClass().getName(),
+          Comparator.reverseOrder().getClass().getName(),
+          "com.google.common.collect.NaturalOrdering",
+          "com.google.common.collect.ReverseNaturalOrdering");
+
   private record IdentityPair(Object expected, Object actual) {
     @Override
     @SuppressWarnings("ReferenceEquality")
@@ -68,10 +79,19 @@ public final class ValueComparison {
 
   private int depth;
 
+  /** The {@link FormatPrecision} of the innermost field that is being compared. */
+  private Duration precision = Duration.ZERO;
+
+  /** The class as which a transferred value was decoded, with bounds as its type arguments. */
+  private Class<?> decodedClass = Object.class;
+
   private enum Mode {
     /** The copy was decoded as the declared type of the value. */
     RECORDED,
-    /** The reader selects the type, so only the application's own objects must keep their class. */
+    /**
+     * The reader selects the type, so only the application's own objects must keep their class.
+     * What a property's annotation omits or converts is no change.
+     */
     TRANSFERRED,
     /** The copy is from another execution. */
     STATE
@@ -136,6 +156,7 @@ public final class ValueComparison {
   @SuppressWarnings("ReferenceEquality")
   private @Nullable String compare(@Nullable Object expected, @Nullable Object actual) {
     if (expected == actual
+        || (precision.isPositive() && FormatPrecision.isTruncation(expected, actual, precision))
         || (isEqualsConclusive(expected) && Objects.deepEquals(expected, actual))) {
       return null;
     }
@@ -158,8 +179,14 @@ public final class ValueComparison {
           ? null
           : compareText(expected, actual);
     }
-    if (mode == Mode.TRANSFERRED && expected == null && actual instanceof NullNode) {
+    if (mode == Mode.TRANSFERRED && isJsonNull(expected) && isJsonNull(actual)) {
       return null;
+    }
+    if (mode == Mode.TRANSFERRED
+        && expected instanceof Calendar left
+        && actual instanceof Calendar right
+        && left.compareTo(right) == 0) {
+      return left.getTimeZone().hasSameRules(right.getTimeZone()) ? null : " changes its time zone";
     }
     if (expected == null || actual == null || expected.getClass() != actual.getClass()) {
       return mode == Mode.TRANSFERRED && expected != null && isUntypedCopy(actual)
@@ -177,6 +204,12 @@ public final class ValueComparison {
             ? null
             : compareText(expected, actual);
     return difference != null ? difference : compareFields(expected, actual);
+  }
+
+  private static boolean isJsonNull(@Nullable Object value) {
+    return value == null
+        || value instanceof NullNode
+        || (value instanceof Optional<?> optional && optional.isEmpty());
   }
 
   /** A double has an exponent where the decoded decimal has none. */
@@ -202,8 +235,12 @@ public final class ValueComparison {
   }
 
   /** Returns whether {@code copy} can be of another class because its type is not declared. */
-  private static boolean isUntypedCopy(@Nullable Object copy) {
-    return copy != null && InstanceFields.listDeclared(copy.getClass()).isEmpty();
+  private boolean isUntypedCopy(@Nullable Object copy) {
+    return copy != null
+        && (InstanceFields.listDeclared(copy.getClass()).isEmpty()
+            || Arrays.stream(decodedClass.getTypeParameters())
+                .anyMatch(
+                    variable -> TypeFactory.rawClass(variable.getBounds()[0]) == copy.getClass()));
   }
 
   private @Nullable String compareWithOwnCopy(@Nullable Object value) {
@@ -232,7 +269,12 @@ public final class ValueComparison {
       // A reader with this class gets the error, and one with another class may not.
       return null;
     }
-    return copy != null && copy.getClass() == value.getClass() ? compare(value, copy) : null;
+    Class<?> outerClass = decodedClass;
+    decodedClass = value.getClass();
+    String difference =
+        copy != null && copy.getClass() == value.getClass() ? compare(value, copy) : null;
+    decodedClass = outerClass;
+    return difference;
   }
 
   /** Returns null unless {@code value} is one of the JDK's kinds of container. */
@@ -282,8 +324,7 @@ public final class ValueComparison {
     Comparator<?> actualComparator = getComparator(actual);
     return actualComparator == null
         ? expectedComparator == null
-            || isComparatorOfClass(expectedComparator, Comparator.naturalOrder())
-            || isComparatorOfClass(expectedComparator, Comparator.reverseOrder())
+            || NATURAL_ORDER_CLASS_NAMES.contains(expectedComparator.getClass().getName())
         : isComparatorOfClass(
             Objects.requireNonNullElse(expectedComparator, actualComparator), actualComparator);
   }
@@ -386,13 +427,17 @@ public final class ValueComparison {
       return null;
     }
     depth++;
+    Duration outerPrecision = precision;
+    Class<?> outerClass = decodedClass;
     try {
       for (Field field : listComparedFields(expected.getClass())) {
         if ((isHashCodeCache(field, expected) && expected.equals(actual))
             || isEmptyCache(field, actual)) {
           continue;
         }
-        String difference = compare(field.get(expected), field.get(actual));
+        // No type variable reaches a field of a plain class.
+        decodedClass = field.getGenericType() instanceof Class ? Object.class : outerClass;
+        String difference = compareField(field, expected, actual);
         if (difference != null) {
           // Later pairs may have assumed that this one is equal, and a set tries other matches.
           while (visitedPairs.size() > visitedCount) {
@@ -407,6 +452,44 @@ public final class ValueComparison {
       throw new IllegalStateException(e);
     } finally {
       depth--;
+      precision = outerPrecision;
+      decodedClass = outerClass;
+    }
+  }
+
+  private @Nullable String compareField(Field field, Object expectedOwner, Object actualOwner)
+      throws IllegalAccessException {
+    Object expected = field.get(expectedOwner);
+    Object actual = field.get(actualOwner);
+    if (mappedFields == null) {
+      return compare(expected, actual);
+    }
+    boolean isTransferred = mode == Mode.TRANSFERRED;
+    MappedFields.Layout layout = mappedFields.getLayout(expectedOwner.getClass());
+    if (isTransferred && layout.oneWayFields().contains(field)) {
+      return null;
+    }
+    PropertyMapping property = layout.mappings().get(field);
+    precision = isTransferred && property != null ? property.precision() : Duration.ZERO;
+    String difference = compare(expected, actual);
+    if (difference == null || property == null) {
+      return difference;
+    }
+    try {
+      if (isTransferred
+          && (property.isConverted() || (property.mayBeOmitted() && actual == null))
+          && mappedFields.hasSameJson(property, expectedOwner, actualOwner)) {
+        return null;
+      }
+      if (expected == null && (isTransferred || expectedOwner.equals(actualOwner))) {
+        // The copy's field holds the default that the getter returns for null.
+        AnnotatedMember getter = property.accessor();
+        getter.fixAccess(false);
+        return compare(getter.getValue(expectedOwner), getter.getValue(actualOwner));
+      }
+      return difference;
+    } catch (IllegalArgumentException getterFailure) {
+      return difference;
     }
   }
 

@@ -23,7 +23,7 @@ public abstract class VersionedCodec implements PayloadCodec {
 
   /**
    * Runs {@code decoder} with the rules of {@link CodecVersion#FIRST_STRICT}. They also apply to
-   * each {@link JacksonCodec} that {@code codec} calls on this thread.
+   * each {@link JacksonCodec} and {@link VersionedMapper} that {@code codec} calls on this thread.
    */
   public static <T> T decodeAsFirstStrict(PayloadCodec codec, Function<PayloadCodec, T> decoder) {
     boolean wasDecoding = DECODING_FIRST_STRICT.get();
@@ -33,6 +33,10 @@ public abstract class VersionedCodec implements PayloadCodec {
     } finally {
       DECODING_FIRST_STRICT.set(wasDecoding);
     }
+  }
+
+  static boolean isDecodingFirstStrict() {
+    return DECODING_FIRST_STRICT.get();
   }
 
   /** Returns this codec, or its copy with the rules that the calling thread needs. */

@@ -52,6 +52,21 @@ final class CommitBuffer {
     }
   }
 
+  private CommitBuffer(CommitBuffer previous) {
+    this.runId = previous.runId;
+    this.instanceId = previous.instanceId;
+    this.generation = previous.generation;
+    this.unrecordedKeyScheme = null;
+    this.unrecordedCodec = null;
+  }
+
+  /** Returns commits that can follow those of this buffer, which stays unchanged. */
+  List<Command> createCommits(int firstPosition, List<HistoryEntry> nextEntries) {
+    var next = new CommitBuffer(this);
+    nextEntries.forEach(next::add);
+    return next.drain(firstPosition, commit -> {});
+  }
+
   void add(HistoryEntry entry) {
     entries.add(entry);
     hasUnrecordedStep = false;

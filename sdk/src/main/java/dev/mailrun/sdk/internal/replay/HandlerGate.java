@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.List;
@@ -62,6 +63,11 @@ final class HandlerGate {
   /** See {@link TaskOwner#admitStep}. */
   boolean admitStep(Step<?> firstStep) {
     return Objects.requireNonNull(owner).admitStep(firstStep);
+  }
+
+  /** See {@link TaskOwner#setWithdrawal}. */
+  void setWithdrawal(List<Command> commits) {
+    Objects.requireNonNull(owner).setWithdrawal(commits);
   }
 
   /** Unwinds the handler without a command. */

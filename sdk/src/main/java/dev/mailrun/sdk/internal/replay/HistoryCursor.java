@@ -116,7 +116,8 @@ final class HistoryCursor implements ScopedState {
 
   /** Returns whether this task committed the last entries, and has started no step since. */
   boolean hasReachedStep() {
-    return reachedStep;
+    // An empty commit also sets reachedStep.
+    return reachedStep && historyLength > getTask().getHistoryLength();
   }
 
   /** Returns whether an earlier execution already ran the code that the handler is running. */
@@ -171,6 +172,11 @@ final class HistoryCursor implements ScopedState {
     }
   }
 
+  /** Returns the commits that would record {@code entries} once the buffer is committed. */
+  List<Command> createNextCommits(List<HistoryEntry> entries) {
+    return buffer.createCommits(position, entries);
+  }
+
   void setStatusValue(Payload statusValue) {
     buffer.setStatusValue(statusValue);
   }
@@ -201,16 +207,11 @@ final class HistoryCursor implements ScopedState {
     hasVersionDependentValue = true;
   }
 
-  /**
-   * Commits what must be durable before a step starts, or returns false if there is nothing.
-   *
-   * @param hasAnnouncement whether a step is announced. An empty commit would make the announcement
-   *     of a lost task count as this task's, and repeat its at-most-once step.
-   */
-  boolean commitBeforeStep(boolean isParallel, boolean hasAnnouncement) {
+  /** Commits what must be durable before a step starts, or returns false if there is nothing. */
+  boolean commitBeforeStep(boolean isParallel) {
     // The events of an earlier worker's history are not compared, because steps may decode them.
     boolean needsCodecRecord =
-        (hasVersionDependentValue || historyLength > 0) && !hasAnnouncement && lacksCodecRecord();
+        (hasVersionDependentValue || historyLength > 0) && lacksCodecRecord();
     boolean needsKeyScheme =
         isParallel && historyLength == 0 && !reachedStep && StepKeys.isSelectingScheme(getTask());
     if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord) {

@@ -18,6 +18,7 @@ record StepBranch(
     RunIdentity run, ValueConverter values, Step<?> step, int index, long keyIndex, int attempt) {
   private static final String INTERRUPTION_TYPE = "WorkerShutdown";
   private static final String CRASH_TYPE = "StepCrash";
+  private static final String WITHDRAWAL_TYPE = "StepNotStarted";
 
   boolean matches(String name, long branchIndex) {
     return step.name().equals(name) && index == branchIndex;
@@ -73,6 +74,13 @@ record StepBranch(
     return createUncounted(CRASH_TYPE, "the attempt ended with an error that failed the task");
   }
 
+  /** Returns the outcome of an announced round that has not started. It counts as no attempt. */
+  StepEntry createWithdrawal() {
+    return startRetriedEntry()
+        .setFailure(Failures.create(WITHDRAWAL_TYPE, "the worker had reached maxConcurrentTasks"))
+        .build();
+  }
+
   private StepEntry createUncounted(String type, String message) {
     return step.options().isAtMostOnce()
         ? startEntry()
@@ -84,7 +92,9 @@ record StepBranch(
   /** Returns whether {@code entry} counts toward {@code maxAttempts}. */
   static boolean countsAsAttempt(StepEntry entry) {
     String type = entry.getFailure().getType();
-    return !type.equals(INTERRUPTION_TYPE) && !type.equals(CRASH_TYPE);
+    return !type.equals(INTERRUPTION_TYPE)
+        && !type.equals(CRASH_TYPE)
+        && !type.equals(WITHDRAWAL_TYPE);
   }
 
   StepEntry createUnknownOutcome() {

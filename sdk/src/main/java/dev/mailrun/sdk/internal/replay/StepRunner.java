@@ -60,7 +60,7 @@ record StepRunner(
           announceAtMostOnceSteps(remaining, announcedIndexes);
         }
         // While this handler waits for a commit, another worker may record the steps.
-        if (!cursor.commitBeforeStep(remaining.size() > 1, !announcedIndexes.isEmpty())) {
+        if (!cursor.commitBeforeStep(remaining.size() > 1)) {
           return record(remaining, announcedIndexes, outcomes);
         }
       } else if (announcesStep(recorded)) {
@@ -105,6 +105,15 @@ record StepRunner(
             MarkerRecorder.createEntry(
                 MARKER_KIND_STEP_START, branch.step().name(), branch.index()));
       }
+    }
+    if (!announcedIndexes.isEmpty()) {
+      gate.setWithdrawal(
+          cursor.createNextCommits(
+              branches.stream()
+                  .map(
+                      branch ->
+                          HistoryEntry.newBuilder().setStep(branch.createWithdrawal()).build())
+                  .toList()));
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.workflow.Step;
+import java.util.List;
 
 /** The task on whose behalf a handler executes. Its methods are called on the handler's thread. */
 public interface TaskOwner {
@@ -28,6 +30,12 @@ public interface TaskOwner {
   default boolean admitStep(Step<?> step) {
     return true;
   }
+
+  /**
+   * Called with each announcement. If the task does not start the announced steps, it may send
+   * {@code commits}, after which any worker can announce them again.
+   */
+  default void setWithdrawal(List<Command> commits) {}
 
   /** Called when the admitted step starts. */
   default void onStepStart() {}

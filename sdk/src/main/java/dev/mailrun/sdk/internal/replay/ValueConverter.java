@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.mailrun.protocol.CodecRecord;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.PayloadCodec;
@@ -147,18 +148,27 @@ record ValueConverter(
   private <T> T decodeAndCompare(int version, Payload payload, TypeToken<T> type) {
     T value = decodeRecorded(version, payload, type);
     if (value != null
-        && version != CodecVersion.FIRST_STRICT
         && cursor.lacksCodecRecord()
-        && !matchesFirstStrict(value, payload, type)) {
+        && dependsOnVersion(version, value, payload, type)) {
       cursor.markVersionDependentValue();
     }
     return value;
   }
 
-  private boolean matchesFirstStrict(Object value, Payload payload, TypeToken<?> type) {
+  private boolean dependsOnVersion(int version, Object value, Payload payload, TypeToken<?> type) {
+    if (version != CodecVersion.FIRST_STRICT
+        && !matchesVersion(CodecVersion.FIRST_STRICT, value, payload, type)) {
+      return true;
+    }
+    // Only a run with keys by position has coexisted with lenient workers.
+    return version != CodecVersion.LENIENT
+        && StepKeys.selectScheme(cursor.getTask()) != KeyScheme.KEY_SCHEME_OCCURRENCE
+        && !matchesVersion(CodecVersion.LENIENT, value, payload, type);
+  }
+
+  private boolean matchesVersion(int version, Object value, Payload payload, TypeToken<?> type) {
     try {
-      return ObjectGraphs.areIdentical(
-          value, decodeRecorded(CodecVersion.FIRST_STRICT, payload, type));
+      return ObjectGraphs.areIdentical(value, decodeRecorded(version, payload, type));
     } catch (RuntimeException | LinkageError e) {
       // Reflection fails on a class with a field whose type is not on the class path.
       return false;
@@ -231,7 +241,16 @@ record ValueConverter(
       return VersionedCodec.decodeAsFirstStrict(codec, decoder);
     }
     // Lenient rules alone would hide a type that a deploy has changed.
-    T value = decoder.apply(codec);
+    T value;
+    try {
+      value = decoder.apply(codec);
+    } catch (PayloadDecodeException e) {
+      if (version != CodecVersion.LENIENT) {
+        throw e;
+      }
+      // A value that the second release has replayed must still replay.
+      value = VersionedCodec.decodeAsFirstStrict(codec, decoder);
+    }
     return isLenient(version) && LenientJson.findError(payload, type) == null
         ? decoder.apply(LenientJson.CODEC)
         : value;

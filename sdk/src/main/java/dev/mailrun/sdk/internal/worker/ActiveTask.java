@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * QUEUED          -> EXECUTING        the scheduler starts the handler
  * QUEUED          -> AWAITING_LEASE   it would, but the task may be lost
+ * QUEUED          -> COMMITTING       an announced step finds no handler, and is withdrawn
  * EXECUTING       -> COMMITTING       the handler has commands
  * EXECUTING       -> READING_HISTORY  the handler needs a page of its history
  * EXECUTING       -> QUEUED           the handler was not allowed to start a step
@@ -47,7 +48,8 @@ final class ActiveTask implements TaskOwner {
 
     boolean allowsTransitionTo(State next) {
       return switch (this) {
-        case QUEUED -> next == EXECUTING || next == AWAITING_LEASE || next == ENDED;
+        case QUEUED ->
+            next == EXECUTING || next == COMMITTING || next == AWAITING_LEASE || next == ENDED;
         case EXECUTING ->
             next == COMMITTING || next == READING_HISTORY || next == QUEUED || next == ABORTING;
         case COMMITTING, READING_HISTORY, AWAITING_LEASE -> next == QUEUED || next == ENDED;
@@ -90,6 +92,7 @@ final class ActiveTask implements TaskOwner {
   /** Written by the handler's thread, and published with its decision. */
   private boolean stepRefused;
 
+  private List<Command> withdrawal = List.of();
   private @Nullable StepPacer refusingPacer;
 
   /** The pacer that counts the next step, which has not started. */
@@ -310,7 +313,18 @@ final class ActiveTask implements TaskOwner {
   }
 
   @Override
+  public void setWithdrawal(List<Command> commits) {
+    withdrawal = commits;
+  }
+
+  /** Returns no commits once the announced step has started. */
+  List<Command> getWithdrawal() {
+    return withdrawal;
+  }
+
+  @Override
   public void onStepStart() {
+    withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;
   }

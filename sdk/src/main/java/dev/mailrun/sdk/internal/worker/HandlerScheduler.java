@@ -64,8 +64,8 @@ final class HandlerScheduler {
    */
   private final Map<ActiveTask, Long> handlerHolders = new HashMap<>();
 
-  /** Ready tasks with an announced step and no handler. They start first, and are never overdue. */
-  private final SequencedSet<ActiveTask> announcedTasks = new LinkedHashSet<>();
+  /** Like {@link #ready}, for tasks with an announced step and no handler. They start first. */
+  private final SequencedMap<ActiveTask, Long> announcedTasks = new LinkedHashMap<>();
 
   private final SequencedSet<ActiveTask> readyHandlerHolders = new LinkedHashSet<>();
   private final SuspectQueue suspects = new SuspectQueue();
@@ -144,7 +144,7 @@ final class HandlerScheduler {
     if (handlerHolders.containsKey(task)) {
       readyHandlerHolders.add(task);
     } else if (task.handler.hasAnnouncedStep()) {
-      announcedTasks.add(task);
+      announcedTasks.put(task, nowNanos);
     } else if (pacer == null) {
       ready.put(task, nowNanos);
     } else {
@@ -181,7 +181,7 @@ final class HandlerScheduler {
     if (runningCount >= maxRunningCount) {
       return null;
     }
-    for (ActiveTask task : announcedTasks) {
+    for (ActiveTask task : announcedTasks.keySet()) {
       if (!isAtLimit(task.workflow)) {
         return task;
       }
@@ -264,7 +264,7 @@ final class HandlerScheduler {
     addRunningCount(task.workflow, 1);
     if (suspects.isUnstartedSuspect(task)) {
       suspects.markStarted(task, nowNanos);
-    } else if (ready.remove(task) == null && !announcedTasks.remove(task)) {
+    } else if (ready.remove(task) == null && announcedTasks.remove(task) == null) {
       removeTask(awaitingMemory, task);
     }
   }
@@ -313,6 +313,14 @@ final class HandlerScheduler {
                 !task.handler.hasCommittedEntries()
                     || runningCount >= maxRunningCount
                     || isAtLimit(task.workflow))
+        .toList();
+  }
+
+  /** Returns the tasks whose announced step has waited too long for a handler. */
+  List<ActiveTask> listOverdueAnnouncedTasks(long nowNanos) {
+    return announcedTasks.entrySet().stream()
+        .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
+        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -139,6 +139,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   void onTick() {
     reclaimer.onTick();
     scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
+    scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
       if (assignment != null && assignment.session().isSilent() && task.hasUnrecordedWork()) {
@@ -149,6 +150,19 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         turns.requestTurn();
       }
     }
+  }
+
+  /** Records that the step has not started, so that the task can be released like any other. */
+  private void withdrawAnnouncement(ActiveTask task) {
+    if (task.getWithdrawal().isEmpty()) {
+      return;
+    }
+    scheduler.dequeue(task);
+    task.finishSteps(List.of());
+    task.handler.close();
+    task.handler.acceptDecision(new Decision(task.getWithdrawal(), 0, false), commitIds);
+    task.transitionTo(State.COMMITTING);
+    sendRequest(task);
   }
 
   void onNodeFrame(NodeSession session, NodeFrame frame) {

@@ -34,6 +34,7 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value replays as the worker that first decoded it got it, under every release. */
@@ -209,7 +212,6 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  @ExpectedToFail("A commit of the rules would repeat the announced step")
   void rulesAreCommittedBeforeAStepInParallelWithOneThatAnEarlierWorkerAnnounced() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     history.add(MarkerRecorder.createEntry(MarkerKind.MARKER_KIND_STEP_START, "charge", 0));
@@ -229,7 +231,6 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  @ExpectedToFail("The input is compared only with its value by the rules of the second release")
   void rulesAreCommittedBeforeAStepIfOnlyTheFirstReleaseDecodesTheInputDifferently() {
     // A worker of 0.1.0 may get this run, and decodes the price as 1.1.
     task.setKeyScheme(KeyScheme.KEY_SCHEME_POSITION).setInput(createPayload("{\"price\":1.10}"));
@@ -373,10 +374,22 @@ final class CodecVersionTest implements TaskOwner {
         .isEqualTo("i-1");
   }
 
+  record Scan(Date time) {}
+
   @Test
-  @ExpectedToFail("Only a JacksonCodec selects its rules by the codec version")
-  void codecThatCallsAMapperKeepsTheRulesOfEarlierWorkers() {
+  void dateThatTheFirstReleaseTruncatedStillReplays() {
+    task.setInput(createPayload("{\"time\":\"2026-01-01T00:00:00.123456Z\"}"));
+    addStep();
+
+    assertThat(getResult(Scan.class, (context, scan) -> runStep(context, scan.time().toInstant())))
+        .isEqualTo("2026-01-01T00:00:00.123Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mapper", "copy", "cached reader", "conversion"})
+  void codecThatCallsAMapperKeepsTheRulesOfEarlierWorkers(String call) {
     var mapper = JacksonCodec.createMapperBuilder().build();
+    var reader = mapper.readerFor(Route.class);
     codec =
         new PayloadCodec() {
           @Override
@@ -386,7 +399,14 @@ final class CodecVersionTest implements TaskOwner {
 
           @Override
           public Object decode(EncodedValue value, Type type) throws IOException {
-            return mapper.readValue(value.decode(byte[].class), mapper.constructType(type));
+            byte[] json = value.getBytes();
+            var javaType = mapper.constructType(type);
+            return switch (call) {
+              case "mapper" -> mapper.readValue(json, javaType);
+              case "copy" -> mapper.rebuild().build().readValue(json, javaType);
+              case "cached reader" -> reader.forType(javaType).readValue(json);
+              default -> mapper.convertValue(mapper.readTree(json), javaType);
+            };
           }
         };
 

@@ -65,7 +65,15 @@ final class EngineNode implements Network, KeyValueReader {
    */
   boolean dropsNextFailureResult;
 
+  /** Does the same for a commit. */
+  boolean dropsNextCommitResult;
+
   private boolean grantsReclaims;
+
+  /**
+   * While set, reclaims get no answer and their runs no task, as in a partition without a leader.
+   */
+  boolean defersReclaims;
 
   EngineNode(EventLoop loop) {
     this.loop = loop;
@@ -127,6 +135,8 @@ final class EngineNode implements Network, KeyValueReader {
         if (link != null
             && link.credits > 0
             && link.creditBytes > 0
+            && link.deferredReclaims.stream()
+                .noneMatch(request -> request.getReclaimTask().getRunId().equals(run.getRunId()))
             && !link.runIdsByToken.containsValue(run.getRunId())) {
           Task task = assignTask(run);
           link.creditBytes -= task.getSerializedSize();
@@ -205,6 +215,7 @@ final class EngineNode implements Network, KeyValueReader {
 
   private final class Link extends ManualConnection {
     final Map<TaskToken, String> runIdsByToken = new HashMap<>();
+    final List<Request> deferredReclaims = new ArrayList<>();
     int credits;
     long creditBytes;
 
@@ -217,10 +228,24 @@ final class EngineNode implements Network, KeyValueReader {
       var frame = (ClientFrame) message;
       receivedFrames.add(frame);
       var answer = NodeFrame.newBuilder().setAcknowledgedNanos(frame.getSentNanos());
-      frame.getRequestsList().forEach(request -> answer.addResponses(execute(request)));
-      if (dropsNextFailureResult
-          && frame.getRequestsList().stream().anyMatch(next -> next.getCommand().hasFailTask())) {
+      for (Request request : frame.getRequestsList()) {
+        if (defersReclaims && request.hasReclaimTask()) {
+          deferredReclaims.add(request);
+        } else {
+          answer.addResponses(execute(request));
+        }
+      }
+      while (!defersReclaims && !deferredReclaims.isEmpty()) {
+        answer.addResponses(execute(deferredReclaims.removeFirst()));
+      }
+      if (frame.getRequestsList().stream()
+          .map(Request::getCommand)
+          .anyMatch(
+              command ->
+                  (dropsNextFailureResult && command.hasFailTask())
+                      || (dropsNextCommitResult && command.hasCommit()))) {
         dropsNextFailureResult = false;
+        dropsNextCommitResult = false;
         grantsReclaims = true;
         loop.execute(this::close);
         return;

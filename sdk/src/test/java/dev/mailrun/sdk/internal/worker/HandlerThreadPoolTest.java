@@ -2,6 +2,9 @@ package dev.mailrun.sdk.internal.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -45,6 +48,33 @@ final class HandlerThreadPoolTest {
               queue)
           .join();
     }
+  }
+
+  record Session(List<Object> resources) {}
+
+  @Test
+  void threadKeepsOnlyItsResources() {
+    AutoCloseable connection = () -> {};
+    var session = new Session(List.of(connection));
+
+    assertThat(keepsValue(new ThreadLocal<>(), connection)).isTrue();
+    assertThat(keepsValue(new ThreadLocal<>(), ByteBuffer.allocateDirect(1))).isTrue();
+    assertThat(keepsValue(ThreadLocal.withInitial(Object::new), session)).isTrue();
+    assertThat(keepsValue(new ThreadLocal<>(), session)).isFalse();
+    assertThat(keepsValue(ThreadLocal.withInitial(Object::new), new Session(List.of("tenant"))))
+        .isFalse();
+    assertThat(keepsValue(ThreadLocal.withInitial(Object::new), new StringWriter())).isFalse();
+  }
+
+  private static boolean keepsValue(ThreadLocal<Object> threadLocal, Object value) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              threadLocal.set(value);
+              assertThat(ThreadLocalCleaner.removeValues()).isTrue();
+              return value.equals(threadLocal.get());
+            },
+            new HandlerThreadPool("test-handler").createQueue())
+        .join();
   }
 
   /** Fails on a JDK on which the pool would start a thread for each job. */

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What depends on handler threads: the cache, timeouts, concurrency and lost tasks. */
@@ -57,6 +58,60 @@ final class ThreadedWorkerTest {
       }
       sum += context.step("add", Integer.class, step -> number);
     }
+  }
+
+  /** A handler with 70 earlier steps blocks at its announcement, and one with none unwinds. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void announcedStepThatFindsNoHandlerMovesToAnotherWorker(int earlierStepCount) {
+    var chargeCount = new AtomicInteger();
+    var exportStarted = new CountDownLatch(1);
+    Workflow<Integer, Object> handler =
+        (context, input) -> {
+          if (input != null) {
+            context.step(
+                "export",
+                step -> {
+                  exportStarted.countDown();
+                  new CountDownLatch(1).await();
+                });
+            return 0;
+          }
+          IntStream.range(0, earlierStepCount).forEach(index -> context.step("load", step -> {}));
+          context.waitFor(NUMBER);
+          return context.parallel(
+              List.of(
+                  Step.of("ship", Integer.class, step -> step.attempt()),
+                  new Step<>(
+                      "charge",
+                      Integer.class,
+                      StepOptions.DEFAULT.atMostOnce(),
+                      step -> chargeCount.incrementAndGet())));
+        };
+    harness.setLimits(1, 1 << 26, 0);
+    harness.run(handler);
+    harness.update(
+        node -> {
+          node.dropsNextCommitResult = true;
+          node.defersReclaims = true;
+        });
+    harness.submitSend(WorkerHarness.RUN_ID, NUMBER, 1);
+    harness.submitStart("export", 1);
+    harness.waitUntil(() -> exportStarted.getCount() == 0);
+
+    harness.update(
+        node -> {
+          node.receivedFrames.clear();
+          node.defersReclaims = false;
+        });
+    harness.waitUntil(
+        () -> harness.getCommits().stream().anyMatch(commit -> commit.getEntries(0).hasStep()));
+    assertThat(chargeCount).hasValue(0);
+    harness.setLimits(2, 1 << 26, 0);
+    harness.deploy(handler);
+    harness.waitUntil(() -> harness.describe().getStatus() != RunStatus.RUN_STATUS_RUNNING);
+
+    assertThat(harness.getResultJson()).isEqualTo("[1,1]");
   }
 
   @Test
