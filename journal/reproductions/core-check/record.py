@@ -27,7 +27,7 @@ BASE_PORT = int(os.environ.get("BASE_PORT", "21000"))
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 LAUNCHER = MAILRUN_HOME / "bin" / "mailrun"
 JAVA_HOME = Path(subprocess.check_output([MAILRUN_HOME / "scripts" / "find-jdk"], text=True).strip())
-MAX_NODE_COUNT = 16
+MAX_NODE_COUNT = 32
 NODE_GROUP_ID, WORKER_GROUP_ID = 41000, 42000
 DISK_SIZE = "4g"
 ENDLESS_WORKFLOWS = ("sink", "churn")
