@@ -109,7 +109,8 @@ public final class DueQueue {
     if (scanTime != NEVER && awaitTime(scanTime - LOOKAHEAD_MILLIS / 2, now)) {
       if (table != Table.RETENTION) {
         long horizon = Math.min(now, NEVER - 1 - LOOKAHEAD_MILLIS) + LOOKAHEAD_MILLIS;
-        startScan(upcoming, now - LOOKAHEAD_MILLIS, horizon);
+        // Only the buffer tells groups apart, so it must see every overdue timer once.
+        startScan(upcoming, table == Table.TIMERS ? 1 : now - LOOKAHEAD_MILLIS, horizon);
       } else if (buffer.getSize() <= capacity / 2) {
         startScan(upcoming, 0, now + RETENTION_LOOKAHEAD_MILLIS);
       }

@@ -133,6 +133,22 @@ class StormTest {
   }
 
   @Test
+  void shortWaitOvertakesAStormIfBothFallDueDuringAnOutage() {
+    worker.openWaits(STORM_SIZE, deadline);
+    harness.advanceMillis(deadline - harness.getTime() - 4_000);
+    openWaits("short-", 20, deadline);
+    harness.advanceMillis(2_000);
+    harness.catchUpClusterTime(5_000);
+    harness.reelect();
+
+    assertThat(worker.takeTasksAfter(30))
+        .hasSizeLessThan(STORM_SIZE / 4)
+        .extracting(Task::getRunId)
+        .filteredOn(runId -> runId.startsWith("short-"))
+        .hasSize(20);
+  }
+
+  @Test
   void stormYieldsWhileCheckpointsAreSlow() {
     worker.openWaits(STORM_SIZE, deadline);
     harness.advanceMillis(deadline - harness.getTime() - 700);
