@@ -172,6 +172,9 @@ final class DeadLetters {
     }
     if (!letter.getAcknowledged()) {
       markAcknowledged(run, sequence, letter.toBuilder(), context);
+      if (context.isVersionAtLeast(3)) {
+        run.record.setAcknowledgedAt(context.now());
+      }
     }
     return RunResults.createSuccess(run);
   }

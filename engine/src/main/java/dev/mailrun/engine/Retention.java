@@ -40,10 +40,13 @@ final class Retention {
     if (!run.isClosed() || !context.isVersionAtLeast(3)) {
       return result;
     }
-    long elapsedMillis = Math.max(context.now() - run.record.getClosedAt(), 0);
-    return result.toBuilder()
-        .setRemainingRetentionMs(Math.max(context.policy().getRunRetentionMs() - elapsedMillis, 0))
-        .build();
+    long now = context.now();
+    RunRecord.Builder record = run.record;
+    long acknowledgedAt = record.getDeadLetterCount() > 0 ? now : record.getAcknowledgedAt();
+    long expiryTime =
+        computeRunExpiryTime(
+            run, Math.min(record.getClosedAt(), now), acknowledgedAt, context.policy());
+    return result.toBuilder().setRemainingRetentionMs(Math.max(expiryTime - now, 0)).build();
   }
 
   static int estimateItemCount(Run run) {
@@ -126,8 +129,15 @@ final class Retention {
     }
     return record.getDeadLetterCount() > 0
         ? Long.MAX_VALUE
-        : LogContext.addSaturated(
-            Math.max(closedAt, record.getResentAt()), policy.getRunRetentionMs());
+        : computeRunExpiryTime(run, closedAt, record.getAcknowledgedAt(), policy);
+  }
+
+  private static long computeRunExpiryTime(
+      Run run, long closedAt, long acknowledgedAt, PartitionPolicy policy) {
+    long retentionMillis = policy.getRunRetentionMs();
+    return Math.max(
+        LogContext.addSaturated(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
+        acknowledgedAt + Math.min(retentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS));
   }
 
   private static boolean hasUnpurgedPayloads(Run run) {

@@ -180,11 +180,28 @@ class DeliveryFenceTest extends EngineTestBase {
   @Test
   void clientSendToAClosedRunReportsItsRemainingRetention() {
     assertThat(run.send("a", "r1").hasRemainingRetentionMs()).isFalse();
+    run.closeMailbox();
     run.complete();
     partition.now += RETENTION_MILLIS - 5;
 
     assertThat(run.send("a", "r1").getRemainingRetentionMs()).isEqualTo(5);
     assertThat(run.send("a", "r2").getRemainingRetentionMs()).isEqualTo(5);
+  }
+
+  @Test
+  void runOutlivesTheAttemptsOfItsLastAcknowledgement() {
+    run.send("a", "r1");
+    run.complete();
+    partition.now += RETENTION_MILLIS;
+    assertThat(run.send("a", "r2").getRemainingRetentionMs()).isEqualTo(60_000);
+    run.acknowledge(1);
+
+    partition.now += 59_000;
+    partition.runBackgroundWork();
+    assertThat(run.exists()).isTrue();
+    partition.now += 1_000;
+    partition.runBackgroundWork();
+    assertThat(run.exists()).isFalse();
   }
 
   @Test

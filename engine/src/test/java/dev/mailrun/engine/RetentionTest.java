@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,7 @@ class RetentionTest extends EngineTestBase {
     assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
 
     run.acknowledge(1);
+    partition.now += Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS;
     partition.runBackgroundWork();
     assertThat(partition.store.dumpContents()).isEmpty();
   }

@@ -38,5 +38,8 @@ public final class Limits {
   /** A run recognizes the request token of a hold or release for at least this long. */
   public static final long HOLD_TOKEN_RETENTION_MILLIS = 600_000;
 
+  /** A run outlives an acknowledgement by this time, or by the run retention if that is shorter. */
+  public static final long ACKNOWLEDGEMENT_RETENTION_MILLIS = 60_000;
+
   private Limits() {}
 }

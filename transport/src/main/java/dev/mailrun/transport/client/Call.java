@@ -76,7 +76,9 @@ interface Call {
         case START ->
             command.getStart().getParentRunId().isEmpty() ? runRetentionMillis : Long.MAX_VALUE;
         case SEND -> Idempotency.isClientSend(command) ? runRetentionMillis : Long.MAX_VALUE;
-        case CANCEL, TERMINATE -> runRetentionMillis;
+        case CANCEL, TERMINATE, RESUME, RESEND_DEAD_LETTER -> runRetentionMillis;
+        case ACKNOWLEDGE_DEAD_LETTER ->
+            Math.min(runRetentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS);
         case SET_TIMEOUT_HOLD -> Math.min(runRetentionMillis, Limits.HOLD_TOKEN_RETENTION_MILLIS);
         default -> Long.MAX_VALUE;
       };
