@@ -16,3 +16,9 @@ The random schedule no longer damages a majority, since that now needs an operat
 **Test.** Without the rule for lost voters, 9 of the first 100 seeds of `missing-volumes` fail, and each seed of `damaged-majority` that ran. With it, 1,200 seeds of each pass.
 
 The first check of `damaged-majority` failed 5 of 400 seeds wrongly: it expected some group to stop, although a move had replaced a damaged voter. It now names each group that must stop.
+
+**The three clock combinations stay out**, by reasoning and without a new run:
+
+- With half of the wall clocks wrong alike, exchanging the right and the wrong half gives the same readings at another true time.
+- After a restart of all nodes, two of three that disagree cannot tell which one the absent node supports. They must wait.
+- A suspension that a backward step cancels is [a stop of both clocks](bug-replication-08-early-after-suspension.md), and the simulator's workers restart too.

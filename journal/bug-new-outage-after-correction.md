@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 99ee0a30.
 
-Status: partly fixed
+Status: fixed unless all sampled machines reboot
 
 ## Promise
 
@@ -33,8 +33,24 @@ Only the part of an advance that the leader has not measured counts, and a catch
 
 `RewindTest.outageThatTheNextLeaderMeasuredDoesNotExtendANewTimeout` failed without the fix.
 
+## Restarts and pauses
+
+The leader's own measurement began at its restart. Now each entry in rewound or possibly lagging time has the boot ID and bounds on
+the uptime of the leader's machine and of up to four sampled peers. Any machine that two successive entries share measures
+the time between them.
+
+`RewindTest.outageBeforeARestartDoesNotExtendANewTimeout`, whose entries now have uptimes, and
+`CatchUpCounterTest.storedUptimeSeparatesAnOutageFromTheCatchUpThatEndsIt` failed without it. The tester's script exits with 0,
+with timeouts at most 40 ms late. The cost is about 25 bytes for each machine, in those entries only.
+
 ## What remains
 
-The time until the next leader's process started still counts, so the tester's script still fails. A restart is also how
-slow clocks are corrected, and the entries are equal in both cases. Late is then safer than early. Without a reboot, a stored
-uptime could measure that time; this was not tried. `RewindTest.outageBeforeARestartDoesNotExtendANewTimeout` is expected to fail.
+If all machines reboot, the nodes cannot tell two executions apart. In both, time was set back by an hour, a timeout of 40 s starts at T,
+all machines lose power, and they boot with wall clocks at T + 60 s.
+
+1. The clocks are right, and the outage took 60 s. The timeout is due at once.
+2. The clocks were slow, the outage took 10 s, and they were set forward by 50 s. It is due in 30 s.
+
+Disks, clocks and messages are equal, so the second decides. `RewindTest.outageBeforeARebootOfAllMachinesDoesNotExtendANewTimeout` is
+expected to fail. Two related cases have a fix that was not tried: a worker that kept running could supply an uptime too, and with
+more than five nodes, two leaders can sample no machine in common.

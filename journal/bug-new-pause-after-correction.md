@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8edfeafe.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,12 +27,11 @@ From reading: `BatchTimer` measures from when a replica logged the last entry. A
 buffer only when it resumes. If it then leads, `elapsed_ms` omits the pause, and `CatchUpCounter.recordRewoundEntry` counts it as a
 forward correction. [The earlier fix](bug-new-outage-after-correction.md) assumes that the entry arrived at once.
 
-## Proposed fix
+## Fix
 
-A replica whose clocks have not stepped knows the entry's age when it logs it: its own `earliest` minus the entry's `latest`.
-Add that to `elapsed_ms`.
+Entries carry [the uptimes of machines](bug-new-outage-after-correction.md#restarts-and-pauses), which do not depend on when an entry
+arrives. That page has the tests, the cost, and a limit for more than five nodes.
 
 ## Test
 
-That fix was not tried. The entry equals one after a restart, which `RewindTest.outageBeforeARestartDoesNotExtendANewTimeout` shows
-as an expected failure.
+The tester's script exits with 0, with timeouts at most 79 ms late.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at dfe7d841, which introduced it.
 
-Status: partly fixed
+Status: fixed, apart from [a reboot of all machines](bug-new-outage-after-correction.md#what-remains)
 
 ## Promise
 
@@ -40,7 +40,16 @@ The worker remembers that the nodes' time decreased by over 1 s, and keeps the s
 
 `TimeWitnessTest.boundFollowsACorrectionOfUnderAMinute` failed without the fix. Both cases of the tester's script exit with 0.
 
-## What remains
+## A correction that is shorter than the downtime
 
-A correction that is shorter than the downtime shows no decrease. Dropping the bound when the nodes establish time anew was
-not tried. `boundFollowsACorrectionThatIsShorterThanTheDowntime` is expected to fail.
+It shows no decrease. So each start at which the wall clocks establish time begins an *epoch*, which nodes pass to each other and
+to workers. Only a worker's bound of the current epoch confirms a step. The bound across epochs remains a possible lag: if the
+clocks are slow after the restart, dropping it would make timeouts early. That lag no longer adds an outage to timeouts, since
+[uptimes measure the outage](bug-new-outage-after-correction.md).
+
+`TimeWitnessTest.boundOfTheEpochFollowsACorrectionThatIsShorterThanTheDowntime`, which replaces the expected failure, and
+`WitnessTest.boundOfAnEarlierEpochIsAPossibleLagButConfirmsNoStep` failed without the fix.
+
+## Cost
+
+Up to 18 bytes in a worker's frame. If all nodes restart with slow wall clocks, a worker no longer shortens the quarantine of their correction.

@@ -13,7 +13,12 @@ if that has gained over 2 s, and both a worker and the majority of wall clocks c
 
 **What remains has no fix.** If the workers stop too, or attach only afterwards, a suspension by S and a step of all wall clocks by S
 give the same readings and messages. One needs the step followed, and the other would then fire early. Late is the safer error. A restart
-of all nodes ends the lag. For that reason the simulator keeps its allowance: its workers fail too.
+of all nodes ends the lag. The simulator allows lateness for a lag only if no worker ran throughout.
+
+The same holds for `MajorityClockTest.suspendedSurvivorTakesTheTimeOfRebootedNode`. Node 3 is down and node 2 has just booted.
+Either node 1 was suspended for 10 minutes, or both wall clocks stepped by 10 minutes. In both, node 1's wall clock has gained
+10 minutes on its monotonic clock, node 2's agrees with it, and node 2's uptime is new. The proof rests on the promise that a step
+of a majority is ignored for 15 minutes.
 
 **Cost.** A field in the frames between nodes and workers. Workers of earlier releases are no witnesses.
 

@@ -20,3 +20,15 @@ Status: fixed if a worker keeps running; open otherwise.
 
 **Test.** `WitnessTest`; its cases `…WithoutAWitness` are expected to fail. The tester's script: the first two cases pass. It exits
 with 1 for the third, whose worker starts only as the nodes are suspended. With one wait before the suspension, that deadline moved by 0 ms.
+
+## Executions that look alike without a witness
+
+1. Both clocks of a leader stop for 0.3 s between two messages, or nothing happens. Its readings are equal until the next message, so no
+   interval of bounded width is right in both. This rules out only a local fix. The clock round for each entry remains untried.
+2. Node 3 is down. Nodes 1 and 2 are suspended for 10 s and node 2's wall clock stops too, or node 1's wall clock steps by 10 s.
+   The first needs a possible lag, and TIME-2 promises that the second has no effect. An attempt disabled `Agreement.limitPossibleLag`.
+   The expected failure then passed, but `SuspensionTest.wrongClockOfOneOfTwoSurvivorsIsNoPossibleLag` and
+   `possibleLagEndsWhenWrongStepIsCorrected` failed. From reading, one clock's error of any size would also enter the stamps of
+   `DeliveryFence`. It was reverted.
+3. All machines are suspended for 10 s, or all wall clocks step by 10 s. A timeout of 20 s then starts at cluster time T. It is due at
+   the true time T + 30 s in the first and T + 20 s in the second. A fixed deadline is 10 s early in one, or 10 s late in the other.

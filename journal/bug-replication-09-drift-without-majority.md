@@ -18,3 +18,8 @@ Expected to fail: `MajorityClockTest.intervalStaysBoundedWithoutMajorityBesideAW
 
 **Test.** `MajorityClockTest.intervalStaysBoundedWithoutMajority` and `stepOfAllSurvivorsWithoutMajorityIsNotFollowed`.
 The tester's script: exit status 0; after 4 hours a timeout was 2.1 s late, where it had been 14.4 s.
+
+**Why one clock cannot bound the interval.** Three of five nodes are down, and node 1's wall clock is an hour off. Both
+wall clocks keep pace with both monotonic clocks. Either their rate is exact, or all run 450 ppm fast, as they can on one
+host without NTP. In both executions a majority of all wall clocks is right, and the monotonic clocks are within their limit. Readings and messages
+are equal, but after 4 hours true time differs by 6.5 s. A timeout that is at most 5 s late in the first is early in the second.
