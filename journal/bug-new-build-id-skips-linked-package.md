@@ -1,0 +1,30 @@
+# The build ID omits a package directory that is a symbolic link
+
+Found by an independent tester, a model, at c182902c. ea95f00 omits such a class also without a link, as its docs say.
+
+Status: open
+
+## Promise
+
+DEPLOY-3 and DEPLOY-5. docs/workflows.md says that the ID covers all classes that use `WorkflowContext`.
+
+## How it showed
+
+A class directory has the link `carriers -> carriers-1.0/carriers`. The handler reaches `carriers.Carrier` through an interface. The old
+worker is killed in a step, and the next build adds a `getVersion` to that class. Both branches execute, in 2 of 2 runs.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/build-id-skips-linked-package.py
+```
+
+## Control run
+
+With an ordinary directory (`CONTROL=1`), only the old branch executes.
+
+## Cause
+
+`ClassPathScanner.scanDirectory` calls `Files.walkFileTree` without `FOLLOW_LINKS`. The class loader follows links.
+
+## Proposed fix
+
+Pass `FOLLOW_LINKS`. `visitFileFailed` already skips a cycle.
