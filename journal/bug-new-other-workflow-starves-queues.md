@@ -20,6 +20,9 @@ Another workflow, on its own worker, has 50 runs that sleep for about 125 ms in 
 | 3, 8, 100 ms | 18 of 20 | 0 to 196 | The whole 30 s |
 | 1, 64, 500 ms, with 200 runs | 0; the latest took 3.0 s | 5 to 53 | 8.6 s |
 
+The effect shrinks as the worker grows. With the default of 2,048 tasks, 3,000 runs and steps of 10 s, no timeout was late.
+The longest time between two steps of a run was 38.9 s, and 20.7 s without the other workflow.
+
 ```sh
 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/other-workflow-starves-queues.py
 ```

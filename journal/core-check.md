@@ -66,3 +66,19 @@ All checks held in seven runs at d1b54075, with TLS, 35,443 workflow runs and 11
 | 3, 3, 2 | Full disks on one or all nodes, with power losses; a disk frozen for over 40 s during a surge |
 | 20, 5, 30 | Lost, emptied, paused and frozen zones; faults of two nodes and of workers |
 | 3 to 6, 5, 40 | Steps of 9 s; overload and faults of two nodes during growth and drains |
+
+## Storms and reused run IDs
+
+A third independent tester, a model, added `record_storms.py` and `check_storms.py`. They race sends with storms, and reuse the
+IDs of receivers and children under a short retention. The two checkers reported all ten planted violations. All runs used TLS.
+
+| Script | Commit | Nodes, replicas, workers | Load and faults | Result |
+|---|---|---|---|---|
+| `record.py` | c182902c | 6 to 7, 5, 120 | 6,033 runs, 18 faults | 11 of 13,502 steps repeated |
+| `record.py` | c182902c | 18, 5, 16 | 3,433 runs, 17 faults | Held |
+| `record.py` | 8edd5467 | 5 to 6, 5, 6 | 9,624 runs, 18 faults, overload | Held |
+| `record_storms.py` | c182902c | 4 to 5, 3, 2 | 355,063 waits, storms of 50,000, a retention of 6 s, 10 faults | Held |
+| `record_storms.py` | 8edd5467 | 5 to 6, 5, 200 | 277,834 waits, storms of 30,000, a retention of 5 s, 18 faults | Held |
+
+All 11 repeats followed two restarts of all seven nodes on eight shared cores, as in run 6 above. Their cause was not isolated.
+During a storm of 300,000 waits whose handlers each started a child, no live send was refused or took over 225 ms.
