@@ -39,7 +39,7 @@ minutes later. The node logs `No cluster time` each minute. Sends resume as soon
 
 Seen once each: a founder that is restored to its one-node time also stays `dead` and leads, and those partitions are
 `unknown`. It serves them, from reading by its own wall clock alone, against TIME-2. A restored node without replicas
-stays without the map as well. From reading, so does one that was merely down during the replacement.
+stays without the map as well. So does one that was merely down during the replacement: it was `dead` 30 s after its start.
 
 ## Proposed fix
 
