@@ -8,6 +8,7 @@ import dev.mailrun.simulator.cluster.IdleCheck;
 import dev.mailrun.simulator.cluster.ReplicaComparison;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.fault.FaultSchedule;
 import dev.mailrun.simulator.history.FinalState;
 import dev.mailrun.simulator.history.History;
@@ -16,6 +17,7 @@ import dev.mailrun.simulator.history.Outcome;
 import dev.mailrun.simulator.history.Timeliness;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.simulator.workload.Auditor;
 import dev.mailrun.simulator.workload.Clients;
 import dev.mailrun.simulator.workload.ScriptedWorkflow;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -51,6 +54,7 @@ final class Simulation {
 
   private final List<Runnable> finalChecks = new ArrayList<>();
   private boolean audited;
+  private final List<SimulatedProcess> initialWorkerProcesses = new ArrayList<>();
   private Timeliness timeliness = Timeliness.withoutFaults();
 
   private Simulation(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
@@ -83,6 +87,9 @@ final class Simulation {
     simulation.faults.takeOldBackups();
     simulation.cluster.startWorkers();
     simulation.scheduler.runFor(WARM_UP);
+    for (SimulatedWorker worker : simulation.cluster.getWorkers()) {
+      simulation.initialWorkerProcesses.add(Objects.requireNonNull(worker.getProcess()));
+    }
     return simulation;
   }
 
@@ -137,7 +144,9 @@ final class Simulation {
       faults.correctClocksIfTimeCannotResume();
     }
     Map<String, FinalState> finalStates = auditor.readFinalStates();
-    new HistoryChecker(history, finalStates, timeliness).check();
+    boolean hasWitness = initialWorkerProcesses.stream().anyMatch(SimulatedProcess::isAlive);
+    new HistoryChecker(history, finalStates, hasWitness ? timeliness.withWitness() : timeliness)
+        .check();
     return finalStates;
   }
 

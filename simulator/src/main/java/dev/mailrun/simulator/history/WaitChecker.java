@@ -139,7 +139,7 @@ final class WaitChecker {
       return;
     }
     long latestNanos = Math.max(toEpochNanos(entry.getDeadline()), timeliness.healthyNanos());
-    long maxLagNanos = timeliness.maxClockLag().plus(run.getMaxClockLag()).toNanos();
+    long maxLagNanos = timeliness.maxClockLag().plus(getUnwitnessedLag()).toNanos();
     run.check(
         event.getAcceptedAt() < entry.getDeadline()
             && mailbox.getInvokedNanos(event) - maxLagNanos < latestNanos,
@@ -148,6 +148,10 @@ final class WaitChecker {
         event.getSequence(),
         formatTime(mailbox.getInvokedNanos(event)),
         record);
+  }
+
+  private Duration getUnwitnessedLag() {
+    return timeliness.hasWitness() ? Duration.ZERO : run.getMaxClockLag();
   }
 
   /** Returns the earliest true time at which a relative timeout may expire, or else 0. */
@@ -184,7 +188,7 @@ final class WaitChecker {
     long delayNanos = record.observedNanos - Math.max(dueNanos, timeliness.healthyNanos());
     run.check(
         record.deadlineMillis == null
-            || delayNanos <= timeliness.maxTimeoutDelay().plus(run.getMaxClockLag()).toNanos(),
+            || delayNanos <= timeliness.maxTimeoutDelay().plus(getUnwitnessedLag()).toNanos(),
         "P7",
         "the timeout of %s reached a handler %d ms late, at %s",
         record,

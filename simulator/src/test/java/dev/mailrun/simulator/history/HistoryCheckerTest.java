@@ -35,6 +35,7 @@ class HistoryCheckerTest {
   private final Scheduler scheduler = new Scheduler(null);
   private final long deadline = scheduler.getNowMillis() + 1_000;
   private Duration maxClockLag = Duration.ZERO;
+  private Timeliness timeliness = Timeliness.afterFaults(0);
   private History history = new History(scheduler, () -> maxClockLag);
   private RunHistory run =
       history.addRun(
@@ -135,6 +136,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void lagExcusesALateTimeoutOnlyWithoutAWitness() {
+    maxClockLag = Duration.ofSeconds(3);
+    timeOutAfter(Duration.ofMillis(6_001));
+    checkHistory();
+
+    timeliness = timeliness.withWitness();
+    assertViolation("P7", this::checkHistory);
+  }
+
+  @Test
   void rejectsStaleRead() {
     acceptEvent("r1", EVENT_STATE_READ);
     QueryResult stale = QueryResult.newBuilder().setCode(RESULT_CODE_OK).build();
@@ -188,7 +199,7 @@ class HistoryCheckerTest {
             RunDescription.newBuilder().setStatus(RunStatus.RUN_STATUS_COMPLETED).build(),
             mailbox,
             List.of(HistoryEntry.newBuilder().setWait(entry).build()));
-    new HistoryChecker(history, Map.of(run.getRunId(), state), Timeliness.afterFaults(0)).check();
+    new HistoryChecker(history, Map.of(run.getRunId(), state), timeliness).check();
   }
 
   private static void assertViolation(String promise, ThrowingCallable action) {
