@@ -1,0 +1,33 @@
+# A restart of all nodes under load repeats a few running steps
+
+Found by an independent tester, a model, at c182902c.
+
+Status: open. It was seen twice, has no script, and its cause is not established.
+
+## Promise
+
+STEP-3: node restarts repeat no step.
+
+## How it showed
+
+Three nodes with TLS, a gateway, two workers and four senders shared four cores of a busy machine, at about 270 sends a second.
+In two load runs, one restart of all nodes after SIGKILL repeated 3 and 6 steps, with their keys. These were running at the kill.
+No fault was aimed at a worker then, but a stall for lack of CPU was not ruled out. The second run had seven restarts and no other fault.
+
+| | First run | Second run |
+|---|---|---|
+| Replay of the logs | 1.7 to 2.4 s | 5.0 to 5.5 s |
+| End of the other nodes' replays, after the first node's | 0.07 and 0.17 s | 1.9 and 2.3 s |
+| Repeats, after the first node's replay | 0.96 s | 2.03 to 2.31 s |
+| Another fault | A node was killed 0.34 s before the repeats | None |
+
+## Runs without the bug
+
+With 200 runs in a long step, 2 to 12 workers and no traffic during the restart, 23 restarts repeated nothing. Their replays took up to 2.8 s.
+
+## Possible causes, from reading
+
+- `ReclaimWindow` closes 2 s after the election, which matches the second run. `AssignmentTable.checkReclaim` grants nothing while
+  the leader is isolated, as it may be while its peers replay, but the window does not pause.
+- `MIN_UPTIME_MILLIS` counts from the creation of `Dispatcher`, and the client port opens only after the replay. So a long replay
+  leaves a worker 0.6 s for its handshake with a cold node.
