@@ -5,7 +5,7 @@ Cluster time is set back by 20 s while a worker keeps running. 70 s later, timeo
 The argument selects the fault that follows:
   step    The wall clocks of the nodes step forward by 20 s. The deadlines derive from currentTime().
   outage  All nodes are killed, and start again 12 s later. The timeouts are relative.
-CONTROL=1 restarts the worker at the correction.
+CONTROL=1 restarts the worker at the correction. DOWNTIME_SECONDS=30 makes the correction shorter than the downtime.
 A preloaded library shifts the clocks of the node processes. It needs cc and glibc 2.34.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
@@ -296,6 +296,9 @@ def find_violations():
     nodes[0].require_success("PUT", "/v1/runs/first", {"workflow": "relative", "input": 3_000})
     wait_for_result(nodes[0], "first")
 
+    for node in nodes:
+        stop_process(node.process)
+    time.sleep(int(os.environ.get("DOWNTIME_SECONDS", "0")))
     restart_nodes(nodes, wall_step_seconds=-20)
     if IS_CONTROL:
         stop_process(worker, signal.SIGKILL)
