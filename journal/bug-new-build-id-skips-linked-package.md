@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 omits such a class also without a link, as its docs say.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,13 @@ With an ordinary directory (`CONTROL=1`), only the old branch executes.
 
 `ClassPathScanner.scanDirectory` calls `Files.walkFileTree` without `FOLLOW_LINKS`. The class loader follows links.
 
-## Proposed fix
+## Fix
 
-Pass `FOLLOW_LINKS`. `visitFileFailed` already skips a cycle.
+`ClassPathScanner` follows links. It had two more faults: it walked all of a working directory on the class path, and a copy of a
+class file in `backup/` changed the ID. It now takes only a class file that names its own path, and leaves a top-level tree after
+10,000 consecutive entries without one. That also ends cycles.
+
+## Test
+
+`BuildIdsTest.changesWithCodeBehindASymbolicLink` and `ignoresClassFilesThatTheLoaderCannotLoad` failed without the fix.
+`scanOfATreeWithoutClassesIsBounded` checks the bound. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 has it too.
 
-Status: open
+Status: fixed for the reported cases, open for those under Limits
 
 ## Promise
 
@@ -27,7 +27,17 @@ If the fields have the names of their getters (`CONTROL=1`), the handler gets bo
 `SetterlessProperties.findMutator` takes each getter that returns no container as derived, also if the class has an unassigned field.
 For a view or a copy, `fillUnmappedCollection` compares only the sizes.
 
-## Proposed fix
+## Fix
 
-If `hasUnassignedField` holds, require `hasValue` for both kinds of getter, and report the property otherwise. A derived getter
-that reads the clock would then fail in such a class.
+Another value is an error if the getter returns null, 0 or false, like a field of its type that nothing assigns. A view or copy of
+scalars must have the same elements, in any order. Values of earlier releases replay as before.
+
+## Test
+
+`AnnotatedClassTest.valueThatAGetterWithoutASetterWouldLoseIsRefused` failed without the fix. The script exits with 0.
+
+## Limits
+
+Reflection does not show whether a getter is derived. So that one that reads the clock still decodes, a getter with another initial value
+counts as derived. A view of objects is still compared by its size.
+`AnnotatedClassTest.valueForAGetterWithAnInitialValueIsRefused` is expected to fail.

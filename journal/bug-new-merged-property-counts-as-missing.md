@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,11 @@ Jackson's `MergingSettableBeanProperty` updates the existing value and calls no 
 `FieldTrackingDeserializer` also lacks `deserialize(parser, context, intoValue)`, so the inner object marks the indexes of the outer one.
 In a direct call of the codec, that hid a missing `int` of the outer object, which became 0.
 
-## Proposed fix
+## Fix
 
-Override that method with its own assignments, and do not require a merged property.
+A merged property is not required, and its object has its own assignments. Fields that its JSON lacks keep their values, as the
+annotation asks.
+
+## Test
+
+`AnnotatedClassTest.mergedPropertyKeepsItsDefaultsAndAssignsNoOtherField` failed without the fix. The script exits with 0.

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -46,6 +47,7 @@ import lombok.Setter;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jackson's annotations keep their meaning beside the rules that the default codec adds. */
 final class AnnotatedClassTest {
@@ -573,6 +575,77 @@ final class AnnotatedClassTest {
 
     assertThat(ValueComparison.findDifference(CODEC, value, copy)).isNull();
     assertThat(ValueComparison.findTransferDifference(CODEC, value)).isNull();
+  }
+
+  static final class MergedOrder {
+    public long cents;
+    @JsonMerge public RefundNotice notice = new RefundNotice();
+  }
+
+  @Test
+  void mergedPropertyKeepsItsDefaultsAndAssignsNoOtherField() throws IOException {
+    RefundNotice notice =
+        decodeJson("{\"cents\": 1, \"notice\": {\"source\": \"app\"}}", MergedOrder.class).notice;
+
+    assertThat(notice.source + notice.cents).isEqualTo("app5");
+    assertThatThrownBy(() -> decodeJson("{\"notice\": {\"source\": \"app\"}}", MergedOrder.class))
+        .hasMessageContaining("field /cents");
+  }
+
+  static final class CreditLine {
+    private final String id;
+    private long amountInCents;
+    private final Map<String, Integer> limitMap = new LinkedHashMap<>(Map.of("max", 10));
+
+    @JsonCreator
+    CreditLine(@JsonProperty("id") String id) {
+      this.id = id;
+    }
+
+    public String getId() {
+      return id;
+    }
+
+    public long getCents() {
+      return amountInCents;
+    }
+
+    public long getAgeNanos() {
+      return System.nanoTime();
+    }
+
+    public Map<String, Integer> getLimits() {
+      return Map.copyOf(limitMap);
+    }
+  }
+
+  @Test
+  void valueThatAGetterWithoutASetterWouldLoseIsRefused() throws IOException {
+    String template = "{\"id\": \"17\", \"ageNanos\": 1, \"cents\": %d, \"limits\": {\"max\": %d}}";
+
+    assertThat(decodeJson(template.formatted(0, 10), CreditLine.class).getId()).isEqualTo("17");
+    assertThatThrownBy(() -> decodeJson(template.formatted(4200, 10), CreditLine.class))
+        .hasMessageContaining("field /cents");
+    assertThatThrownBy(() -> decodeJson(template.formatted(0, 99), CreditLine.class))
+        .hasMessageContaining("field /limits");
+  }
+
+  static final class Subscription {
+    private long priceInCents = 100;
+
+    @JsonCreator
+    Subscription(@JsonProperty("id") String unused) {}
+
+    public long getCents() {
+      return priceInCents;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-getter-without-setter-loses-input.md")
+  void valueForAGetterWithAnInitialValueIsRefused() {
+    assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"cents\": 4200}", Subscription.class))
+        .hasMessageContaining("field /cents");
   }
 
   private static <T> T decodeJson(String json, Class<T> type) throws IOException {

@@ -70,17 +70,36 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
       // A one-argument creator or an object ID stands for the whole object.
       return super.deserialize(parser, context);
     }
+    return readObject(parser, context, null);
+  }
+
+  @Override
+  public Object deserialize(JsonParser parser, DeserializationContext context, Object target)
+      throws IOException {
+    // If a creator returns a subclass, its deserializer gets the rest of the same object.
+    return parser.isExpectedStartObjectToken() || ASSIGNMENTS.get() == null
+        ? readObject(parser, context, target)
+        : super.deserialize(parser, context, target);
+  }
+
+  /** A {@code mergeTarget} keeps the values of the fields that the JSON lacks. */
+  private Object readObject(
+      JsonParser parser, DeserializationContext context, @Nullable Object mergeTarget)
+      throws IOException {
     Assignments enclosingAssignments = ASSIGNMENTS.get();
     var assignments = new Assignments(new BitSet(), new LinkedHashMap<>());
     ASSIGNMENTS.set(assignments);
     Object bean;
     try {
-      bean = super.deserialize(parser, context);
+      bean =
+          mergeTarget == null
+              ? super.deserialize(parser, context)
+              : super.deserialize(parser, context, mergeTarget);
     } finally {
       ASSIGNMENTS.set(enclosingAssignments);
     }
     for (Property property : properties) {
-      if (!assignments.indexes().get(property.index)) {
+      if (mergeTarget == null && !assignments.indexes().get(property.index)) {
         property.handleAbsence(context, bean);
       }
     }

@@ -74,7 +74,8 @@ final class RequiredFields extends BeanDeserializerModifier {
                     || builder.hasIgnorable(definition.getName())
                     || TransientProperties.isTransient(description.getBeanClass(), definition)
                 ? null
-                : SetterlessProperties.findMutator(config, description, definition);
+                : SetterlessProperties.findMutator(
+                    config, description, definition, !usesDelegate(builder.getValueInstantiator()));
         if (mutator == null) {
           // A getter without a field writes a derived value, whose loss changes nothing.
           builder.addIgnorable(definition.getName());
@@ -90,6 +91,7 @@ final class RequiredFields extends BeanDeserializerModifier {
         boolean required =
             !isOptional(config, description, definition)
                 && !builder.hasIgnorable(definition.getName())
+                && !isMerged(definition)
                 && !isWrittenByAnyGetter(description, definition)
                 && !TransientProperties.isTransient(valueDescription.getBeanClass(), definition)
                 && (builder.getBuildMethod() == null
@@ -132,12 +134,15 @@ final class RequiredFields extends BeanDeserializerModifier {
   static JsonDeserializer<?> addChecks(
       JsonDeserializer<?> standard, List<KotlinNullability> nullChecks) {
     return standard instanceof BeanDeserializerBase bean
-            && !bean.getValueInstantiator().canCreateUsingDelegate()
-            && !bean.getValueInstantiator().canCreateUsingArrayDelegate()
+            && !usesDelegate(bean.getValueInstantiator())
             && !(FieldTrackingDeserializer.listTrackedProperties(bean).isEmpty()
                 && nullChecks.isEmpty())
         ? new FieldTrackingDeserializer(bean, nullChecks)
         : standard;
+  }
+
+  private static boolean usesDelegate(ValueInstantiator instantiator) {
+    return instantiator.canCreateUsingDelegate() || instantiator.canCreateUsingArrayDelegate();
   }
 
   static JsonMappingException createMissingFieldError(
@@ -149,6 +154,12 @@ final class RequiredFields extends BeanDeserializerModifier {
             "the field is missing, and is neither Optional nor @Nullable");
     error.prependPath(property.getMember().getDeclaringClass(), property.getName());
     return error;
+  }
+
+  /** Jackson updates the initial value of such a property, and assigns nothing. */
+  private static boolean isMerged(BeanPropertyDefinition property) {
+    return property.getMetadata().getMergeInfo() != null
+        && !property.getRawPrimaryType().isPrimitive();
   }
 
   /** The entries of such a map are keys of its owner, so its own name is never in the JSON. */

@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
@@ -24,9 +25,11 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,7 +72,8 @@ final class SetterlessProperties {
   static @Nullable Mutator findMutator(
       DeserializationConfig config,
       BeanDescription description,
-      BeanPropertyDefinition definition) {
+      BeanPropertyDefinition definition,
+      boolean checksScalars) {
     if (CodecVersion.isFirstStrict(config) || !definition.hasGetter()) {
       return null;
     }
@@ -85,9 +89,6 @@ final class SetterlessProperties {
       };
     }
     Class<?> type = definition.getGetter().getRawType();
-    if (!isContainer(type)) {
-      return null;
-    }
     List<Field> unmappedFields = listUnmappedFields(description);
     if (!unmappedFields.isEmpty()) {
       List<AnnotatedMember> accessors = listSettableAccessors(description, property -> true);
@@ -95,16 +96,57 @@ final class SetterlessProperties {
           listSettableAccessors(description, property -> !hasNamedField(description, property));
       Predicate<Object> mayStoreElements =
           bean -> hasUnassignedField(bean, unmappedFields, unmappedAccessors);
+      if (!isContainer(type)) {
+        // Jackson passes the message of an exception to its constructor only if it is no property.
+        return checksScalars && !description.getType().isThrowable()
+            ? createScalarCheck(type, unmappedFields, unmappedAccessors)
+            : null;
+      }
       return (context, property, bean, json) ->
           fillUnmappedCollection(context, property, bean, json, accessors, mayStoreElements);
     }
-    return TransientProperties.hasAnnotatedGetter(definition)
+    return isContainer(type)
+            && TransientProperties.hasAnnotatedGetter(definition)
             && InstanceFields.listWithTransient(description.getBeanClass())
                 .anyMatch(
                     other ->
                         InstanceFields.isExcluded(other) && type.isAssignableFrom(other.getType()))
         ? SetterlessProperties::fillExcludedCollection
         : null;
+  }
+
+  /**
+   * Refuses a value for a getter that returns null, 0 or false like a field of its {@code type}
+   * that nothing assigns. Any other result is derived.
+   */
+  private static @Nullable Mutator createScalarCheck(
+      Class<?> type, List<Field> unmappedFields, List<AnnotatedMember> accessors) {
+    List<Field> fields = unmappedFields.stream().filter(field -> field.getType() == type).toList();
+    if (fields.isEmpty() || !isScalar(type)) {
+      return null;
+    }
+    Object initialValue = type.isPrimitive() ? ClassUtil.defaultValue(type) : null;
+    return (context, property, bean, json) -> {
+      List<Field> unsetFields =
+          fields.stream()
+              .filter(field -> Objects.equals(InstanceFields.getValue(field, bean), initialValue))
+              .toList();
+      if (readAccessors(bean, List.of(property.getMember())).contains(initialValue)
+          && hasUnassignedField(bean, unsetFields, accessors)
+          && !Objects.equals(
+              readValue(context, property, property.getMember().getType(), json), initialValue)) {
+        throw MismatchedInputException.from(
+            context.getParser(), type, "the property has no setter, and no field has its name");
+      }
+    };
+  }
+
+  private static boolean isScalar(Class<?> type) {
+    return type.isPrimitive()
+        || type.isEnum()
+        || (ClassUtil.isJDKClass(type)
+            && Comparable.class.isAssignableFrom(type)
+            && !type.isInterface());
   }
 
   /** Returns a property whose JSON {@link FieldTrackingDeserializer} buffers. */
@@ -185,8 +227,8 @@ final class SetterlessProperties {
 
   /**
    * Fills the getter's collection if it is in a field that no other property sets, or in an object
-   * in such a field. A view or a copy must already have the size of {@code json}, unless {@code
-   * mayStoreElements} is false for {@code bean}, in which case it is derived.
+   * in such a field. A view or a copy must already have the size and the scalars of {@code json},
+   * unless {@code mayStoreElements} is false for {@code bean}, in which case it is derived.
    */
   @SuppressWarnings("ReferenceEquality")
   private static void fillUnmappedCollection(
@@ -213,11 +255,37 @@ final class SetterlessProperties {
       return;
     }
     try (JsonParser parser = json.asParserOnFirstToken()) {
-      if (context.readValue(parser, JsonNode.class).size() != countElements(target)
-          && mayStoreElements.test(bean)) {
+      if (mayStoreElements.test(bean)
+          && (context.readValue(parser, JsonNode.class).size() != countElements(target)
+              || hasOtherScalars(context, property, target, json))) {
         throw createError(context, property);
       }
     }
+  }
+
+  /** Ignores the order, which for a view of a hash collection differs between processes. */
+  private static boolean hasOtherScalars(
+      DeserializationContext context,
+      SettableBeanProperty property,
+      @Nullable Object view,
+      TokenBuffer json)
+      throws IOException {
+    JavaType type = property.getMember().getType();
+    if (countElements(view) == 0
+        || !ClassUtil.isJDKClass(type.getRawClass())
+        || !Stream.of(type.getKeyType(), type.getContentType())
+            .allMatch(part -> part == null || isScalar(part.getRawClass()))) {
+      return false;
+    }
+    return !toElementSet(view).equals(toElementSet(readValue(context, property, type, json)));
+  }
+
+  private static Set<?> toElementSet(@Nullable Object container) {
+    return switch (container) {
+      case Map<?, ?> map -> new HashSet<>(map.entrySet());
+      case Collection<?> collection -> new HashSet<>(collection);
+      case null, default -> Set.of();
+    };
   }
 
   private static void fillCollection(

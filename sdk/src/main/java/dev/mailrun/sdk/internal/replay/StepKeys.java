@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the idempotency keys of one generation's steps.
@@ -32,9 +33,18 @@ final class StepKeys implements ScopedState {
   private final KeyScheme scheme;
 
   /** In the order of last use. */
-  private final SequencedMap<String, Counter> countersByName = new LinkedHashMap<>();
+  private SequencedMap<String, Counter> countersByName = new LinkedHashMap<>();
 
   private int epoch;
+
+  /** The epoch of the last record that the handler has passed. */
+  private int recordedEpoch;
+
+  /**
+   * The counts without the restarts since the last record, or null if there was none. Code that had
+   * no such loop or scope may have written the history, and its next record then continues these.
+   */
+  private @Nullable SequencedMap<String, Counter> countersWithoutRestart;
 
   StepKeys(Task task) {
     this.scheme = selectScheme(task);
@@ -65,17 +75,29 @@ final class StepKeys implements ScopedState {
     if (scheme != KeyScheme.KEY_SCHEME_OCCURRENCE) {
       return (long) cursor.getKeyPosition() + branchIndex;
     }
-    Counter counter = countersByName.get(name);
+    if (countersWithoutRestart != null) {
+      var unused = countStep(countersWithoutRestart, name, cursor.getPosition());
+    }
+    return ((long) epoch << Integer.SIZE) + countStep(countersByName, name, cursor.getPosition());
+  }
+
+  /** Returns the number of earlier steps with {@code name}. */
+  private static int countStep(SequencedMap<String, Counter> counters, String name, int position) {
+    Counter counter = counters.get(name);
     int stepCount = counter == null ? 0 : counter.stepCount();
-    countersByName.putLast(name, new Counter(name, stepCount + 1, cursor.getPosition()));
-    return ((long) epoch << Integer.SIZE) + stepCount;
+    counters.putLast(name, new Counter(name, stepCount + 1, position));
+    return stepCount;
   }
 
   /** Starts a new epoch if too many names were used from {@code startPosition} on. */
   void limitNameCount(int startPosition) {
     if (countersByName.size() > MAX_NAMES_PER_SCOPE
-        && getCountersUsedFrom(startPosition).size() > MAX_NAMES_PER_SCOPE) {
-      countersByName.clear();
+        && getCountersUsedFrom(startPosition, MAX_NAMES_PER_SCOPE + 1).size()
+            > MAX_NAMES_PER_SCOPE) {
+      if (countersWithoutRestart == null) {
+        countersWithoutRestart = countersByName;
+      }
+      countersByName = new LinkedHashMap<>();
       epoch++;
     }
   }
@@ -83,7 +105,7 @@ final class StepKeys implements ScopedState {
   @Override
   public void saveState(ScopeRecord.Builder scope) {
     scope.setKeyEpoch(epoch);
-    for (Counter counter : getCountersUsedFrom(scope.getStartPosition())) {
+    for (Counter counter : getCountersUsedFrom(scope.getStartPosition(), Integer.MAX_VALUE)) {
       scope.addStepCounts(
           NamedNumber.newBuilder().setName(counter.name()).setNumber(counter.stepCount()));
     }
@@ -91,20 +113,24 @@ final class StepKeys implements ScopedState {
 
   @Override
   public void restoreState(ScopeRecord scope) {
-    if (epoch != scope.getKeyEpoch()) {
+    if (countersWithoutRestart != null && scope.getKeyEpoch() == recordedEpoch) {
+      countersByName = countersWithoutRestart;
+    } else if (epoch != scope.getKeyEpoch()) {
       countersByName.clear();
-      epoch = scope.getKeyEpoch();
     }
+    countersWithoutRestart = null;
+    epoch = scope.getKeyEpoch();
+    recordedEpoch = epoch;
     for (NamedNumber count : scope.getStepCountsList()) {
       String name = count.getName();
       countersByName.putLast(name, new Counter(name, count.getNumber(), scope.getStartPosition()));
     }
   }
 
-  private List<Counter> getCountersUsedFrom(int startPosition) {
+  private List<Counter> getCountersUsedFrom(int startPosition, int maxCount) {
     List<Counter> counters = new ArrayList<>();
     for (Counter counter : countersByName.sequencedValues().reversed()) {
-      if (counter.lastUsePosition() < startPosition) {
+      if (counter.lastUsePosition() < startPosition || counters.size() == maxCount) {
         break;
       }
       counters.add(counter);

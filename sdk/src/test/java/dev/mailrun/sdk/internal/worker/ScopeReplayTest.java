@@ -416,6 +416,34 @@ final class ScopeReplayTest {
         });
   }
 
+  @Test
+  void rewrittenLoopWithScopesAndManyStepNamesRepeatsNoKey() {
+    BiConsumer<WorkflowContext, Integer> book =
+        (context, amount) ->
+            context.scope(
+                "book",
+                Integer.class,
+                () -> {
+                  recordKey(context, "book-" + amount);
+                  return 0;
+                });
+    harness.run(
+        (context, unused) -> {
+          while (true) {
+            book.accept(context, context.waitFor(AMOUNT).payload());
+          }
+        });
+    for (int amount = 1; amount <= 70; amount++) {
+      sendAmounts(amount);
+    }
+    harness.deploy(
+        (context, unused) -> sumAmounts(context, amount -> book.accept(context, amount)));
+
+    sendAmounts(3, 70);
+
+    assertThat(keys).hasSize(72).doesNotHaveDuplicates();
+  }
+
   private void assertRewrittenLoopKeepsKey(Runnable failingAttempt) {
     var retriedKeys = new CopyOnWriteArrayList<String>();
     BiConsumer<WorkflowContext, Integer> book =
