@@ -15,7 +15,7 @@ Each attempt names the retention that its expiry needs. A node whose setting is 
 **Test.** `AttemptExpiryTest`. It replaces three engine tests that were expected to fail, since the engine never gets an expired attempt.
 
 **Cost.** With a retention below twice the timeout, a lost attempt ends as unknown sooner. So may a start that loses an attempt at the end of
-a run's retention, or while dead letters keep the run beyond it.
+a run's retention.
 
 **Still open.** The validity is at least 1 s, or ordinary latency would fail every command; its test is expected to fail.
 A released SDK sets no expiry on these commands, so a node cannot tell a delayed attempt from a new one.

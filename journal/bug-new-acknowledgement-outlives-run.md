@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -31,7 +31,16 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/acknowledgement-outlives
 The command names only a run ID and a sequence. `Retention.computeExpiryTime` lets the purge follow it at once, while its other
 attempts are valid. [Sends](bug-new-refused-send-outlives-run.md) have a similar gap.
 
-## Proposed fix
+## Fix
 
-Keep a run for the validity of an attempt after its last acknowledgement, as a re-send restarts the retention. Or refuse every
-retried command for a run that started after the call began.
+From version 3, a run outlives an acknowledgement by a minute, or by a shorter run retention. An attempt is valid for half of that.
+Attempts of `resume` and of a re-send are valid for half of the retention.
+
+## Test
+
+`DeliveryFenceTest.runOutlivesTheAttemptsOfItsLastAcknowledgement` and a case of `AttemptExpiryTest` failed without the fix.
+The script now waits for the later purge before it reuses the ID, and exits with 0.
+
+## Cost
+
+The ID of a run that only dead letters kept is free up to a minute later.

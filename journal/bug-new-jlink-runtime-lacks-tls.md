@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,10 @@ With `jdk.crypto.ec` (`CONTROL=1`), the worker attaches.
 
 Java 21 has its elliptic curves in that module, and docs/client.md does not list it.
 
-## Proposed fix
+## Fix
 
-List `jdk.crypto.ec` for TLS. The script reads the modules from that paragraph.
+The page lists the module.
+
+## Test
+
+The script, which reads the modules from that paragraph, exits with 0.

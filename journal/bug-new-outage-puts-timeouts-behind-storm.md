@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -31,6 +31,14 @@ From reading: the upcoming cursor of `DueQueue` leaves entries that are over 1.5
 That cursor reads slot by slot, and only while the buffer is at most half full. So it reaches them at the pace of the storm.
 [Tasks starve](bug-new-evicted-tasks-starve.md) behind the same cursor.
 
-## Proposed fix
+## Fix
 
-Let the upcoming cursor of the timers read overdue entries too. The buffer then evicts from the largest group, as it does without an outage.
+The upcoming cursor of the timers reads overdue entries too, and the buffer evicts from the largest group.
+
+## Test
+
+`StormTest.shortWaitOvertakesAStormIfBothFallDueDuringAnOutage` failed without the fix.
+
+## Cost
+
+After an outage, a leader reads the index entries of an overdue storm twice.

@@ -48,5 +48,5 @@ a start, failed without the fix. The tester's script exits with 0.
 
 ## Cost
 
-A send that loses an attempt at the end of a run's retention, or while dead letters keep the run beyond it, ends as unknown or
+A send that loses an attempt at the end of a run's retention ends as unknown or
 counts as made after the purge.

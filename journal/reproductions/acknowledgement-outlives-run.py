@@ -126,7 +126,7 @@ GATEWAY_INDEX = 1
 def check_promise(cluster):
     def create_dead_letter(reference_id):
         path = f"/v1/runs/order/events/payment?referenceId={reference_id}&startWorkflow=refund"
-        wait_until(lambda: cluster.send_request("POST", path, 1)[0] == 202, 10)
+        wait_until(lambda: cluster.send_request("POST", path, 1)[0] == 202, RETENTION_SECONDS + 10)
         cluster.call_api("POST", "/v1/runs/order/terminate", {})
 
     cluster.form_cluster(1, [f"--run-retention={RETENTION_SECONDS}s", "--history-retention=10s"])

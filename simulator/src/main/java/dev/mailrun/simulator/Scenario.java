@@ -44,6 +44,7 @@ enum Scenario {
       LostMajorityScenario::runWithDamagedDisksAndFaults, ClusterShape::drawMedium),
   MISSING_VOLUMES(LostMajorityScenario::runWithMissingVolumes, ClusterShape::drawMedium),
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
+  PURGED_RECEIVER(PurgedReceiverScenario::run, IdReuseScenario::drawShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
   STEP_CONNECTIVITY(StepScenario::runWithConnectivityFaults, ClusterShape::drawAnySize),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),
@@ -87,7 +88,8 @@ enum Scenario {
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
-                  .filter(scenario -> scenario != FORK_ACROSS_TRANSFER)
+                  .filter(
+                      scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)
                   .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();
 

@@ -31,6 +31,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
     runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);
     runSeeds(_ -> Scenario.ADDED_CATCH, 5);
+    runSeeds(_ -> Scenario.PURGED_RECEIVER, 12);
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
     runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
 
