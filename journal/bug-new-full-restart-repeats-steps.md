@@ -23,7 +23,8 @@ No fault was aimed at a worker then, but a stall for lack of CPU was not ruled o
 
 ## Runs without the bug
 
-With 200 runs in a long step, 2 to 12 workers and no traffic during the restart, 23 restarts repeated nothing. Their replays took up to 2.8 s.
+With 200 runs in a long step, 2 to 12 workers and no traffic during the restart, 29 restarts repeated nothing. Their replays took up to 4.5 s.
+In two of them one node ended its replay 4 s before the others, which speaks against the first cause below.
 
 ## Possible causes, from reading
 
