@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -40,8 +40,15 @@ another fork. From reading, a partition then stops in one of three ways:
 - It has exchanged a delivery, within the fork, with a partition that logged count 2 at once and has an earlier fork position.
 - It could be verified, but `ForkVerifier` runs only at the start of a leadership.
 
-## Proposed fix
+## Fix
 
-Do not count a fork that has never started: `Fork.applyTo` sees that in `Origin.FORK`. That leaves a directory whose node was
-started once. To cover it, let `ForkElections` agree on the highest revision before any election, or identify a fork by its
-cluster ID. Start `ForkVerifier` whenever a leader's partition becomes unverified.
+The poll of `ForkElections` collects the count that each directory was given, and a node raises its map to the highest before it
+campaigns. Not counting a fork that never started was rejected: the counts would then differ if only some nodes had started.
+
+## Test
+
+Two of three cases of `ForkTest.leadersAgreeOnTheForkCountIfOneDirectoryWasForkedTwice` failed without the fix. The script exits with 0.
+
+## Cost
+
+One field in the poll.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open
+Status: fixed for a node that has replicas
 
 ## Promise
 
@@ -41,8 +41,14 @@ Seen once each: a founder that is restored to its one-node time also stays `dead
 `unknown`. It serves them, from reading by its own wall clock alone, against TIME-2. A restored node without replicas
 stays without the map as well. So does one that was merely down during the replacement: it was `dead` 30 s after its start.
 
-## Proposed fix
+## Fix
 
-While no controller accepts its reports, let a node also report to its connected peers and its seeds. Do not let a
-node without cluster time keep a leadership that a voter with time could take. Do not call a cluster settled while a
-dead node has replicas.
+A node that finds no controller also reports to those voters of its replicas that are newer than its map, and they send it theirs.
+
+A node that no group contacts still stays `dead` until its directory is emptied. It leads nothing. Not built: asking the seeds,
+and handing over the leaderships of a node without cluster time.
+
+## Test
+
+`ObsoleteMapTest.restoredNodeGetsTheMapFromTheVotersOfItsReplicas` failed without the fix. The script exits with 0.
+Expected to fail: `ObsoleteMapTest.restoredNodeWithoutReplicasGetsTheMapFromItsSeeds`.

@@ -16,7 +16,9 @@ import dev.mailrun.simulator.workload.Operator;
 import dev.mailrun.storage.DataDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -156,6 +158,28 @@ class ForkTest {
 
     assertThat(RUN_IDS)
         .allMatch(runId -> CopyScenarios.describeRun(simulation, fork.getFirst(), runId).hasRun());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void leadersAgreeOnTheForkCountIfOneDirectoryWasForkedTwice(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> fork = forkAllNodes();
+    copies.forkAgain(fork.getFirst(), "mistyped", /* acceptsDataLoss= */ false);
+    fork.forEach(node -> copies.forkAgain(node, "corrected", /* acceptsDataLoss= */ false));
+    fork.forEach(SimulatedNode::start);
+
+    Set<Long> forkCounts = new HashSet<>();
+    for (int step = 0; step < 500; step++) {
+      simulation.scheduler.runFor(Duration.ofMillis(10));
+      for (SimulatedNode node : fork) {
+        if (node.listReplicas().stream().anyMatch(r -> r.role() == ReplicaStatus.Role.LEADER)) {
+          forkCounts.add(getMap(node).getSettings().getRevision() >> 32);
+        }
+      }
+    }
+
+    assertThat(forkCounts).hasSize(1);
   }
 
   @Test

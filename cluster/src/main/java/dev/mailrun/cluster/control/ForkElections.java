@@ -1,10 +1,13 @@
 package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.formation.MembershipStore;
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.MapUpdate;
 import dev.mailrun.cluster.wire.PositionsRequest;
 import dev.mailrun.cluster.wire.ReplicaPositions;
 import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
 import java.util.HashSet;
@@ -90,7 +93,9 @@ final class ForkElections {
 
   private ReplicaPositions listPositions(PositionsRequest request) {
     ReplicaPositions.Builder positions =
-        ReplicaPositions.newBuilder().setForkToken(store.getForkToken());
+        ReplicaPositions.newBuilder()
+            .setForkToken(store.getForkToken())
+            .setForkRevision(store.getForkRevision());
     if (request.getMapVersion() < context.history().getVersion()) {
       positions.setMapUpdate(context.history().createUpdate(request.getMapVersion()));
     }
@@ -116,6 +121,18 @@ final class ForkElections {
         || (context.getTopology().findNode(nodeId) != null && !store.isBanned(nodeId));
   }
 
+  /**
+   * A directory may have been forked more often. Partitions would take two counts for two forks.
+   */
+  private void adoptForkCount(long revision) {
+    ClusterMap map = context.getTopology().getMap();
+    ClusterMap raised = SettingsEdits.raiseForkCount(map, revision);
+    if (!raised.equals(map)) {
+      ClusterMap.Builder next = raised.toBuilder().setVersion(map.getVersion() + 1);
+      context.history().apply(MapUpdate.newBuilder().setMap(next).build());
+    }
+  }
+
   private void onReplies(List<Integer> nodeIds, Map<Integer, Reply> replies) {
     polling = false;
     List<Integer> silentIds = nodeIds.stream().filter(id -> !replies.containsKey(id)).toList();
@@ -125,6 +142,7 @@ final class ForkElections {
     }
     // A controller must know the splits of all copies before it allocates a group ID.
     replies.values().forEach(reply -> context.history().apply(reply.getPositions().getMapUpdate()));
+    replies.values().forEach(reply -> adoptForkCount(reply.getPositions().getForkRevision()));
     // No log may grow before every node could tell this fork from a later one with its name.
     Map<Integer, Long> previousTokens = Map.copyOf(forkTokensByNodeId);
     forkTokensByNodeId.clear();

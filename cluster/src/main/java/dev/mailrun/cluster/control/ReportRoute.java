@@ -76,6 +76,12 @@ final class ReportRoute {
     // All controllers may have been replaced while this node was down.
     int randomIndex = context.environment().random().nextInt(topology.getMap().getNodesCount());
     candidates.add(topology.getMap().getNodes(randomIndex).getId());
+    // So may all other nodes. The replicas then name their successors.
+    context.replicas().listReplicas().stream()
+        .flatMap(replica -> replica.voters().stream())
+        .filter(nodeId -> nodeId > topology.getMap().getLastNodeId())
+        .distinct()
+        .forEach(candidates::add);
     return candidates.get(Math.floorMod(probeCount++, candidates.size()));
   }
 

@@ -96,6 +96,11 @@ public final class MembershipStore {
         : admitted.getForkToken();
   }
 
+  /** Returns the settings revision of the last fork of this directory, or of its admission. */
+  public long getForkRevision() {
+    return admissionRecord.getAdmission().getMap().getSettings().getRevision();
+  }
+
   /** Returns the nodes whose copies were forked, or none after {@link #markForkResumed}. */
   public List<Integer> listForkedNodeIds() {
     return membership.getForkedNodeIdsList();

@@ -42,6 +42,18 @@ public final class SettingsEdits {
         map.getSettings().getRevision() + COPY_REVISION_INCREMENT);
   }
 
+  /** Gives {@code map} the fork count of {@code revision}, if that is higher. */
+  public static ClusterMap raiseForkCount(ClusterMap map, long revision) {
+    long ownRevision = map.getSettings().getRevision();
+    long missedCount = revision / COPY_REVISION_INCREMENT - ownRevision / COPY_REVISION_INCREMENT;
+    return missedCount <= 0
+        ? map
+        : replaceSettings(
+            map,
+            map.getSettings().toBuilder(),
+            ownRevision + missedCount * COPY_REVISION_INCREMENT);
+  }
+
   /** Gives {@code fork} the retention and quota of {@code original}, if it has later changes. */
   static ClusterSettings mergeIntoFork(ClusterSettings original, ClusterSettings fork) {
     long missedChangeCount =
