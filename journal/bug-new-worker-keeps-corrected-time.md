@@ -48,7 +48,8 @@ clocks are slow after the restart, dropping it would make timeouts early. That l
 [uptimes measure the outage](bug-new-outage-after-correction.md).
 
 `TimeWitnessTest.boundOfTheEpochFollowsACorrectionThatIsShorterThanTheDowntime`, which replaces the expected failure, and
-`WitnessTest.boundOfAnEarlierEpochIsAPossibleLagButConfirmsNoStep` failed without the fix.
+`WitnessTest.boundOfAnEarlierEpochIsAPossibleLagButConfirmsNoStep` failed without the fix. With `DOWNTIME_SECONDS=30`, the
+script's timeouts of 30 s took 10.1 s and 47.5 s at c182902c. They are now at most 150 ms late.
 
 ## Cost
 

@@ -30,10 +30,11 @@ class LingerPolicyTest {
     var turns = new TurnScheduler(loop);
     var forwardingTurns = new TurnScheduler(loop);
     ClusterClock clock =
-        () -> {
-          long millis = (startMicros + loop.getNanoTime() / 1_000) / 1_000;
-          return new ClusterClock.Interval(millis, millis + 1, 0);
-        };
+        new StubClusterClock(
+            () -> {
+              long millis = (startMicros + loop.getNanoTime() / 1_000) / 1_000;
+              return new ClusterClock.Interval(millis, millis + 1, 0);
+            });
     var policy =
         new LingerPolicy(
             loop,

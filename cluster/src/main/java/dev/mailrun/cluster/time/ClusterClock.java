@@ -18,17 +18,13 @@ public interface ClusterClock {
    * Identifies the start at which the wall clocks last established cluster time. It is 0 if
    * unknown, or if nodes of an earlier release did that.
    */
-  default long getEpoch() {
-    return 0;
-  }
+  long getEpoch();
 
   /**
    * Returns bounds on the uptimes of this machine and those of the sampled peers, at an instant
    * between two readings of {@link MachineClocks#monotonicNanos}.
    */
-  default List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos) {
-    return List.of();
-  }
+  List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos);
 
   /**
    * Takes a worker's bounds. By themselves they move nothing: they have the interval confirmed

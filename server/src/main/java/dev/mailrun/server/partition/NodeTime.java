@@ -9,6 +9,7 @@ import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public final class NodeTime {
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final LongSupplier monotonicNanos;
-  private ClusterClock clock = () -> null;
+  private @Nullable ClusterClock clock;
   private long sampleNanos;
   private long sampleEndNanos;
   private ClusterClock.@Nullable Interval interval;
@@ -83,7 +84,7 @@ public final class NodeTime {
 
   /** Returns the uptimes at this turn's sample. */
   List<MachineUptime> listUptimes() {
-    return clock.listUptimes(sampleNanos, sampleEndNanos);
+    return Objects.requireNonNull(clock).listUptimes(sampleNanos, sampleEndNanos);
   }
 
   /** Ensures that a turn starts no later than about {@code clusterTime}. */

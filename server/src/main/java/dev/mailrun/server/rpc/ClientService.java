@@ -21,6 +21,7 @@ import dev.mailrun.transport.client.NodeConnection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -46,7 +47,7 @@ public final class ClientService {
   private final RequestRelay.Budget relayBudget = new RequestRelay.Budget();
   private NodeConnection.@Nullable Context relayContext;
   private @Nullable NodeProbes probes;
-  private ClusterClock clock = () -> null;
+  private @Nullable ClusterClock clock;
   private ExpiryClock expiryClock = new ExpiryClock(() -> 0, 0);
   private Consumer<Boolean> requestListener = _ -> {};
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
@@ -100,7 +101,7 @@ public final class ClientService {
   }
 
   ClusterClock getClock() {
-    return clock;
+    return Objects.requireNonNull(clock);
   }
 
   void onProbeFields(ClientFrame frame) {

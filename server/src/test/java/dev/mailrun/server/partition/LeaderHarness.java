@@ -24,6 +24,7 @@ import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.server.NodeLimits;
 import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.StubClusterClock;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.transport.ManualEventLoop;
@@ -102,7 +103,9 @@ public final class LeaderHarness implements Replica {
     dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     partitions.start(
-        () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis), router);
+        new StubClusterClock(
+            () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis)),
+        router);
     turns.setLingerNanos(MILLISECONDS.toNanos(1));
     machine = partitions.create(this, ByteString.EMPTY);
     machine.onLeadershipStart(term);

@@ -23,6 +23,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.StubClusterClock;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import dev.mailrun.transport.ConnectionHandler;
@@ -64,6 +65,11 @@ class ClientSessionTest {
   private final RecordingConnection connection = new RecordingConnection();
 
   @BeforeEach
+  void setClocks() {
+    service.setClocks(new StubClusterClock(() -> null), () -> 0);
+  }
+
+  @BeforeEach
   void openSession() {
     session.onOpen(connection);
   }
@@ -73,7 +79,7 @@ class ClientSessionTest {
   void requestExpiresWhileOnlyTheWallClockRuns(long suspensionMillis, ResultCode expectedCode)
       throws Exception {
     var wallMillis = new AtomicLong();
-    service.setClocks(() -> null, wallMillis::get);
+    service.setClocks(new StubClusterClock(() -> null), wallMillis::get);
     sendWorkerHello("worker", "workflow");
     var request =
         Request.newBuilder()
