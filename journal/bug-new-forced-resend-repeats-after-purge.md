@@ -1,0 +1,28 @@
+# Repeating a forced re-send that ended as unknown delivers it again
+
+Found by an independent tester, a model, at 7e28daf0.
+
+Status: open
+
+## Promise
+
+DEAD-7: repeating a re-send that ended unknown gets its answer. docs/http-api.md says to repeat the request after a 503.
+
+## How it showed
+
+`reproductions/forced-resend-repeats-after-purge.py`: two of four nodes pause for 20 s with a run retention of 5 s, while re-sends with
+`force` and `startWorkflow` are unanswered. The identical requests then got 202, and 4 dead letters were read by two instances
+of their target, in both runs. Both instances had the same idempotency keys.
+
+## Control
+
+With a retention of 5 minutes those requests get `duplicate`.
+
+## Cause
+
+42f8f602 guards a letter whose re-send ended as unknown by `force` alone. The request for an `undecodable` or `unfinished`
+letter has that flag already, so its repetition begins a new re-send.
+
+## Proposed fix
+
+Answer a request for the same target with a final refusal that says so. Another target remains possible by force.
