@@ -1,0 +1,32 @@
+# The correction of slow clocks shortens timeouts that started in rewound time
+
+Found by an independent tester, a model, at 7e28daf0.
+
+Status: open
+
+## Promise
+
+P6, and docs/time.md: until the highest time is reached again, "a forward correction does not shorten relative timeouts".
+
+## How it showed
+
+Three nodes restart with wall clocks that are an hour slow. 15 s later, eight timeouts of 50 s start. The clocks are corrected, and
+all nodes restart. The timeouts fired after 20 to 29 s, in 2 of 2 runs.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/timeouts-around-corrections.py slow-clocks
+```
+
+## Control run
+
+With the same restarts and right clocks (`CONTROL=1`), they were at most 49 ms late.
+
+## Cause
+
+`Deadlines.computeDeadline` lets a deadline move by at most the distance to the highest log time. Slow clocks are further behind:
+true time has advanced since that entry. So a timeout is early by the time from the partition's last entry before the rewind to the
+start of the wait, which can be hours. `RewindTest` opens its waits at the instant of the rewind.
+
+## Proposed fix
+
+Let such a deadline move by the whole jump.
