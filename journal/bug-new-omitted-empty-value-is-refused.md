@@ -46,4 +46,4 @@ a serializer that changes its copy again, and a `Calendar` whose time zone would
 ## Test
 
 `AnnotatedClassTest.whatAnAnnotationOmitsOrConvertsIsSent`. The script exits with 0. `GeneratedClassTest` required an error for a
-one-way property of an event, and now requires exactly null.
+one-way property of an event, and now requires exactly null. A write-only one may instead be reported as missing.

@@ -95,3 +95,27 @@ A developer who wrote none of them, a model, read these. Where a row has a count
 | `DeliveryFenceTest.sendIsReportedAsUnknown*` (3a375a50) | Stricter: one code, in place of any but `RUN_NOT_FOUND`. Its former name promised "delivered". 2 of 2 cases fail with `ACCEPTED`. |
 | `ForkTest` (947e8b69) | As strict. Extracted helpers with the same seeds, delays and assertions, and a new case. |
 | 3865a730, d6e8b107, e26f06da, da364e6e | Only new tests or documents. |
+
+## Later changes, c182902c to 7e28daf0
+
+An independent checker, a model that wrote none of them, read these. It ran each test that it tightened, but none against broken code.
+
+| Change | Verdict |
+|---|---|
+| `DispatcherTest.restartedWorkerDoesNotGet*`, scenario `steps` (c7638579) | Not accepted. Both required the periodic retry of HANDLER-5, and now forbid it for a `WorkerCrash`. That needs [a fix of the product](bug-new-crash-loop-parks-correct-run.md). |
+| `GeneratedClassTest` | Weaker, and accepted: an event may lose a one-way property or the digits below its pattern, since ea95f00 says that annotations apply. It also still allowed an error. Tightened: none for a pattern or a read-only property. |
+| `EnginePropertyTest` | It ignored the remaining retention. Tightened: the model computes it. |
+| `AttemptExpiryTest` | It lost its send-with-start, which is back. The former expected failure imitates the node's refusal, which `ClientSessionTest` checks. |
+| `RewindTest` | A helper turned the jumps of days in two old cases into steps of 1 s. The jumps are back. The former expected failure gained uptimes and 10 ms, within WAIT-8. Its old expectation is still expected to fail after a reboot. |
+| `TestRun.deliverNext` | It let any fenced delivery be dropped. Tightened: only background work, the property test and two cases of a purged receiver allow that. |
+| `SimulationTest` | The test of `race` seed 4023268 was deleted. It is back and passes, though later commits may have changed that seed's schedule. |
+| `ForkTest` | `deliveryWithoutANodeHello*` stopped retrying, so any timeout satisfied it. Tightened: it requires the refusal's code and message. The case of the logged split only lost its mark. |
+| `OverloadTest` (99ee0a30) | The ten batches are needed, but allowed 30,000 refusals before a rise. Tightened: the advisor's deterministic test requires it within 1,000. |
+| `RetentionTest` | Accepted. The purge is a minute later than END-11 said, which DEAD-5 needs. `DeliveryFenceTest` checks both sides of that minute. |
+| `TimeWitnessTest` | Accepted. Only the epoch's bound follows the correction, and `WitnessTest` shows that the other confirms no step. The README lists what remains. |
+| `Version1RunTest` | Accepted. The dead letter after 17,000 entries may wait for background work, and has more assertions. |
+| `discardUncommittedSplit` in `unreached-methods.txt` | Accepted. It needs a copy within one round trip of a split, which `ForkTest` arranges. |
+| `ClientSessionTest.nearlyFullDisk*` | As strict. The delivery has the position that a member sends. |
+| `CopyScenarios`, `ForkDeliveryScenario`, `FormatSweepScenario`, `WaitChecker`, `ClassGenerator` | Stricter. |
+| Other tests that lost `@ExpectedToFail` | The same assertions. `CodecVersionTest` has three more ways to call the mapper. |
+| Other tests, harnesses and both scripts | New cases, signatures or options. |

@@ -251,7 +251,7 @@ class DeliveryFenceTest extends EngineTestBase {
     var resend = ResendDeadLetter.newBuilder().setSequence(1).setRequestToken(1);
     run.resend(resend.setTargetRunId("receiver").setStartWorkflow("refund"));
     TestRun receiver = deliverWithoutAnswerAndPurge();
-    run.deliverNext();
+    run.deliverNextIfPending();
 
     assertThat(receiver.exists()).isFalse();
     assertThat(run.resend(resend).getCode()).isEqualTo(ResultCode.RESULT_CODE_UNKNOWN);
@@ -275,7 +275,7 @@ class DeliveryFenceTest extends EngineTestBase {
   void childStartsOnceIfItsAnswerIsLostForTheWholeRetention() {
     run.startChild("child");
     TestRun child = deliverWithoutAnswerAndPurge();
-    run.deliverNext();
+    run.deliverNextIfPending();
 
     assertThat(child.exists()).isFalse();
     assertThat(run.readHistory().getLast().getStartChild().getResult())

@@ -102,12 +102,7 @@ class EnginePropertyTest {
     int choice = random.nextInt(300);
     if (choice < 140) {
       SendEvent.Builder send = generateSend(random);
-      assertThat(
-              run.send(send).toBuilder()
-                  .clearMessage()
-                  .clearRunStatus()
-                  .clearRemainingRetentionMs()
-                  .build())
+      assertThat(run.send(send).toBuilder().clearMessage().clearRunStatus().build())
           .isEqualTo(model.send(send.build()).build());
     } else if (choice == 140) {
       run.cancel();
@@ -195,9 +190,7 @@ class EnginePropertyTest {
   }
 
   private static CommandResult deliverIfPending(TestRun run) {
-    if (run.getNextDelivery() != null) {
-      run.deliverNext();
-    }
+    run.deliverNextIfPending();
     return run.expire();
   }
 

@@ -75,7 +75,8 @@ class RewindTest extends EngineTestBase {
     openWaitBeforeOutage();
     endOutage(OUTAGE_MILLIS, createBatch(NODE_ID, BOOT_ID, OUTAGE_MILLIS));
 
-    assertTimeoutAfter(TIMEOUT_MILLIS + MAX_DRIFT_MILLIS);
+    moveTime(MAX_DRIFT_MILLIS);
+    assertTimeoutAfter(TIMEOUT_MILLIS);
   }
 
   @Test
@@ -93,8 +94,12 @@ class RewindTest extends EngineTestBase {
     openWaitBeforeOutage();
     endOutage(
         DAY_MILLIS / 2, createBatch(NODE_ID + nodeIdChange, BOOT_ID + bootIdChange, DAY_MILLIS));
+    // An unmeasured advance of over 1 s would count as a correction.
+    for (long elapsedMillis = 0; elapsedMillis < OUTAGE_MILLIS; elapsedMillis += 1_000) {
+      moveTime(1_000);
+    }
 
-    assertTimeoutAfter(OUTAGE_MILLIS + TIMEOUT_MILLIS);
+    assertTimeoutAfter(TIMEOUT_MILLIS);
   }
 
   @ParameterizedTest
@@ -107,7 +112,8 @@ class RewindTest extends EngineTestBase {
         createBatch(NODE_ID, BOOT_ID, OUTAGE_MILLIS).setLatest(trueTime));
     moveTime(widthMillis);
 
-    assertTimeoutAfter(TIMEOUT_MILLIS + MAX_DRIFT_MILLIS);
+    moveTime(MAX_DRIFT_MILLIS);
+    assertTimeoutAfter(TIMEOUT_MILLIS);
   }
 
   private void openWaitBeforeOutage() {
@@ -164,10 +170,7 @@ class RewindTest extends EngineTestBase {
   }
 
   private void assertTimeoutAfter(long millis) {
-    // An unmeasured advance of over 1 s would count as a correction.
-    for (long remainingMillis = millis - 1; remainingMillis > 0; remainingMillis -= 1_000) {
-      moveTime(Math.min(remainingMillis, 1_000));
-    }
+    moveTime(millis - 1);
     assertThat(run.describe().hasOpenWait()).isTrue();
     moveTime(1);
     assertThat(run.describe().hasOpenWait()).isFalse();

@@ -40,6 +40,8 @@ final class RunModel {
   private boolean cancellationDelivered;
   private int repeatedCancellationCount;
   private boolean parked;
+  private long nowMillis;
+  private long closedAtMillis;
 
   boolean isClosed() {
     return status == RUN_STATUS_COMPLETED || status == RUN_STATUS_CANCELLED;
@@ -54,12 +56,19 @@ final class RunModel {
   }
 
   void expire(long now) {
+    nowMillis = now;
     if (openWait != null && openWait.hasDeadline() && now >= openWait.getDeadline()) {
       resolve(WAIT_RESOLUTION_TIMEOUT, List.of());
     }
   }
 
   CommandResult.Builder send(SendEvent send) {
+    CommandResult.Builder result = storeEvent(send);
+    long expiryMillis = closedAtMillis + PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+    return isClosed() ? result.setRemainingRetentionMs(expiryMillis - nowMillis) : result;
+  }
+
+  private CommandResult.Builder storeEvent(SendEvent send) {
     for (int index = 0; index < events.size(); index++) {
       if (events.get(index).getReferenceId().equals(send.getReferenceId())) {
         return CommandResult.newBuilder()
@@ -137,6 +146,7 @@ final class RunModel {
 
   private void close(RunStatus finalStatus) {
     status = finalStatus;
+    closedAtMillis = nowMillis;
     states.replaceAll(state -> state == EVENT_STATE_UNREAD ? EVENT_STATE_DEAD_LETTER : state);
   }
 

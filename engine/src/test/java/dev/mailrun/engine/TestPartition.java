@@ -178,7 +178,7 @@ final class TestPartition {
       if (senderIds.isEmpty() && purgedIds.isEmpty()) {
         return;
       }
-      senderIds.forEach(runId -> getRun(runId).deliverNext());
+      senderIds.forEach(runId -> getRun(runId).deliverNextIfPending());
       purgedIds.forEach(runId -> getRun(runId).purge());
     }
     throw new AssertionError("Background work remains after 10,000 rounds");

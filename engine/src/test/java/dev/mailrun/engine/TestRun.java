@@ -181,18 +181,30 @@ record TestRun(TestPartition partition, String runId) {
                     .setResult(answer)));
   }
 
+  /** Delivers the first outbox message, which its sender must repeat if it is fenced. */
+  void deliverNext() {
+    if (DeliveryFence.isFenced(deliverNextWithoutRetry())) {
+      deliverNext();
+    }
+  }
+
+  /** Like {@link #deliverNext}, but the sender may end a fenced delivery as unknown. */
+  void deliverNextIfPending() {
+    if (getNextDelivery() != null && DeliveryFence.isFenced(deliverNextWithoutRetry())) {
+      deliverNextIfPending();
+    }
+  }
+
   /**
    * Delivers the first outbox message twice, as after a failover, and records the second answer.
    */
-  void deliverNext() {
+  private CommandResult deliverNextWithoutRetry() {
     Delivery delivery = getNextDelivery();
     partition.apply(delivery.command());
     partition.now++;
     CommandResult answer = partition.apply(delivery.command());
     assertThat(completeDelivery(delivery, answer).getCode()).isEqualTo(RESULT_CODE_OK);
-    if (DeliveryFence.isFenced(answer) && getNextDelivery() != null) {
-      deliverNext();
-    }
+    return answer;
   }
 
   Task.Builder buildTask(int cachedGeneration, int cachedPosition) {

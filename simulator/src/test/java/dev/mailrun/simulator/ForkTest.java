@@ -225,7 +225,8 @@ class ForkTest {
 
     assertThat(CopyScenarios.describeRun(simulation, nodes.getFirst(), "child").getCode())
         .isEqualTo(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
-    assertThat(results.getFirst().getCode()).isNotEqualTo(ResultCode.RESULT_CODE_STARTED);
+    assertThat(results.getFirst().getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
+    assertThat(results.getFirst().getMessage()).contains("node hello");
   }
 
   private void startCluster(long seed) {

@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.ReconfigurationStage;
@@ -73,6 +74,11 @@ class SimulationTest {
 
     assertThat(Simulation.run(scenario, 7, _ -> {})).isEqualTo(result);
     assertThat(Simulation.run(scenario, 8, null).traceHash()).isNotEqualTo(result.traceHash());
+  }
+
+  @Test
+  void successiveDriftsOfTwoWallClocksLeaveClusterTimeBehindTrueTime() {
+    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.RACE, 4_023_268, null));
   }
 
   @Test

@@ -118,10 +118,19 @@ final class GeneratedClassTest {
         (context, input) -> context.step("load", type, step -> value),
         client -> {});
     checkPath(
-        generated,
+        Stream.of(type.getDeclaredFields()).anyMatch(GeneratedClassTest::isSentAsDeclared)
+            ? new GeneratedClass(generated.name(), generated.source(), /* lossyField= */ null)
+            : generated,
         formatSentState(value),
         (context, input) -> readEvent(context, key),
         client -> client.send("run", key, value));
+  }
+
+  /** Returns whether an annotation declares the change of {@code field}, so no error is allowed. */
+  private static boolean isSentAsDeclared(Field field) {
+    JsonProperty property = field.getAnnotation(JsonProperty.class);
+    return (property != null && property.access() == JsonProperty.Access.READ_ONLY)
+        || (field.getType() == Instant.class && field.isAnnotationPresent(JsonFormat.class));
   }
 
   private static String formatSentState(Object value) {

@@ -40,6 +40,8 @@ class OverloadTest {
     }
 
     assertThat(delays.subList(0, 500)).containsOnly(1);
+    assertThat(delays.subList(500, 1_000)).containsOnly(1, 2);
+    assertThat(delays.subList(1_000, 3_000)).doesNotContain(1);
     assertThat(delays.subList(99_000, 100_000))
         .contains(31, 45, RetryAdvisor.MAX_DELAY_SECONDS)
         .allMatch(seconds -> seconds <= RetryAdvisor.MAX_DELAY_SECONDS);

@@ -29,6 +29,7 @@ class AttemptExpiryTest {
   private final FakeCluster.Node oldLeader = cluster.getNode(1);
   private final FakeCluster.Node newLeader = cluster.getNode(2);
   private final List<ResultCode> results = new ArrayList<>();
+  private final Command.Builder command = Command.newBuilder().setRunId("run");
   private final long startMillis = cluster.getNodeMillis();
   private final ClusterClient client =
       new ClusterClient(
@@ -55,6 +56,17 @@ class AttemptExpiryTest {
 
     assertThat(results).containsExactly(answer);
     assertExpiresWithin(lostAttempt, maxValidityMillis);
+  }
+
+  @Test
+  void lostAttemptOfASendWithStartExpiresWithinTheRetention() {
+    command.getSendBuilder().getStartBuilder();
+    newLeader.answerWith(ResultCode.RESULT_CODE_ACCEPTED);
+    Request lostAttempt = submitWithLostAttempt(Command.KindCase.SEND, RETENTION_MILLIS);
+
+    assertThat(lostAttempt.getCommand().getSend().hasStart()).isTrue();
+    assertThat(results).containsExactly(ResultCode.RESULT_CODE_ACCEPTED);
+    assertExpiresWithin(lostAttempt, RETENTION_MILLIS);
   }
 
   @Test
@@ -139,7 +151,6 @@ class AttemptExpiryTest {
 
   private void submitCommand(Command.KindCase kind, long retentionMillis) {
     setRetention(retentionMillis);
-    Command.Builder command = Command.newBuilder().setRunId("run");
     command.getFieldBuilder(Command.getDescriptor().findFieldByNumber(kind.getNumber()));
     client.submit(command.build(), HOURS.toNanos(1), result -> results.add(result.getCode()));
     cluster.advanceMillis(10);
