@@ -22,6 +22,13 @@ With 3 kills the run completes. Release ea95f00 parks it after 7 kills, and comp
 A loss counts against a run if it is the worker's only suspect and the worker survived about as long as the previous one.
 That is a guess, and c7638579 made it permanent: no worker of that build gets the run until an operator resumes it.
 
-## Proposed fix
+## Why it is open
 
-Keep the periodic retry for such a run, so that a wrong guess ends by itself.
+Nodes and workers observe the same if the step itself halts its process 2 s after each attachment, so no rule parks only that run.
+The periodic retry would end a wrong guess, and would let a run that does kill workers kill one every 10 to 16 minutes.
+The requirement is that such a run stays parked until the build changes or an operator resumes it, so the retry stays off.
+The run's failure says so, and `mailrun resume --all` ends the parking.
+
+## Test
+
+`DispatcherTest.crashLoopWithAnotherCauseParksNoRun` is expected to fail.

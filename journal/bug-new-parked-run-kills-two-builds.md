@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -21,6 +21,10 @@ With one build ID it kills none.
 
 The recorded failure names only the last build. The crash under the second build replaces it, and admits the first again.
 
-## Proposed fix
+## Fix
 
-Do not derive the excluded builds from the last failure alone.
+From version 3, the record lists the builds whose workers the run has killed, until it makes progress or is resumed.
+
+## Test
+
+`DispatcherTest.parkedRunReturnsToNoneOfTheBuildsThatItKilled` failed without the fix. The tester's script exits with 0.

@@ -6,7 +6,7 @@ Found by an independent tester, a model. Promise: HANDLER-5, HANDLER-8.
 
 **Cause.** A build without an attached worker counted as new, so each restart, and each leader change, retried all parked runs at once.
 
-**Fix.** The recorded failure names the build whose workers died, and no worker of that build gets the run while it is parked.
+**Fix.** The record lists the builds whose workers died, and no worker of such a build gets the run while it is parked.
 A first fix skipped only the early retry, by way of the build ledger. The periodic retry then still killed a worker every 10 to 16 minutes.
 
 **Cost.** A cause that is removed without a new build, such as a small heap, needs a `resume`.

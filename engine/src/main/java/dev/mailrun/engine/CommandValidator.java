@@ -110,7 +110,10 @@ public final class CommandValidator {
       case CANCEL -> checkText("reason", command.getCancel().getReason(), MAX_REASON_BYTES);
       case TERMINATE -> checkText("reason", command.getTerminate().getReason(), MAX_REASON_BYTES);
       case COMMIT -> checkCommit(command.getCommit());
-      case FAIL_TASK -> checkFailure(command.getFailTask().getCause());
+      case FAIL_TASK -> {
+        checkFailure(command.getFailTask().getCause());
+        checkText("buildId", command.getFailTask().getCrashedBuildId(), Limits.MAX_NAME_BYTES);
+      }
       case COMPLETE_DELIVERY -> checkCompletion(command.getCompleteDelivery());
       case RESTORE -> {
         checkName("backupId", command.getRestore().getBackupId());

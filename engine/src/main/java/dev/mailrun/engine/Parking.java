@@ -1,7 +1,10 @@
 package dev.mailrun.engine;
 
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Retries failed tasks with exponential backoff, and parks a run that keeps failing. A parked run
@@ -48,10 +51,26 @@ final class Parking {
     return delayMillis + Math.floorMod(run.record.getInstanceId(), delayMillis / 2);
   }
 
+  /** A run that goes on to be parked for another cause keeps no build from its earlier crashes. */
+  static void updateCrashedBuilds(Run run, FailTask failure) {
+    if (failure.hasCrashedBuildId()) {
+      List<String> buildIds =
+          Stream.concat(
+                  Stream.of(failure.getCrashedBuildId()),
+                  run.record.getCrashedBuildIdsList().stream())
+              .distinct()
+              .limit(BuildLedger.MAX_INACTIVE_BUILDS)
+              .toList();
+      run.record.clearCrashedBuildIds().addAllCrashedBuildIds(buildIds);
+    } else if (!run.record.getParked()) {
+      run.record.clearCrashedBuildIds();
+    }
+  }
+
   static void clearFailures(Run run) {
     if (run.record.getTaskFailureCount() > 0) {
       run.payloads.release(run.record.getTaskFailure());
-      run.record.clearTaskFailure().clearTaskFailureCount().clearParked();
+      run.record.clearTaskFailure().clearTaskFailureCount().clearParked().clearCrashedBuildIds();
     }
   }
 

@@ -7,7 +7,6 @@ import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.FailTask;
-import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.RunStatus;
 import java.util.Map;
@@ -181,11 +180,12 @@ public final class RunHandle {
     return decoded != null && decoded.record.getTaskFailureCount() > 0;
   }
 
-  /** Returns whether the last task of the run failed with {@code cause}. It reads nothing. */
-  public boolean hasTaskFailure(Failure cause) {
-    return hasTaskFailure()
-        && PayloadStore.matchesDigest(
-            requireNonNull(getRun()).record.getTaskFailure(), cause.toByteString());
+  /** Returns whether the run is parked, and has killed a worker of the build {@code buildId}. */
+  public boolean isParkedForKillingBuild(String buildId) {
+    Run decoded = getRun();
+    return decoded != null
+        && decoded.record.getParked()
+        && decoded.record.getCrashedBuildIdsList().contains(buildId);
   }
 
   /** Returns the least {@code WorkerHello.protocol_version} that can execute the run. */

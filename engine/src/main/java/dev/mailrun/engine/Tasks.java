@@ -89,6 +89,9 @@ final class Tasks {
     if (!isCurrent(run, failure.getInstanceId(), failure.getGeneration(), failure.getPosition())) {
       return TASK_LOST;
     }
+    if (context.isVersionAtLeast(3)) {
+      Parking.updateCrashedBuilds(run, failure);
+    }
     recordFailure(run, failure.getCause(), failure.getPark(), context);
     if (context.isVersionAtLeast(3) && failure.hasDecodeFailureBuild()) {
       recordDecodeFailure(run.record, failure.getDecodeFailureBuild());

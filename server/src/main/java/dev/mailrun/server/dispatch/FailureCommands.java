@@ -2,7 +2,6 @@ package dev.mailrun.server.dispatch;
 
 import dev.mailrun.engine.CommandValidator;
 import dev.mailrun.engine.RunHandle;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
@@ -14,24 +13,19 @@ import java.util.List;
 
 /** The commands with which a leader fails a task in place of its worker. */
 final class FailureCommands {
+  private static final Failure WORKER_CRASH =
+      Failure.newBuilder()
+          .setType("WorkerCrash")
+          .setMessage(
+              "Several workers in a row were lost while they executed this run. If it is parked, resume it or deploy another build")
+          .build();
+
   private FailureCommands() {}
 
   static Command createCrashReport(RunHandle run, WorkerHello worker) {
-    return createFailure(run, run.createTaskFailure().setStepStarted(true), describeCrash(worker));
-  }
-
-  /** Returns whether {@code run} is parked because it killed workers of {@code worker}'s build. */
-  static boolean isParkedForKillingBuild(RunHandle run, WorkerHello worker) {
-    return WorkflowQueue.getIndex(run) == Table.PARKED && run.hasTaskFailure(describeCrash(worker));
-  }
-
-  private static Failure describeCrash(WorkerHello worker) {
-    return Failure.newBuilder()
-        .setType("WorkerCrash")
-        .setMessage(
-            "Several workers in a row were lost while they executed this run. Resume it, or deploy a build other than "
-                + worker.getBuildId())
-        .build();
+    FailTask.Builder failure =
+        run.createTaskFailure().setStepStarted(true).setCrashedBuildId(worker.getBuildId());
+    return createFailure(run, failure, WORKER_CRASH);
   }
 
   /**

@@ -41,7 +41,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
     return worker ->
         supportsWorker(worker)
             && worker.hello.getProtocolVersion() >= minVersion
-            && !FailureCommands.isParkedForKillingBuild(run, worker.hello);
+            && !run.isParkedForKillingBuild(worker.hello.getBuildId());
   }
 
   /**

@@ -279,7 +279,7 @@ final class WorkflowQueue {
 
   private void deferRun(Table index, RunHandle run) {
     // Further workers are unlikely to help a run that waits for a deploy, possibly for days.
-    if (pool.hasWorker(worker -> !FailureCommands.isParkedForKillingBuild(run, worker.hello))) {
+    if (pool.hasWorker(worker -> !run.isParkedForKillingBuild(worker.hello.getBuildId()))) {
       pool.markStarved();
     }
     DueQueue queue = index == Table.PARKED ? parked : backlog;

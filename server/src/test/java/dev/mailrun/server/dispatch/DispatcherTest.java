@@ -534,6 +534,30 @@ class DispatcherTest {
   }
 
   @Test
+  void parkedRunReturnsToNoneOfTheBuildsThatItKilled() {
+    harness.submit(createStart("run"));
+    while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
+      crashWorker(true, 0);
+    }
+    crashWorker("canary", true, 0);
+
+    var worker = new TestWorker(harness, "build", 10);
+    assertThat(new TestWorker(harness, "canary", 10).takeTasksAfter(60_000)).isEmpty();
+    assertThat(worker.takeTasksAfter(0)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Losses at regular intervals look like those that a run causes")
+  void crashLoopWithAnotherCauseParksNoRun() {
+    harness.submit(createStart("run"));
+    for (int crash = 0; crash < 10; crash++) {
+      crashWorker(true, 2_000);
+    }
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
   void newBuildGetsTheParkedRunThatKilledAnother() {
     harness.submit(createStart("run"));
     while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
@@ -814,7 +838,11 @@ class DispatcherTest {
   }
 
   private void crashWorker(boolean alone, long survivalMillis) {
-    var worker = new TestWorker(harness, "build", 10);
+    crashWorker("build", alone, survivalMillis);
+  }
+
+  private void crashWorker(String buildId, boolean alone, long survivalMillis) {
+    var worker = new TestWorker(harness, buildId, 10);
     for (Task task : worker.takeTasksAfter(5_000)) {
       var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(alone);
       worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
