@@ -10,6 +10,10 @@ The argument selects the case:
                       CONTROL=1 restarts without setting time back.
   restart-suspension  All nodes restart and are then suspended for 15 s, while the worker's process is paused and its
                       monotonic clock runs. CONTROL=1 does not pause the worker.
+  namespace-outage    Each node process has a new time namespace whose uptime starts near 0. Cluster time is set back,
+                      timeouts start, and all nodes are down for 12 s. CONTROL=1 uses no namespace.
+  namespace-exit      The wall clocks of such nodes step 25 s ahead, timeouts start, and all nodes restart outside
+                      their namespaces. CONTROL=1 uses none. Both cases need the privilege for unshare --time.
 A preloaded library shifts the clocks of the node processes. It needs cc and glibc 2.34.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
@@ -88,9 +92,13 @@ class Node:
         self.data_directory = WORK_DIRECTORY / (directory_name or name)
         self.options = options
         self.process = None
+        self.has_time_namespace = sys.argv[1].startswith("namespace-") and not IS_CONTROL
 
     def start(self, home=MAILRUN_HOME):
+        offset_seconds = 2 - int(time.monotonic())
+        launcher = ["unshare", "--time", "--monotonic", offset_seconds, "--boottime", offset_seconds]
         self.process = start_process(self.data_directory.name, [
+            *(launcher if self.has_time_namespace else []),
             home / "bin/mailrun", "-J-Xmx384m", f"-J-Djava.io.tmpdir={WORK_DIRECTORY}", "server", "--name", self.name,
             "--port", self.port, "--data-dir", self.data_directory, "--seeds", self.seeds, *self.options])
 
@@ -338,6 +346,20 @@ def find_violations():
         time.sleep(3)
         suspend_nodes(nodes, 15)
         worker.send_signal(signal.SIGCONT)
+    elif sys.argv[1] == "namespace-outage":
+        restart_nodes(nodes, -3_600)
+        duration_millis = start_waits(nodes[0], "relative", 50_000)
+        for node in nodes:
+            stop_process(node.process, signal.SIGKILL)
+        time.sleep(12)
+        restart_nodes(nodes, 0)
+    elif sys.argv[1] == "namespace-exit":
+        shift_clocks(25, 0)
+        time.sleep(2)
+        duration_millis = start_waits(nodes[0], "relative", 50_000)
+        for node in nodes:
+            node.has_time_namespace = False
+        restart_nodes(nodes, 0)
     else:
         raise ValueError(f"unknown case {sys.argv[1]}")
     errors_millis = [wait_for_result(nodes[0], run_id) - duration_millis for run_id in RUN_IDS]
