@@ -46,4 +46,4 @@ their parts of the fix.
 ## Cost
 
 The first turn of a storm starts up to 500 timeouts instead of 96. While a backlog drains, background work gets more of the loop.
-The effect on throughput under overload was not measured.
+Throughput under overload [did not change](cost-of-the-fixes.md).

@@ -10,3 +10,11 @@ alternated, three runs each. No send was refused or answered wrongly.
 
 Only the workers' difference exceeds the noise. Later fixes are not included; the removal of `ThreadLocal` values
 after each job costs workers more.
+
+The scheduler's fixes under overload, by the same method with `--rate 150000`. No send was answered wrongly, and no difference
+exceeds the noise.
+
+| Commit | Acknowledged sends a second | Ack p99, ms |
+|---|---|---|
+| fdc94c25, before them | 44,023, 56,710, 64,583 | 2,146, 152, 150 |
+| 6952bd7f | 63,256, 57,693, 64,867 | 147, 183, 151 |
