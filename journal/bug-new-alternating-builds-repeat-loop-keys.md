@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 repeats keys too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,15 @@ With 3 step names (`CONTROL=1`) all keys differ.
 
 Each scope record of the old build sets `StepKeys.epoch` back to 0. The next restart then counts from 0 in epoch 1 again.
 
-## Proposed fix
+## Fix
 
-Never restart in an epoch that this execution has used.
+A restart takes an epoch after the highest one, also if a record has undone that.
+
+## Test
+
+`ScopeReplayTest.alternatingBuildsOfARewrittenLoopRepeatNoKey` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+Not tried, from reading: if the new build records a scope in the middle of an iteration and the old build continues that iteration,
+the old build lacks the counts of the steps before that scope.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,15 @@ A text that ends with the pattern (`CONTROL=1`) decodes exactly.
 
 Jackson calls `DateFormat.parse(String)`, which stops at the end of the pattern. `ExactDates` skips each field with a pattern.
 
-## Proposed fix
+## Fix
 
-Refuse a text that the pattern does not consume. Recorded values must replay as before.
+Text after the pattern is an error, unless the whole text is the same time in ISO 8601, or the format is lenient.
+Values of earlier releases replay as before.
+
+## Test
+
+`AnnotatedClassTest.changedKeyOrTimeIsRefusedUnlessRecordedEarlier` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+Senders of such values now get a decoding error. A run parks if an unreleased build of codec version 3 has decoded one.

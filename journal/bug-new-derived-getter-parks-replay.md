@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,14 @@ A quote that does not expire (`CONTROL=1`) replays.
 `SetterlessProperties` takes a getter for the view of a field if both have the initial value of one type, or, for a collection, if the class has
 any unassigned field. It never checks that the getter reads that field.
 
-## Proposed fix
+## Fix
 
-Assign the JSON's value to each such field for a moment, and refuse it only if the getter then returns it.
+An unassigned primitive field counts only if a temporary change of it changes the getter's result.
+
+## Test
+
+`AnnotatedClassTest.getterThatReadsNoUnassignedFieldIsDerived` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+A field that is no primitive still counts, as does one that the getter reads together with the clock.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. It takes an upgrade from ea95f00.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,15 @@ If the wait decodes the event (`CONTROL=1`), each parcel ships once.
 
 The rules of earlier releases apply only while the SDK decodes. An `EncodedValue` does not remember them.
 
-## Proposed fix
+## Fix
 
-Let an `EncodedValue` keep the rules under which it was created.
+An `EncodedValue` from an entry of an earlier SDK decodes by the rules of the second release.
+
+## Test
+
+`CodecVersionTest.encodedValueKeepsTheRulesOfItsEntry` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+An input of type `EncodedValue` can take one more commit before the first step. Bytes that a handler passes to a codec or
+mapper itself get the current rules.

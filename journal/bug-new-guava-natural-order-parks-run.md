@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,14 @@ The JDK's natural order (`CONTROL=1`) completes.
 
 `ValueComparison.hasSameComparator` knows Guava's natural order only if the copy is not sorted.
 
-## Proposed fix
+## Fix
 
-Treat both classes as one order.
+Guava's natural and reverse orders are compared as those of the JDK.
+
+## Test
+
+`AnnotatedClassTest.guavasNaturalOrderEqualsThatOfTheJdk` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+value-tests depends on Guava.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,16 @@ Keys that fit (`CONTROL=1`) decode.
 
 `ExactNumbers` and `TextualTimes` wrap no key deserializer. The parser's duplicate detection compares the text of keys, not their values.
 
-## Proposed fix
+## Fix
 
-Check keys as values are checked, and refuse a map with fewer entries than its JSON. Recorded values must replay as before.
+`ExactKeys` refuses a key that its type cannot hold or that equals an earlier key, and `ExactDates` a number as a date key.
+Values of earlier releases replay as before.
+
+## Test
+
+`AnnotatedClassTest.changedKeyOrTimeIsRefusedUnlessRecordedEarlier` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+Senders of such values now get a decoding error. A run parks if an unreleased build of codec version 3 has decoded one.
+Keys of the application's own classes, merged maps and the maps of other Jackson modules are not checked.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,14 @@ Without merging (`CONTROL=1`) the run parks.
 
 `RequiredFields.isMerged` exempts each merged property, also one without an initial value to merge into.
 
-## Proposed fix
+## Fix
 
-Exempt it only if it is not null after the decoding.
+`FieldTrackingDeserializer` also tracks Jackson's merging property, so `RequiredFields` needs no exemption for it.
+
+## Test
+
+`AnnotatedClassTest.missingMergedPropertyIsRefusedButNullIsNot` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+A merged property that may be absent needs `@Nullable`, as at ea95f00.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,6 +28,14 @@ Whole seconds (`CONTROL=1`) complete.
 
 `FormatPrecision` knows neither numeric shapes nor durations.
 
-## Proposed fix
+## Fix
 
-Derive the precision from the shape, and from a duration's unit.
+A numeric shape declares milliseconds, and the pattern of a duration its unit.
+
+## Test
+
+`AnnotatedClassTest.timeIsSentWithThePrecisionOfItsNumericFormat` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+The four cases of the single run are unchanged. CHANGELOG.md announces that a value which would change is refused.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,14 @@ With a plain `Date` (`CONTROL=1`) the child completes.
 
 `SqlTimestamps` writes nine digits by the value's class, and `ExactDates` refuses them by the declared type.
 
-## Proposed fix
+## Fix
 
-Write milliseconds where the declared type is `Date`, as ea95f00 does.
+A property whose declared type or element type is `Date` writes milliseconds, as at ea95f00.
+
+## Test
+
+`AnnotatedClassTest.timestampInADatePropertyIsWrittenAsADate` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+A `Timestamp` that is the whole payload, or in a property of type `Object`, keeps all its digits.

@@ -2,6 +2,7 @@ package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
@@ -16,6 +17,9 @@ public final class EncodedValue {
 
   private final byte[] bytes;
   private final String contentType;
+
+  /** Whether a handler of an earlier SDK got this value, so that a replay needs its rules. */
+  private final transient boolean hasEarlierRules = VersionedCodec.isDecodingFirstStrict();
 
   /** Takes ownership of {@code bytes}. */
   EncodedValue(byte[] bytes, String contentType) {
@@ -60,7 +64,10 @@ public final class EncodedValue {
    * @throws PayloadDecodeException if the bytes are not a value of {@code type}
    */
   public <T> @Nullable T decode(TypeToken<T> type, PayloadCodec codec) {
-    return Payloads.decode(codec, Payloads.toPayload(this), type);
+    Payload payload = Payloads.toPayload(this);
+    return hasEarlierRules
+        ? VersionedCodec.decodeAsFirstStrict(codec, rules -> Payloads.decode(rules, payload, type))
+        : Payloads.decode(codec, payload, type);
   }
 
   /** Returns a copy of the bytes. */

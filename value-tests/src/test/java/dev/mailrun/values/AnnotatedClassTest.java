@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.google.common.collect.ImmutableSortedSet;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
@@ -30,6 +31,7 @@ import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -40,13 +42,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TimeZone;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import lombok.EqualsAndHashCode;
 import lombok.Setter;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jackson's annotations keep their meaning beside the rules that the default codec adds. */
@@ -646,6 +652,113 @@ final class AnnotatedClassTest {
   void valueForAGetterWithAnInitialValueIsRefused() {
     assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"cents\": 4200}", Subscription.class))
         .hasMessageContaining("field /cents");
+  }
+
+  @Test
+  void missingMergedPropertyIsRefusedButNullIsNot() throws IOException {
+    assertThatThrownBy(() -> decodeJson("{\"cents\": 1}", MergedOrder.class))
+        .hasMessageContaining("field /notice");
+    assertThat(decodeJson("{\"cents\": 1, \"notice\": null}", MergedOrder.class).notice).isNull();
+  }
+
+  static final class ExpiringQuote {
+    private final Instant expiresAt;
+    private final boolean isUnlimited;
+
+    @JsonCreator
+    ExpiringQuote(@JsonProperty("expiresAt") Instant expiresAt) {
+      this.expiresAt = expiresAt;
+      this.isUnlimited = expiresAt.equals(Instant.MAX);
+    }
+
+    public boolean isValid() {
+      return Instant.now().isBefore(expiresAt);
+    }
+
+    public List<String> getLabels() {
+      return List.of(isValid() ? "valid" : "expired");
+    }
+  }
+
+  @Test
+  void getterThatReadsNoUnassignedFieldIsDerived() throws IOException {
+    String json =
+        "{\"expiresAt\": \"1960-01-01T00:00:00Z\", \"valid\": true, \"labels\": [\"valid\"]}";
+
+    assertThat(decodeJson(json, ExpiringQuote.class).isUnlimited).isFalse();
+  }
+
+  record DatedRow(Date created, List<Date> updates) {}
+
+  @Test
+  void timestampInADatePropertyIsWrittenAsADate() throws IOException {
+    Instant time = Instant.parse("2026-01-01T00:00:00.123456Z");
+    var row = new DatedRow(Timestamp.from(time), List.of(Timestamp.from(time)));
+
+    assertThat(CODEC.decode(CODEC.encode(row, DatedRow.class), DatedRow.class))
+        .isEqualTo(new DatedRow(Date.from(time), List.of(Date.from(time))));
+  }
+
+  @Test
+  void guavasNaturalOrderEqualsThatOfTheJdk() {
+    var copy = new TreeSet<>(List.of("a"));
+
+    assertThat(ValueComparison.findDifference(CODEC, ImmutableSortedSet.of("a"), copy)).isNull();
+    assertThat(
+            ValueComparison.findDifference(CODEC, ImmutableSortedSet.of("a").descendingSet(), copy))
+        .contains("comparator");
+  }
+
+  record NumericTimes(
+      @JsonFormat(
+              shape = JsonFormat.Shape.NUMBER_INT,
+              without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+          Instant instant,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Timestamp timestamp,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER_INT, pattern = "SECONDS") Duration duration) {}
+
+  @Test
+  void timeIsSentWithThePrecisionOfItsNumericFormat() {
+    Instant time = Instant.parse("2026-01-01T00:00:00.123456Z");
+    var times = new NumericTimes(time, Timestamp.from(time), Duration.ofMillis(1500));
+
+    assertThat(ValueComparison.findTransferDifference(CODEC, times)).isNull();
+  }
+
+  record Timetable(
+      Optional<Map<Integer, Map<Integer, Integer>>> lines,
+      Optional<Map<Byte, Integer>> levels,
+      Optional<Map<Double, Integer>> weights,
+      Optional<SortedMap<BigDecimal, Integer>> prices,
+      Optional<Map<Date, Integer>> days,
+      @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ss") Optional<Date> opening,
+      Optional<TimeZone> zone) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lines   | {"1": {"1": 5}, "02": {"1": 7}} | {"1": {}, "01": {}}
+          levels  | {"-128": 1}                     | {"200": 1}
+          weights | {"0.1": 1}                      | {"9007199254740993": 1}
+          prices  | {"1.0": 1, "1.01": 2}           | {"1.0": 1, "1.00": 2}
+          days    | {"2027-01-01": 1}               | {"20270101": 1}
+          opening | "2027-01-01T12:00:00.000Z"      | "2027-01-01T12:00:00+05:00"
+          zone    | "GMT"                           | "+05:00"
+          """)
+  void changedKeyOrTimeIsRefusedUnlessRecordedEarlier(String name, String exact, String changed)
+      throws IOException {
+    String exactJson = "{\"" + name + "\": " + exact + "}";
+    String changedJson = "{\"" + name + "\": " + changed + "}";
+    var payload = EncodedValue.ofBytes(changedJson.getBytes(UTF_8), EncodedValue.JSON_CONTENT_TYPE);
+    Timetable empty = decodeJson("{}", Timetable.class);
+
+    assertThat(decodeJson(exactJson, Timetable.class)).isNotEqualTo(empty);
+    assertThat(VersionedCodec.toFirstStrict(CODEC).decode(payload, Timetable.class))
+        .isNotEqualTo(empty);
+    assertThatThrownBy(() -> decodeJson(changedJson, Timetable.class))
+        .hasMessageContaining("field /" + name);
   }
 
   private static <T> T decodeJson(String json, Class<T> type) throws IOException {

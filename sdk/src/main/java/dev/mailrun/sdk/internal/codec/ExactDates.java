@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -13,24 +14,35 @@ import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.ContextualKeyDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
+import java.text.ParsePosition;
+import java.text.SimpleDateFormat;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.TimeZone;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses digits after the milliseconds for a {@link Date} or a {@link Calendar}, unless its format
- * is lenient. Jackson would drop them.
+ * Refuses digits after the milliseconds, and text after the pattern, for a {@link Date} or a {@link
+ * Calendar}, unless its format is lenient. Jackson would drop them. It also refuses an unknown
+ * {@link TimeZone}, which would become GMT.
  */
 final class ExactDates extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+  private static final Pattern ZERO_OFFSET = Pattern.compile("(?i)GMT|UTC|Z|[-+]00(:?00)?");
   private static final Pattern SUBMILLISECOND_TIME =
       Pattern.compile("T[0-9]{2}:[0-9]{2}(:[0-9]{2})?\\.[0-9]{3}0*+[1-9]");
 
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+    if (description.getBeanClass() == TimeZone.class
+        && StrictJson.isBuiltIn(standard)
+        && !CodecVersion.isFirstStrict(config)) {
+      return new ZoneDeserializer(standard);
+    }
     // TextualTimes has wrapped Jackson's own deserializer.
     JsonDeserializer<?> original = standard.getDelegatee();
     return original != null && needsCheck(config, description.getType(), original)
@@ -85,7 +97,10 @@ final class ExactDates extends BeanDeserializerModifier {
       JsonDeserializer<?> contextual = super.createContextual(context, property);
       JsonFormat.Value format = SqlTimestamps.findFormat(context, property, handledType());
       // In a pattern, any number of S stands for milliseconds.
-      return format.hasPattern() || format.isLenient() ? contextual.getDelegatee() : contextual;
+      if (format.hasPattern() && !format.isLenient()) {
+        return new PatternDeserializer(contextual.getDelegatee(), format);
+      }
+      return format.isLenient() ? contextual.getDelegatee() : contextual;
     }
 
     @Override
@@ -93,6 +108,75 @@ final class ExactDates extends BeanDeserializerModifier {
         throws IOException {
       checkDigits(context, parser.getText(), handledType());
       return super.deserialize(parser, context);
+    }
+  }
+
+  /** Accepts text after the pattern only if the whole text is the same time in ISO 8601. */
+  private static final class PatternDeserializer extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    private final JsonFormat.Value format;
+
+    PatternDeserializer(JsonDeserializer<?> standard, JsonFormat.Value format) {
+      super(standard);
+      this.format = format;
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+      return new PatternDeserializer(delegate, format);
+    }
+
+    @Override
+    @SuppressWarnings({"JavaUtilDate", "UndefinedEquals"})
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText().trim() : "";
+      Object value = super.deserialize(parser, context);
+      var end = new ParsePosition(0);
+      var pattern =
+          new SimpleDateFormat(
+              format.getPattern(), format.hasLocale() ? format.getLocale() : context.getLocale());
+      if (pattern.parse(text, end) != null && end.getIndex() < text.length()) {
+        Date expected =
+            new StdDateFormat()
+                .withTimeZone(format.hasTimeZone() ? format.getTimeZone() : context.getTimeZone())
+                .parse(text.replace(' ', 'T'), new ParsePosition(0));
+        if (expected == null
+            || !expected.equals(value instanceof Calendar calendar ? calendar.getTime() : value)) {
+          context.reportInputMismatch(
+              this,
+              "the time has text after the pattern %s; extend it, or drop the text with @JsonFormat(lenient = OptBoolean.TRUE)",
+              format.getPattern());
+        }
+      }
+      return value;
+    }
+  }
+
+  private static final class ZoneDeserializer extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    ZoneDeserializer(JsonDeserializer<?> standard) {
+      super(standard);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+      return new ZoneDeserializer(delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      String text = parser.getText();
+      Object value = super.deserialize(parser, context);
+      if (value instanceof TimeZone zone
+          && zone.getID().equals("GMT")
+          && !ZERO_OFFSET.matcher(text.trim()).matches()) {
+        context.reportInputMismatch(this, "java.util.TimeZone does not know the ID %.40s", text);
+      }
+      return value;
     }
   }
 
@@ -109,11 +193,18 @@ final class ExactDates extends BeanDeserializerModifier {
     @Override
     public KeyDeserializer createContextual(
         DeserializationContext context, @Nullable BeanProperty property) {
-      return SqlTimestamps.findFormat(context, property, type).isLenient() ? standard : this;
+      JsonFormat.Value format = SqlTimestamps.findFormat(context, property, type);
+      return format.isLenient() || format.getShape().isNumeric() ? standard : this;
     }
 
     @Override
     public Object deserializeKey(String key, DeserializationContext context) throws IOException {
+      if (TextualTimes.INTEGER.matcher(key).matches()) {
+        context.reportInputMismatch(
+            type,
+            "expected a %s key in ISO 8601; a number needs a @JsonFormat with a numeric shape",
+            type.getName());
+      }
       checkDigits(context, key, type);
       return standard.deserializeKey(key, context);
     }

@@ -72,7 +72,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
         : standard;
   }
 
-  private static boolean isExact(String text, @Nullable Object value) {
+  static boolean isExact(String text, @Nullable Object value) {
     return switch (value) {
       case Byte number -> number >= 0 || text.contains("-");
       case OptionalDouble number -> number.isEmpty() || isExact(text, number.getAsDouble());

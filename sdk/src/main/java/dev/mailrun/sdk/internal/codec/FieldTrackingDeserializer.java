@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.MergingSettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
@@ -57,6 +58,18 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
   @Override
   protected JsonDeserializer<Object> newDelegatingInstance(JsonDeserializer<?> delegate) {
     return new FieldTrackingDeserializer(delegate, properties, nullChecks);
+  }
+
+  /** Jackson wraps a merged property, and then updates its value without an assignment. */
+  @Override
+  public void resolve(DeserializationContext context) throws JsonMappingException {
+    super.resolve(context);
+    for (Property property : properties) {
+      if (_delegatee instanceof BeanDeserializerBase bean
+          && bean.findProperty(property.getName()) instanceof MergingSettableBeanProperty merged) {
+        bean.replaceProperty(merged, property.withDelegate(merged));
+      }
+    }
   }
 
   @Override

@@ -21,7 +21,13 @@ final class FormatPrecision {
     if (!format.hasPattern()) {
       Boolean writesNanos =
           format.getFeature(JsonFormat.Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS);
-      return Duration.ofMillis(Boolean.FALSE.equals(writesNanos) ? 1 : 0);
+      return Duration.ofMillis(
+          Boolean.FALSE.equals(writesNanos) || format.getShape().isNumeric() ? 1 : 0);
+    }
+    for (ChronoUnit unit : ChronoUnit.values()) {
+      if (unit.name().equals(format.getPattern())) {
+        return unit.getDuration();
+      }
     }
     return QUOTED_TEXT_OR_FIELD
         .matcher(format.getPattern())
@@ -58,6 +64,8 @@ final class FormatPrecision {
       loss = Duration.ofMillis(left.getTime()).minusMillis(right.getTime());
     } else if (expected instanceof Calendar left && actual instanceof Calendar right) {
       loss = Duration.between(right.toInstant(), left.toInstant());
+    } else if (expected instanceof Duration left && actual instanceof Duration right) {
+      loss = left.minus(right).abs();
     } else if (expected instanceof Temporal left
         && actual instanceof Temporal right
         && left.getClass() == right.getClass()

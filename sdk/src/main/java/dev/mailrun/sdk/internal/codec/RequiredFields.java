@@ -91,7 +91,6 @@ final class RequiredFields extends BeanDeserializerModifier {
         boolean required =
             !isOptional(config, description, definition)
                 && !builder.hasIgnorable(definition.getName())
-                && !isMerged(definition)
                 && !isWrittenByAnyGetter(description, definition)
                 && !TransientProperties.isTransient(valueDescription.getBeanClass(), definition)
                 && (builder.getBuildMethod() == null
@@ -154,12 +153,6 @@ final class RequiredFields extends BeanDeserializerModifier {
             "the field is missing, and is neither Optional nor @Nullable");
     error.prependPath(property.getMember().getDeclaringClass(), property.getName());
     return error;
-  }
-
-  /** Jackson updates the initial value of such a property, and assigns nothing. */
-  private static boolean isMerged(BeanPropertyDefinition property) {
-    return property.getMetadata().getMergeInfo() != null
-        && !property.getRawPrimaryType().isPrimitive();
   }
 
   /** The entries of such a map are keys of its owner, so its own name is never in the JSON. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -76,6 +77,19 @@ final class SqlTimestamps {
 
     Serializer(@Nullable Boolean writesNumber, @Nullable DateFormat format) {
       super(writesNumber, format);
+    }
+
+    /** A property of type {@link Date} has milliseconds, and its reader refuses further digits. */
+    @Override
+    public JsonSerializer<?> createContextual(
+        SerializerProvider provider, @Nullable BeanProperty property) throws JsonMappingException {
+      JavaType type = property == null ? null : property.getType();
+      while (type != null && !type.hasRawClass(Date.class)) {
+        type = type.getContentType();
+      }
+      return type == null
+          ? super.createContextual(provider, property)
+          : DateSerializer.instance.createContextual(provider, property);
     }
 
     @Override

@@ -115,6 +115,7 @@ public final class StrictJson {
       context.addBeanDeserializerModifier(new RequiredFields());
       context.addBeanDeserializerModifier(new ExactNumbers());
       context.addBeanDeserializerModifier(new ExactDates());
+      context.addBeanDeserializerModifier(new ExactKeys());
       context.addBeanDeserializerModifier(new SqlTimestamps.DeserializerModifier());
       context.addBeanDeserializerModifier(new TextualTimes());
       context.addBeanSerializerModifier(new SqlTimestamps.SerializerModifier());

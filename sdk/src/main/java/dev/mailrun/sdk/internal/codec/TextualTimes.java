@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class TextualTimes extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
   private static final Pattern NUMBER = Pattern.compile("\\s*+[-+]?[0-9.]*+\\s*+");
-  private static final Pattern INTEGER = Pattern.compile("\\s*+[-+]?[0-9]++\\s*+");
+  static final Pattern INTEGER = Pattern.compile("\\s*+[-+]?[0-9]++\\s*+");
 
   /** The form in which Jackson writes seconds. */
   private static final Pattern WRITTEN_SECONDS = Pattern.compile("-?[0-9]++\\.[0-9]{9}|0\\.0");

@@ -49,12 +49,10 @@ public final class ValueComparison {
   /** Object IDs let flat JSON describe a chain of references that is longer than the stack. */
   private static final int MAX_DEPTH = 128;
 
-  private static final Set<String> NATURAL_ORDER_CLASS_NAMES =
-      Set.of(
-          Comparator.naturalOrder().getClass().getName(),
-          Comparator.reverseOrder().getClass().getName(),
-          "com.google.common.collect.NaturalOrdering",
-          "com.google.common.collect.ReverseNaturalOrdering");
+  private static final Map<String, Comparator<?>> JDK_ORDERS_BY_GUAVA_CLASS_NAME =
+      Map.of(
+          "com.google.common.collect.NaturalOrdering", Comparator.naturalOrder(),
+          "com.google.common.collect.ReverseNaturalOrdering", Comparator.reverseOrder());
 
   private record IdentityPair(Object expected, Object actual) {
     @Override
@@ -324,7 +322,8 @@ public final class ValueComparison {
     Comparator<?> actualComparator = getComparator(actual);
     return actualComparator == null
         ? expectedComparator == null
-            || NATURAL_ORDER_CLASS_NAMES.contains(expectedComparator.getClass().getName())
+            || isComparatorOfClass(expectedComparator, Comparator.naturalOrder())
+            || isComparatorOfClass(expectedComparator, Comparator.reverseOrder())
         : isComparatorOfClass(
             Objects.requireNonNullElse(expectedComparator, actualComparator), actualComparator);
   }
@@ -336,13 +335,18 @@ public final class ValueComparison {
 
   /** Returns null for a container that is not sorted. */
   private static @Nullable Comparator<?> getComparator(Object container) {
-    Comparator<?> naturalOrder = Comparator.naturalOrder();
     return switch (container) {
-      case SortedSet<?> set -> Objects.requireNonNullElse(set.comparator(), naturalOrder);
-      case SortedMap<?, ?> map -> Objects.requireNonNullElse(map.comparator(), naturalOrder);
-      case PriorityQueue<?> queue -> Objects.requireNonNullElse(queue.comparator(), naturalOrder);
+      case SortedSet<?> set -> normalizeComparator(set.comparator());
+      case SortedMap<?, ?> map -> normalizeComparator(map.comparator());
+      case PriorityQueue<?> queue -> normalizeComparator(queue.comparator());
       default -> null;
     };
+  }
+
+  private static Comparator<?> normalizeComparator(@Nullable Comparator<?> comparator) {
+    return comparator == null
+        ? Comparator.naturalOrder()
+        : JDK_ORDERS_BY_GUAVA_CLASS_NAME.getOrDefault(comparator.getClass().getName(), comparator);
   }
 
   private @Nullable String compareMaps(Map<?, ?> expected, Map<?, ?> actual) {

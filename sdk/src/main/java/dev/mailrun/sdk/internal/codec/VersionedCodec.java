@@ -35,7 +35,7 @@ public abstract class VersionedCodec implements PayloadCodec {
     }
   }
 
-  static boolean isDecodingFirstStrict() {
+  public static boolean isDecodingFirstStrict() {
     return DECODING_FIRST_STRICT.get();
   }
 

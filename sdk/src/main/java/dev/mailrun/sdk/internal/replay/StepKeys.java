@@ -37,6 +37,9 @@ final class StepKeys implements ScopedState {
 
   private int epoch;
 
+  /** Exceeds {@link #epoch} after a record has undone restarts, whose keys steps may have used. */
+  private int maxEpoch;
+
   /** The epoch of the last record that the handler has passed. */
   private int recordedEpoch;
 
@@ -98,7 +101,7 @@ final class StepKeys implements ScopedState {
         countersWithoutRestart = countersByName;
       }
       countersByName = new LinkedHashMap<>();
-      epoch++;
+      epoch = ++maxEpoch;
     }
   }
 
@@ -120,7 +123,10 @@ final class StepKeys implements ScopedState {
     }
     countersWithoutRestart = null;
     epoch = scope.getKeyEpoch();
-    recordedEpoch = epoch;
+    if (epoch != recordedEpoch) {
+      recordedEpoch = epoch;
+      maxEpoch = epoch;
+    }
     for (NamedNumber count : scope.getStepCountsList()) {
       String name = count.getName();
       countersByName.putLast(name, new Counter(name, count.getNumber(), scope.getStartPosition()));

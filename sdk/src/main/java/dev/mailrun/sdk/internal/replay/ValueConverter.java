@@ -5,6 +5,7 @@ import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
@@ -237,7 +238,8 @@ record ValueConverter(
 
   private <T> T decode(
       int version, Payload payload, TypeToken<T> type, Function<PayloadCodec, T> decoder) {
-    if (version == CodecVersion.FIRST_STRICT) {
+    if (version == CodecVersion.FIRST_STRICT
+        || (version == CodecVersion.LENIENT && type.getType() == EncodedValue.class)) {
       return VersionedCodec.decodeAsFirstStrict(codec, decoder);
     }
     // Lenient rules alone would hide a type that a deploy has changed.

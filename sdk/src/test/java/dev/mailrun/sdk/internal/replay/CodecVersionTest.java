@@ -110,6 +110,24 @@ final class CodecVersionTest implements TaskOwner {
     verifyRulesOfEachEntry();
   }
 
+  @Test
+  void encodedValueKeepsTheRulesOfItsEntry() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addEvent(ROUTE_JSON);
+    addStep();
+    addEvent(ROUTE_JSON);
+    Workflow<Void, String> handler =
+        (context, input) -> runStep(context, decodeRawRoute(context)) + decodeRawRoute(context);
+
+    assertThat(getResult(Void.class, handler))
+        .isEqualTo(new Route(new HashSet<>(PORTS)) + "Route[ports=" + PORTS + "]");
+  }
+
+  private static String decodeRawRoute(WorkflowContext context) {
+    return String.valueOf(
+        context.waitFor(EventKey.of("value", EncodedValue.class)).payload().decode(Route.class));
+  }
+
   private void verifyRulesOfEachEntry() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addEvent(ROUTE_JSON);

@@ -444,6 +444,36 @@ final class ScopeReplayTest {
     assertThat(keys).hasSize(72).doesNotHaveDuplicates();
   }
 
+  @Test
+  void alternatingBuildsOfARewrittenLoopRepeatNoKey() {
+    BiConsumer<WorkflowContext, Integer> book =
+        (context, amount) -> {
+          recordKey(context, "charge");
+          context.waitFor(AMOUNT);
+          context.scope("book", () -> recordKey(context, "book-" + amount));
+        };
+    Workflow<Integer, Object> javaLoop =
+        (context, unused) -> {
+          while (true) {
+            book.accept(context, context.waitFor(AMOUNT).payload());
+          }
+        };
+    harness.run(javaLoop);
+    for (int amount = 1; amount <= 70; amount++) {
+      sendAmounts(amount, amount);
+    }
+
+    for (int turn = 0; turn < 2; turn++) {
+      harness.deploy(
+          (context, unused) -> sumAmounts(context, amount -> book.accept(context, amount)));
+      sendAmounts(1);
+      harness.deploy(javaLoop);
+      sendAmounts(1);
+    }
+
+    assertThat(keys).hasSize(144).doesNotHaveDuplicates();
+  }
+
   private void assertRewrittenLoopKeepsKey(Runnable failingAttempt) {
     var retriedKeys = new CopyOnWriteArrayList<String>();
     BiConsumer<WorkflowContext, Integer> book =

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""An unknown TimeZone silently becomes GMT, and 200 in a byte array becomes -56.
+"""An unknown TimeZone silently becomes GMT.
 
-With CONTROL=1 both values fit their types, and the runs must complete.
+With CONTROL=1 the ID is known, and the run must complete.
 """
 import http.client
 import json
@@ -117,12 +117,11 @@ import java.util.*;
 public class TestWorker {
   static final boolean IS_CONTROL = "1".equals(System.getenv("CONTROL"));
 
-  record Depot(Optional<TimeZone> zone, Optional<byte[]> levels) {}
+  record Depot(TimeZone zone) {}
 
   public static void main(String[] arguments) throws Exception {
     Worker worker = Worker.builder(ConnectionOptions.of(arguments[0]))
-        .register(WorkflowDefinition.of("print", Depot.class,
-            (context, depot) -> depot.zone().map(TimeZone::getID) + " " + depot.levels().map(Arrays::toString)))
+        .register(WorkflowDefinition.of("print", Depot.class, (context, depot) -> depot.zone().getID()))
         .start();
     System.out.println(worker.awaitAttached(Duration.ofSeconds(50)) ? "ATTACHED" : "");
     worker.awaitTermination();
@@ -142,10 +141,8 @@ def check_promise():
     compile_worker(SOURCE)
     start_cluster(1)
     start_worker("worker")
-    inputs = {"zone": "GMT+05:00", "levels": [100]} if IS_CONTROL else {"zone": "+05:00", "levels": [200]}
-    for name, value in inputs.items():
-        start_run(name, "print", {name: value})
-    return {await_outcome(name)["status"] for name in inputs} == {"completed" if IS_CONTROL else "parked"}
+    start_run("zone", "print", {"zone": "GMT+05:00" if IS_CONTROL else "+05:00"})
+    return await_outcome("zone")["status"] == ("completed" if IS_CONTROL else "parked")
 
 
 run_case(check_promise)
