@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,10 @@ Timeouts that start before the step (`CONTROL=1`) were at most 45 ms late.
 A run is adjusted at its next command. `TimeAdjustment.adjustRecord` applies the rewind first, which finds the stored deadline within
 its limit, and then adds the catch-up that preceded the rewind. It affects timeouts that are longer than the step.
 
-## Proposed fix
+## Fix
 
-Apply the catch-up from before the rewind first.
+From version 3, `Rewinds.adjustRecord` first applies the catch-up from before the rewind. It has no known cost.
+
+## Test
+
+`RewindTest.catchUpBeforeTheRewindDoesNotExtendAnOpenTimeout` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,11 @@ With the same restarts and right clocks (`CONTROL=1`), they were at most 49 ms l
 true time has advanced since that entry. So a timeout is early by the time from the partition's last entry before the rewind to the
 start of the wait, which can be hours. `RewindTest` opens its waits at the instant of the rewind.
 
-## Proposed fix
+## Fix
 
-Let such a deadline move by the whole jump.
+From version 3, such a deadline moves by the whole jump. The cost: a later outage that no machine measures, while a lag is possible,
+also extends it in full.
+
+## Test
+
+`RewindTest.correctionOfSlowClocksDoesNotShortenATimeoutThatStartsLongAfterTheRewind` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,10 @@ Without namespaces (`CONTROL=1`), both were at most 58 ms late.
 
 `CatchUpCounter` subtracts two uptimes with one boot ID. `SystemMonotonicClock` includes the namespace's offset in them.
 
-## Proposed fix
+## Fix
 
-Subtract the offset that `/proc/self/timens_offsets` states.
+A node subtracts the offset that `/proc/self/timens_offsets` states, so it reports its host's uptime. That costs one read at the start.
+
+## Test
+
+`SystemMonotonicClockTest.uptimeExcludesTheOffsetOfATimeNamespace` failed without the subtraction. Both cases exit with 0.

@@ -25,6 +25,10 @@ final class Deadlines {
     long deadline = LogContext.addSaturated(context.latest() + marginMillis, wait.getTimeoutMs());
     wait.setDeadline(Math.min(deadline, maxDeadline));
     long lagMillis = Math.max(context.possibleLagMillis(), context.getRewoundMillis());
+    if (context.getRewoundMillis() > 0 && context.isVersionAtLeast(3)) {
+      // Slow clocks also lack the unknown time since the highest log time was reached.
+      lagMillis = Long.MAX_VALUE;
+    }
     if (lagMillis > marginMillis && deadline < maxDeadline) {
       wait.setPossibleLagMs(Math.min(lagMillis - marginMillis, maxDeadline - deadline))
           .setTotalCatchUpMs(context.totalCatchUpMillis());

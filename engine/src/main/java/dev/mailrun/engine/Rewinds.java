@@ -61,7 +61,10 @@ final class Rewinds {
         .clearEarlyTimerAt()
         .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
         .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis));
-    if (!context.isVersionAtLeast(3)) {
+    if (context.isVersionAtLeast(3)) {
+      // A catch-up that preceded the rewind is subject to the limit below.
+      Deadlines.applyCatchUp(record, context.rewinds().getTotalCatchUpMs());
+    } else {
       record.setDeliveryFence(Math.min(record.getDeliveryFence(), rewoundAt));
     }
     WaitEntry wait = record.getOpenWait();

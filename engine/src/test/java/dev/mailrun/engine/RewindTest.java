@@ -63,6 +63,38 @@ class RewindTest extends EngineTestBase {
   }
 
   @Test
+  void correctionOfSlowClocksDoesNotShortenATimeoutThatStartsLongAfterTheRewind() {
+    moveTime(-DAY_MILLIS);
+    endOutage(DAY_MILLIS / 2, CommandBatch.newBuilder().setElapsedMs(DAY_MILLIS / 2));
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    moveTime(DAY_MILLIS);
+
+    assertTimeoutAfter(TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void catchUpBeforeTheRewindDoesNotExtendAnOpenTimeout() {
+    long stepMillis = 20_000;
+    partition.possibleLagMillis = stepMillis;
+    run.openWait(createWait("a").setTimeoutMs(2 * stepMillis));
+    partition.possibleLagMillis = 0;
+    moveTime(stepMillis + TIMEOUT_MILLIS);
+    moveTime(-stepMillis);
+
+    long remainingMillis = run.describe().getOpenWait().getDeadline() - partition.now;
+    assertThat(remainingMillis).isEqualTo(2 * stepMillis);
+  }
+
+  @Test
+  @ExpectedToFail("An entry does not state that a worker witnessed the suspension")
+  void suspensionOfAllMachinesDoesNotExtendANewTimeout() {
+    openWaitBeforeOutage();
+    endOutage(OUTAGE_MILLIS, createBatch(NODE_ID, BOOT_ID, 0));
+
+    assertTimeoutAfter(TIMEOUT_MILLIS);
+  }
+
+  @Test
   void outageThatTheNextLeaderMeasuredDoesNotExtendANewTimeout() {
     openWaitBeforeOutage();
     endOutage(OUTAGE_MILLIS, CommandBatch.newBuilder().setElapsedMs(OUTAGE_MILLIS));

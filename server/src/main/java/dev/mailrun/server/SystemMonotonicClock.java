@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Nanoseconds that include suspensions of the machine and that NTP does not slew, confined to one
@@ -25,6 +27,7 @@ public final class SystemMonotonicClock implements LongSupplier {
   static final int CLOCK_MONOTONIC_RAW = 4;
   public static final int CLOCK_BOOTTIME = 7;
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path NAMESPACE_OFFSETS_FILE = Path.of("/proc/self/timens_offsets");
 
   private final IntToLongFunction readClock;
   private long suspendedNanos = Long.MIN_VALUE;
@@ -40,11 +43,31 @@ public final class SystemMonotonicClock implements LongSupplier {
 
   /** Uses {@link System#nanoTime} on other systems than Linux. */
   static MachineClocks createMachineClocks() {
+    return createMachineClocks(NAMESPACE_OFFSETS_FILE);
+  }
+
+  static MachineClocks createMachineClocks(Path namespaceOffsetsFile) {
+    long offsetNanos = readNamespaceOffsetNanos(namespaceOffsetsFile);
     LongSupplier monotonicNanos =
         System.getProperty("os.name").equals("Linux")
             ? new SystemMonotonicClock(new LinuxClocks())
             : System::nanoTime;
-    return new MachineClocks(System::currentTimeMillis, monotonicNanos, readBootId());
+    return new MachineClocks(
+        System::currentTimeMillis, () -> monotonicNanos.getAsLong() - offsetNanos, readBootId());
+  }
+
+  /** A time namespace adds this to the uptime, but keeps the boot ID of its host. */
+  private static long readNamespaceOffsetNanos(Path offsetsFile) {
+    try {
+      String offsets = String.join(" ", Files.readAllLines(offsetsFile));
+      Matcher matcher = Pattern.compile("boottime +(-?\\d+) +(\\d+)").matcher(offsets);
+      return matcher.find()
+          ? Long.parseLong(matcher.group(1)) * 1_000_000_000 + Long.parseLong(matcher.group(2))
+          : 0;
+    } catch (IOException _) {
+      // A system without time namespaces has no such file.
+      return 0;
+    }
   }
 
   /** Containers share the ID and the monotonic clock of their host. */

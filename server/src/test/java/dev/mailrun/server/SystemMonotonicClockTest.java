@@ -5,9 +5,14 @@ import static dev.mailrun.server.SystemMonotonicClock.CLOCK_MONOTONIC;
 import static dev.mailrun.server.SystemMonotonicClock.CLOCK_MONOTONIC_RAW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 class SystemMonotonicClockTest {
   private final long[] nanosByClockId = new long[CLOCK_BOOTTIME + 1];
@@ -19,6 +24,22 @@ class SystemMonotonicClockTest {
     assertThat(SystemMonotonicClock.createMachineClocks().bootId())
         .isNotZero()
         .isEqualTo(SystemMonotonicClock.createMachineClocks().bootId());
+  }
+
+  @Test
+  void uptimeExcludesTheOffsetOfATimeNamespace(@TempDir Path directory) throws IOException {
+    Path offsetsFile = directory.resolve("timens_offsets");
+    Duration uptimeWithoutFile = readUptime(offsetsFile);
+    Files.writeString(
+        offsetsFile, "monotonic        -100         0\nboottime      -129600         5\n");
+
+    assertThat(readUptime(offsetsFile).minus(uptimeWithoutFile))
+        .isCloseTo(Duration.ofHours(36), Duration.ofHours(1));
+  }
+
+  private static Duration readUptime(Path offsetsFile) {
+    return Duration.ofNanos(
+        SystemMonotonicClock.createMachineClocks(offsetsFile).monotonicNanos().getAsLong());
   }
 
   @Test

@@ -141,6 +141,21 @@ class WitnessTest {
   }
 
   @Test
+  @ExpectedToFail("A bound of an earlier epoch may derive from time that was since corrected")
+  void witnessThatMissedARestartEndsTheLag() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    long epoch = cluster.getNode(0).clock.getEpoch();
+    cluster.nodes.forEach(Node::kill);
+    cluster.advance(ofSeconds(5));
+    cluster.startAll().suspend(cluster.nodes, ofSeconds(20));
+
+    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO, epoch));
+
+    cluster.assertLagCoveredFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
+  }
+
+  @Test
   void witnessEndsTheLagThatItProves() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.suspend(cluster.nodes, ofMillis(1_500));
