@@ -145,6 +145,7 @@ class TestEnvironmentTest {
         .extracting(letter -> letter.event().sequence())
         .containsExactly(2L);
     client.acknowledgeDeadLetter("run", 2);
+    environment.advanceTime(Duration.ofMinutes(1));
     assertThat(client.describe("run")).isEmpty();
   }
 
