@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -22,6 +22,15 @@ None does with a retention of 5 minutes. Nor did one with 30 parents.
 From reading: a batch has one delivery stamp. `ChildStarts.recordAnswers` renews it for a fenced child that never started.
 A sibling that has run and been purged, and has no answer in that completion, then passes the fence with the new stamp.
 
-## Proposed fix
+## Fix
 
-Before the stamp is renewed, resolve the unanswered children whose outcome the parent holds.
+Each fenced child has its own renewed stamp in the open entry, and the batch's stamp never changes. Resolving the siblings before
+a renewal would not suffice, because an outcome can reach the parent after it.
+
+## Test
+
+`DeliveryFenceTest.renewedStampOfOneChildDoesNotStartItsPurgedSiblingAgain` failed without the fix. The script exits with 0.
+
+## Cost
+
+A new field of state machine version 3, `StartChildEntry.renewed_stamp`.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -23,6 +23,14 @@ With a retention of 5 minutes those requests get `duplicate`.
 42f8f602 guards a letter whose re-send ended as unknown by `force` alone. The request for an `undecodable` or `unfinished`
 letter has that flag already, so its repetition begins a new re-send.
 
-## Proposed fix
+## Fix
 
-Answer a request for the same target with a final refusal that says so. Another target remains possible by force.
+If the last re-send ended as unknown, a forced request for the same target gets `dead_letter_resolved`, with a message that says why.
+
+## Test
+
+`DeliveryFenceTest.repeatedForcedResendDoesNotStartItsPurgedTargetAgain` failed without the fix. The script exits with 0.
+
+## Cost
+
+An operator who finds that the target never got the letter must choose another run ID.

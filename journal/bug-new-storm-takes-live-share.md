@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -23,6 +23,16 @@ Without the polling runs, no live run took over 359 ms.
 Since 073f0358 a flow catches up with the node's virtual time whenever it is served. Unrelated flows advance that time
 between two credits by more than any flow's charge, so blocked flows take turns and their weights have no effect.
 
-## Proposed fix
+## Fix
 
-Let a flow catch up only if it was idle, and only with the flows that compete for the same credits.
+The flows of one worker pool form a `FlowGroup`. Virtual time that passes while the group is neither served nor throttled is added
+to all of them, so they keep their distances. Release ea95f00 does not have this bug.
+
+## Test
+
+Without the fix, live runs got 50 of 100 credits instead of 80 in `StarvationTest.blockedFlowsShareCreditsByWeightWhileAnotherFlowIsServed`.
+The script exits with 0: no live run took over 575 ms.
+
+## Cost
+
+None is known.

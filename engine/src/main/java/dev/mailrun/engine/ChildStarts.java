@@ -46,29 +46,31 @@ final class ChildStarts {
     for (ChildAnswer answer : completion.getChildAnswersList()) {
       answersByRunId.put(answer.getRunId(), answer.getResult());
     }
-    answersByRunId.replaceAll((runId, answer) -> resolveAnswer(run, runId, answer, context));
-    long stamp =
-        answersByRunId.values().stream()
-            .mapToLong(CommandResult::getRenewedStamp)
-            .reduce(run.record.getDeliveryStamp(), Math::max);
-    answersByRunId.values().removeIf(DeliveryFence::isFenced);
     List<StartChildEntry> children = listChildren(entry);
     children.replaceAll(
         child -> {
-          CommandResult answer = answersByRunId.get(child.getRunId());
-          return answer == null || child.getResult() != RESULT_CODE_UNSPECIFIED
-              ? child
-              : child.toBuilder()
-                  .setResult(answer.getCode())
-                  .setInstanceId(answer.getInstanceId())
-                  .build();
+          CommandResult result = answersByRunId.get(child.getRunId());
+          if (result == null || child.getResult() != RESULT_CODE_UNSPECIFIED) {
+            return child;
+          }
+          CommandResult answer = resolveAnswer(run, child, result, context);
+          StartChildEntry.Builder updated = child.toBuilder();
+          if (DeliveryFence.isFenced(answer)) {
+            updated.setRenewedStamp(Math.max(getStamp(run, child), answer.getRenewedStamp()));
+          } else {
+            updated
+                .clearRenewedStamp()
+                .setResult(answer.getCode())
+                .setInstanceId(answer.getInstanceId());
+          }
+          return updated.build();
         });
     HistoryEntry.Builder first = HistoryEntry.newBuilder().setStartChild(children.getFirst());
     List<StartChildEntry> following = children.subList(1, children.size());
     if (children.stream().anyMatch(child -> child.getResult() == RESULT_CODE_UNSPECIFIED)) {
       first.getStartChildBuilder().addAllFollowing(following);
       run.history.release(run.record.getOpenDelivery());
-      run.history.openDelivery(first.build(), stamp);
+      run.history.openDelivery(first.build(), run.record.getDeliveryStamp());
       return 0;
     }
     run.history.resolveDelivery(first, now);
@@ -79,15 +81,20 @@ final class ChildStarts {
     return children.size();
   }
 
+  /** A renewal holds for one child, because a sibling may have started and been purged. */
+  private static long getStamp(Run parent, StartChildEntry child) {
+    return Math.max(parent.record.getDeliveryStamp(), child.getRenewedStamp());
+  }
+
   /** A child is purged only after {@code parent} has its outcome. */
   private static CommandResult resolveAnswer(
-      Run parent, String childRunId, CommandResult answer, LogContext context) {
+      Run parent, StartChildEntry child, CommandResult answer, LogContext context) {
     CommandResult resolved =
-        DeliveryFence.resolveAnswer(answer, parent.record.getDeliveryStamp(), true, context);
+        DeliveryFence.resolveAnswer(answer, getStamp(parent, child), true, context);
     boolean isUnknown =
         answer.getCode() != RESULT_CODE_UNSPECIFIED
             && !resolved.equals(answer)
-            && Children.hasOutcome(parent, childRunId, 1);
+            && Children.hasOutcome(parent, child.getRunId(), 1);
     return isUnknown ? resolved : answer;
   }
 
@@ -116,7 +123,7 @@ final class ChildStarts {
           .setInstanceId(Children.computeNextInstanceId(run, child.getRunId()));
     }
     if (context.isVersionAtLeast(3)) {
-      start.setDeliveryStamp(run.record.getDeliveryStamp());
+      start.setDeliveryStamp(getStamp(run, child));
     }
     KeySchemes.setInheritedScheme(start, run, context);
     return Command.newBuilder().setRunId(child.getRunId()).setStart(start).build();

@@ -283,6 +283,7 @@ public final class CommandValidator {
     checkName("The child's runId", child.getRunId());
     checkName("The child's workflow", child.getWorkflow());
     checkPayload("The child's input", child.getInput());
+    check(child.getRenewedStamp() == 0, "The child's renewedStamp must be 0");
   }
 
   private static void checkCompletion(CompleteDelivery completion) {

@@ -166,6 +166,16 @@ final class Resends {
           "A handler may have received the event, so it may have had effects. Check its completed steps, and set force to re-send it",
           run);
     }
+    Resend last = letter.getResend();
+    // A request that had force from the start is no decision to risk a second delivery.
+    if (last.getAnswer().getCode() == RESULT_CODE_UNKNOWN
+        && last.getTargetRunId().equals(request.getTargetRunId())) {
+      return RunResults.createRefusal(
+          RESULT_CODE_DEAD_LETTER_RESOLVED,
+          "Run \"%s\" may have stored the dead letter before its retention ended. Acknowledge it, or re-send it to another runId"
+              .formatted(last.getTargetRunId()),
+          run);
+    }
     if (run.record.getPendingResendsCount() == MAX_PENDING_COUNT) {
       return Results.create(
           RESULT_CODE_OVERLOADED, "The run has " + MAX_PENDING_COUNT + " pending re-sends");

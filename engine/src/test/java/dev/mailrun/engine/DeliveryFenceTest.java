@@ -8,8 +8,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.StartChildEntry;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -293,6 +296,43 @@ class DeliveryFenceTest extends EngineTestBase {
 
     assertThat(parent.readHistory().getLast().getStartChild().getResult())
         .isEqualTo(RESULT_CODE_STARTED);
+  }
+
+  @Test
+  void repeatedForcedResendDoesNotStartItsPurgedTargetAgain() {
+    run.send("a", "r1");
+    run.complete();
+    var resend = ResendDeadLetter.newBuilder().setSequence(1).setRequestToken(1).setForce(true);
+    run.resend(resend.setTargetRunId("receiver").setStartWorkflow("refund"));
+    TestRun receiver = deliverWithoutAnswerAndPurge();
+    run.deliverNextIfPending();
+    ResultCode code = run.resend(resend.setRequestToken(2)).getCode();
+    partition.runBackgroundWork();
+
+    assertThat(receiver.exists()).isFalse();
+    assertThat(code).isEqualTo(ResultCode.RESULT_CODE_DEAD_LETTER_RESOLVED);
+    assertThat(run.resend(resend.setRequestToken(3).setTargetRunId("other")).getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_OK);
+  }
+
+  @Test
+  void renewedStampOfOneChildDoesNotStartItsPurgedSiblingAgain() {
+    var batch = StartChildEntry.newBuilder().setRunId("child").setWorkflow("leg");
+    batch.addFollowingBuilder().setRunId("sibling").setWorkflow("leg");
+    run.commit(Commands.createCommit(HistoryEntry.newBuilder().setStartChild(batch).build()));
+    TestRun child = deliverWithoutAnswerAndPurge();
+    // The sibling is fenced, then the child is answered, and then the sibling starts.
+    for (int commandIndex : new int[] {1, 0, 0}) {
+      Delivery delivery = run.getNextDelivery();
+      Command start = delivery.commands().get(commandIndex);
+      partition.apply(
+          delivery.createCompletion(
+              start.getStart().getParentRunId(), Map.of(start.getRunId(), partition.apply(start))));
+    }
+
+    assertThat(child.exists()).isFalse();
+    StartChildEntry sibling = run.readHistory().getLast().getStartChild();
+    assertThat(sibling.getResult()).isEqualTo(RESULT_CODE_STARTED);
   }
 
   /** Returns the receiver of the next delivery, which has read its events and closed. */

@@ -3,6 +3,7 @@ package dev.mailrun.server.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.server.dispatch.Assignment.State;
+import dev.mailrun.server.partition.Scheduler.FlowGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class WorkerPool {
   private static final double SMOOTHING_FACTOR = 0.05;
 
   final String workflow;
+  final FlowGroup flowGroup = new FlowGroup();
   final RemoteBuilds remoteBuilds = new RemoteBuilds();
   private final List<WorkerSession> sessions = new ArrayList<>();
   private final List<WorkerSession> protocol1Sessions = new ArrayList<>();

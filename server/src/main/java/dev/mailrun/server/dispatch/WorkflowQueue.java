@@ -48,7 +48,7 @@ final class WorkflowQueue {
   private final ArrayDeque<String> live = new ArrayDeque<>();
   private final DueQueue backlog;
   private final DueQueue parked;
-  private final Flow liveFlow = new Flow(WorkClass.LIVE_TASK, this::startLiveRun);
+  private final Flow liveFlow;
   private @Nullable ParkedSweep sweep;
 
   /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
@@ -64,6 +64,7 @@ final class WorkflowQueue {
     this.pool = pool;
     this.supportedWorkers = router::supportsWorker;
     this.capacity = leadership.getContext().limits().queueCapacity();
+    this.liveFlow = new Flow(WorkClass.LIVE_TASK, pool.flowGroup, this::startLiveRun);
     this.backlog = createQueue(Table.RUNNABLE, WorkClass.BACKLOG_TASK, null);
     this.parked = createQueue(Table.PARKED, WorkClass.MAINTENANCE, null);
   }
@@ -76,6 +77,7 @@ final class WorkflowQueue {
         pool.workflow,
         _ -> true,
         workClass,
+        pool.flowGroup,
         queue -> startDueRun(queue, sweepFilter));
   }
 

@@ -29,7 +29,8 @@ abstract class DueIndexService implements Leadership.Service {
   DueIndexService(Leadership leadership, Table table, WorkClass workClass, int maxTokensInFlight) {
     this.leadership = leadership;
     this.table = table;
-    this.queue = new DueQueue(leadership, table, "", this::hasRoom, workClass, _ -> startJob());
+    this.queue =
+        new DueQueue(leadership, table, "", this::hasRoom, workClass, null, _ -> startJob());
     this.unusedTokenCount = maxTokensInFlight;
   }
 

@@ -44,12 +44,13 @@ public final class DueQueue {
       String workflow,
       IntPredicate groupFilter,
       Scheduler.WorkClass workClass,
+      Scheduler.@Nullable FlowGroup flowGroup,
       Predicate<DueQueue> startRun) {
     this.leadership = leadership;
     this.table = table;
     this.workflow = workflow;
     this.groupFilter = groupFilter;
-    flow = new Scheduler.Flow(workClass, () -> startRun.test(this));
+    flow = new Scheduler.Flow(workClass, flowGroup, () -> startRun.test(this));
     capacity = leadership.getContext().limits().queueCapacity();
     upcoming =
         new IndexCursor(DueIndexScan.listSlotStarts(leadership.getReplica().getSlots()), NEVER);

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which work the leaders of one node start in a turn, by start-time fair queuing.
@@ -34,15 +35,33 @@ public final class Scheduler {
     }
   }
 
+  /**
+   * The flows that compete for the same credits. While those are exhausted, other flows advance the
+   * clock. The group's flows move with it, so they keep their distances and thus their shares.
+   */
+  public static final class FlowGroup {
+    private long virtualTime;
+    private long skippedTime;
+  }
+
   /** One queue of one leadership. */
   public static final class Flow {
     private final WorkClass workClass;
+    private final @Nullable FlowGroup group;
     private final BooleanSupplier startItem;
     private long virtualTime;
 
+    /** The part of the group's {@code skippedTime} that {@code virtualTime} includes. */
+    private long skippedTime;
+
     /** {@code startItem} returns false if the queue is empty or blocked for this turn. */
     public Flow(WorkClass workClass, BooleanSupplier startItem) {
+      this(workClass, null, startItem);
+    }
+
+    public Flow(WorkClass workClass, @Nullable FlowGroup group, BooleanSupplier startItem) {
       this.workClass = workClass;
+      this.group = group;
       this.startItem = startItem;
     }
   }
@@ -78,6 +97,13 @@ public final class Scheduler {
 
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */
   public void offerFlow(Flow flow) {
+    FlowGroup group = flow.group;
+    if (group != null) {
+      group.skippedTime += virtualTime - group.virtualTime;
+      group.virtualTime = virtualTime;
+      flow.virtualTime += group.skippedTime - flow.skippedTime;
+      flow.skippedTime = group.skippedTime;
+    }
     readyFlows.add(flow);
   }
 
@@ -99,6 +125,13 @@ public final class Scheduler {
     flow.virtualTime += (long) itemCount * WorkClass.LIVE_TASK.weight / flow.workClass.weight;
   }
 
+  /** Notes that the group of {@code flow} has competed until now, so it skips none of that time. */
+  private void updateGroupTime(Flow flow) {
+    if (flow.group != null) {
+      flow.group.virtualTime = virtualTime;
+    }
+  }
+
   /** Starts items of the offered flows until each is empty, blocked or out of tokens. */
   void serveFlows() {
     budget.refillTokens(context.loop().getNanoTime());
@@ -107,12 +140,14 @@ public final class Scheduler {
       long startTime = flow.virtualTime;
       if (flow.workClass.tokenCount > 0 && !budget.hasTokens()) {
         isThrottled = true;
+        updateGroupTime(flow);
       } else if (flow.startItem.getAsBoolean()) {
         // Live tasks must not advance the clock past throttled flows, which would lose their order.
         virtualTime = isThrottled ? virtualTime : Math.max(virtualTime, startTime);
         // Only now does the flow catch up with the clock, so blocked flows keep their order. It
         // keeps what startItem has charged.
         flow.virtualTime += virtualTime - startTime;
+        updateGroupTime(flow);
         chargeItems(flow, 1);
         if (flow.workClass == WorkClass.LIVE_TASK) {
           budget.recordLiveTask();

@@ -61,4 +61,29 @@ class StarvationTest {
 
     assertThat(servedIndexes.subList(80, 90)).contains(0, 1, 2);
   }
+
+  @Test
+  void blockedFlowsShareCreditsByWeightWhileAnotherFlowIsServed() {
+    var scheduler = new Scheduler(harness.partitions.getContext());
+    var group = new Scheduler.FlowGroup();
+    var credits = new Semaphore(0);
+    var otherItems = new Semaphore(0);
+    List<WorkClass> servedClasses = new ArrayList<>();
+    List<Flow> flows = new ArrayList<>();
+    for (WorkClass workClass : List.of(WorkClass.LIVE_TASK, WorkClass.BACKLOG_TASK)) {
+      flows.add(
+          new Flow(workClass, group, () -> credits.tryAcquire() && servedClasses.add(workClass)));
+    }
+    flows.add(new Flow(WorkClass.TIMEOUT, otherItems::tryAcquire));
+
+    for (int turn = 0; turn < 100; turn++) {
+      harness.advanceMillis(10);
+      credits.release();
+      otherItems.release(3);
+      flows.forEach(scheduler::offerFlow);
+      scheduler.serveFlows();
+    }
+
+    assertThat(servedClasses.stream().filter(WorkClass.LIVE_TASK::equals).count()).isEqualTo(80);
+  }
 }
