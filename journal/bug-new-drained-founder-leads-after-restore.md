@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 **Promise.** P1, P8 and STORE-4. The node's seeds and map name all peers, they are up, and no link is cut.
 
@@ -19,4 +19,9 @@ It showed in 3 of 3 runs, at the 4th, 6th and 6th restore. With a snapshot from 
 **Cause.** `PeerProbe` passes every peer whose ID the restored map has assigned. No group contacts a drained node, so it learns of the
 newer map only if one of its first reports goes to another node, which `ReportRoute` picks at random. After 3 s it is its own controller.
 
-**Proposed fix.** Answer `identify` with the map version, and do not pass a peer that has a newer map.
+**Fix.** The answer to `identify` has the map version, and the probe does not pass a peer that has a newer map. The node's reports
+fetch that map, and it destroys the replicas that have moved.
+
+**Test.** `RestoredFounderTest.drainedFounderWaitsForTheNewerMapOfItsPeers` failed before.
+
+**Cost.** One field in the answer. A peer of an earlier release does not send it, and passes as before.

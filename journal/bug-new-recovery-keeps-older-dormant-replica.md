@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed
 
 **Promise.** RECOVER-3: a recovery keeps the most complete survivor.
 
@@ -19,4 +19,8 @@ followers of five that stopped within a second, since the older caught up throug
 
 **Cause.** Every dormant replica has index 1 and term 1, so `GroupRecovery.chooseMostCompleteLog` takes the lowest node ID.
 
-**Proposed fix.** Store the position of the parent's log in a dormant state, and compare that.
+**Fix.** A dormant state stores the term and index of its ancestor's last applied entry. A recovery breaks a tie by them.
+
+**Test.** `DormantSurvivorTest` failed before.
+
+**Cost.** Two fields each in a dormant state and in an inspection. A dormant replica from before the fix has neither, and ranks last.

@@ -19,4 +19,8 @@ It showed in 2 of 2 runs. Without the new node (`CONTROL=1`), the restored node 
 **Cause.** `HelloVerifier` dials the address that its own map has for the sender's ID, and fences the sender if another process
 with that ID answers. The check for a superseded founder ends once its map has two nodes.
 
-**Proposed fix.** A copy has the address of its original, so fence only a sender that advertises the listed address.
+**Failed attempt.** Only a sender that advertises the listed address was fenced. The script then passed, although the restored node
+still served. But `ConnectionMessengerTest.fencesACopyOfARunningNodeOfAnyRelease` failed, so the change was reverted. Nobody has
+checked whether that test's copy is realistic.
+
+**Test.** Both `RestoredFounderTest.founderThatAdmittedANode*` are expected to fail.

@@ -415,6 +415,11 @@ public final class ClusterMember {
     }
 
     @Override
+    public long getMapVersion() {
+      return store.getMap().getVersion();
+    }
+
+    @Override
     public boolean hasReplicas() {
       return !listReplicas().isEmpty();
     }

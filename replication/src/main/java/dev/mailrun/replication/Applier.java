@@ -52,6 +52,9 @@ final class Applier implements Replica {
   /** The checkpoint in flight is the leader's, so the state machine is out of date. */
   private boolean reloadPending;
 
+  private final long ancestorTerm;
+  private final long ancestorIndex;
+
   Applier(
       HostContext context,
       RaftMember group,
@@ -72,6 +75,8 @@ final class Applier implements Replica {
             .setConfigurationVersion(state.getConfigurationVersion())
             .build();
     appliedIndex = state.getIndex();
+    ancestorTerm = state.getAncestorTerm();
+    ancestorIndex = state.getAncestorIndex();
     announcedIndex = appliedIndex;
     checkpoints = new CheckpointWriter(context, durable.groupId, sender, appliedIndex);
     this.inbox = inbox;
@@ -91,6 +96,14 @@ final class Applier implements Replica {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  long getAncestorTerm() {
+    return membership.voters().isEmpty() ? ancestorTerm : 0;
+  }
+
+  long getAncestorIndex() {
+    return membership.voters().isEmpty() ? ancestorIndex : 0;
   }
 
   Membership getMembership() {
@@ -400,6 +413,8 @@ final class Applier implements Replica {
         .setTerm(log.getTerm(index))
         .setSlots(outline.getSlots())
         .setMembership(membership.encode())
+        .setAncestorTerm(getAncestorTerm())
+        .setAncestorIndex(getAncestorIndex())
         .setConfigurationVersion(outline.getConfigurationVersion())
         .build();
   }

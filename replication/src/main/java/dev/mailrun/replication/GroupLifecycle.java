@@ -203,8 +203,11 @@ final class GroupLifecycle {
   }
 
   private static AppliedState.Builder createDormantState(AppliedState.Builder parentState) {
-    return parentState
-        .clone()
+    AppliedState.Builder state = parentState.clone();
+    if (state.getAncestorTerm() == 0) {
+      state.setAncestorTerm(state.getTerm()).setAncestorIndex(state.getIndex());
+    }
+    return state
         .setIndex(Records.INITIAL_VERSION)
         .setTerm(Records.INITIAL_VERSION)
         .setConfigurationVersion(Records.INITIAL_VERSION)

@@ -518,6 +518,18 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public long getAncestorTerm(int groupId) {
+    Group group = groups.get(groupId);
+    return group == null || group.getApplier() == null ? 0 : group.getApplier().getAncestorTerm();
+  }
+
+  @Override
+  public long getAncestorIndex(int groupId) {
+    Group group = groups.get(groupId);
+    return group == null || group.getApplier() == null ? 0 : group.getApplier().getAncestorIndex();
+  }
+
+  @Override
   public void recreateGroup(int groupId, SlotRange slots, ByteString metadata, int recoveryEpoch) {
     if (!context.shuttingDown) {
       lifecycle.bootstrap(groupId, slots, List.of(context.nodeId), metadata, recoveryEpoch);

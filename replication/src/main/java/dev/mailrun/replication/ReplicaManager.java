@@ -162,6 +162,12 @@ public interface ReplicaManager {
   /** Returns the term of the last entry that this node has of the group, or 0. */
   long getLastTerm(int groupId);
 
+  /** Returns the term of the ancestor's last entry that a dormant replica includes, or 0. */
+  long getAncestorTerm(int groupId);
+
+  /** Returns the index of the entry of {@link #getAncestorTerm}, or 0. */
+  long getAncestorIndex(int groupId);
+
   /**
    * Creates a group that has lost every replica anew, with this node as its only voter. The replica
    * appears after a flush of the store.

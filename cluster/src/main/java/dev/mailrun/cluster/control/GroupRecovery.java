@@ -105,7 +105,10 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
     Comparator<ReplicaInspection> order =
         Comparator.<ReplicaInspection>comparingLong(
                 log -> hasTerms ? log.getLastTerm() : log.getCommitIndex())
-            .thenComparingLong(ReplicaInspection::getLastIndex);
+            .thenComparingLong(ReplicaInspection::getLastIndex)
+            // The logs of all dormant replicas are equal, whatever their states hold.
+            .thenComparingLong(ReplicaInspection::getAncestorTerm)
+            .thenComparingLong(ReplicaInspection::getAncestorIndex);
     return inspections.entrySet().stream()
         .max(Map.Entry.comparingByValue(order))
         .map(Map.Entry::getKey)

@@ -195,6 +195,8 @@ final class RecoveryService {
   private ReplicaInspection.Builder inspectGroup(int groupId) {
     return GroupRecovery.inspectReplica(context.replicas().getStatus(groupId)).toBuilder()
         .setLastTerm(context.replicas().getLastTerm(groupId))
+        .setAncestorTerm(context.replicas().getAncestorTerm(groupId))
+        .setAncestorIndex(context.replicas().getAncestorIndex(groupId))
         .setRecoveryEpoch(context.replicas().getRecoveryEpoch(groupId));
   }
 

@@ -71,6 +71,10 @@ public final class PeerProbe {
     } else if (response.getClusterId().equals(store.getMap().getClusterId())
         && response.getNodeId() > store.getMap().getLastNodeId()) {
       scheduleRetry(address, "joined the cluster after this disk was written");
+    } else if (response.getClusterId().equals(store.getMap().getClusterId())
+        && response.getMapVersion() > store.getMap().getVersion()) {
+      // No group contacts a drained node, so only the map shows that its replicas have moved.
+      scheduleRetry(address, "has a newer map");
     } else {
       passedAddresses.add(address);
     }

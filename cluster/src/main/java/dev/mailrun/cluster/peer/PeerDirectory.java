@@ -24,6 +24,8 @@ public interface PeerDirectory {
 
   boolean hasReplicas();
 
+  long getMapVersion();
+
   /** Stops this node for good, because {@code nodeId} shows that its volume was restored. */
   void stopSupersededNode(int nodeId);
 

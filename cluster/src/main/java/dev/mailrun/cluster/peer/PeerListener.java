@@ -53,6 +53,7 @@ public final class PeerListener {
               .setNodeId(identity.nodeId())
               .setProcessId(identity.processId())
               .setHasReplicas(messenger.getDirectory().hasReplicas())
+              .setMapVersion(messenger.getDirectory().getMapVersion())
               .build());
     } else {
       seedHandler.onSeedRequest(request, onResponse);

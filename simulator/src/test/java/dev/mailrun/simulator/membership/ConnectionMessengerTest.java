@@ -245,6 +245,11 @@ class ConnectionMessengerTest {
     }
 
     @Override
+    public long getMapVersion() {
+      return 0;
+    }
+
+    @Override
     public boolean hasReplicas() {
       return false;
     }

@@ -136,6 +136,57 @@ class RestoredFounderTest {
   }
 
   @Test
+  void drainedFounderWaitsForTheNewerMapOfItsPeers() {
+    cluster.addNodes(3);
+    cluster.waitUntil("the nodes are listed", () -> cluster.getMap().getNodesCount() == 4);
+    Runnable endPartition = cluster.isolate(List.of(founder));
+    cluster.runSeconds(5);
+    MemoryDisk disk = founder.disk.copyBlocks();
+    MemoryStateStore store = founder.store.copyFlushed();
+    endPartition.run();
+    cluster.waitUntilSettled();
+    assertThat(cluster.setIntent(founder.name, NodeIntent.NODE_INTENT_DRAIN).hasStatus()).isTrue();
+    cluster.waitUntil("the founder is drained", () -> founder.member.listReplicas().isEmpty());
+
+    // The destinations of the first reports are random.
+    for (int restoreCount = 0; restoreCount < 30; restoreCount++) {
+      restoreFounder(disk.copyBlocks(), store.copyFlushed());
+      founder.start();
+      assertThat(cluster.scheduler.runUntil(this::isFounderLeading, Duration.ofSeconds(6)))
+          .isFalse();
+    }
+    verifyConvergence();
+  }
+
+  @Test
+  @ExpectedToFail("the founder takes the member for a copy of the node that it admitted")
+  void founderThatAdmittedANodeDoesNotFenceTheMemberWithItsId() {
+    admitNodeToIsolatedFounder();
+
+    assertThat(cluster.nodes.subList(1, 3)).allMatch(MemberNode::isUp);
+  }
+
+  @Test
+  @ExpectedToFail("a founder detects its restore only while its map has one node")
+  void founderThatAdmittedANodeStops() {
+    admitNodeToIsolatedFounder();
+
+    assertThat(founder.isUp()).isFalse();
+  }
+
+  private void admitNodeToIsolatedFounder() {
+    growAndRestore(2);
+    MemberNode joiner = cluster.createNode();
+    Runnable endPartition = cluster.isolate(List.of(founder, joiner));
+    founder.start();
+    joiner.start();
+    cluster.runSeconds(25);
+    assertThat(joiner.member.getNodeId()).isEqualTo(2);
+    endPartition.run();
+    cluster.runSeconds(10);
+  }
+
+  @Test
   void unknownMemberWithoutReplicasDoesNotStopTheFounder() {
     MemoryDisk disk = founder.disk.copyBlocks();
     MemoryStateStore store = founder.store.copyFlushed();
