@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. Promise: DEAD-3.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -19,6 +19,11 @@ MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT BASE_PORT=21000 journal/repr
 `LastReads.recordDrainedPage` takes the first page after version 1 for the first page of the read. The run then has a
 last read, so [the search](bug-upgrade-12-last-read-no-dead-letter.md) of its history never begins.
 
-## Proposed fix
+## Fix
 
-Track no page that continues an untracked `closeMailbox`. The search then finds all pages.
+The search also begins if the last read is a `closeMailbox` of a generation that version 1 may have begun, and adds
+its untracked pages. A termination before the last page makes dead letters of all pages, whatever the unread policy.
+
+## Test
+
+`Version1RunTest.everyPageOfACloseMailboxAcrossTheUpgradeHasDeadLetters` failed without the fix.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. Promises: FORK-1, CLI-4.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -20,6 +20,10 @@ MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT BASE_PORT=21000 journal/repr
 `SettingsChange` takes missing settings for an unfinished upgrade. A fork has its version at once, but gets its settings only
 when every node has reported its own.
 
-## Proposed fix
+## Fix
 
-From version 2, wait for the settings, and answer `unavailable` if they do not come.
+From version 2, a change waits up to 15 s for the settings, and then answers `unavailable`.
+
+## Test
+
+Both tests of `SettingsChangeTest` failed without the fix.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. Promises: PROGRESS, UPGRADE-1. No answer was wrong.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -11,7 +11,7 @@ A node of 0.1.0 with idle runs of 500 steps is upgraded. 3 s later, six other ru
 | Idle runs | 3,000 steps since the last event | 6,000 steps |
 |---|---|---|
 | 5,000 | 0.4 to 0.8 s | 1.2 to 4.8 s |
-| 20,000 | 0.6 to 0.9 s | 17.5 to 29.7 s |
+| 20,000, twice | 0.6 to 0.9 s | 7.3 to 33.7 s |
 
 ```sh
 MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT BASE_PORT=21000 journal/reproductions/read-search-waits-for-conversion.py
@@ -22,6 +22,15 @@ MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT BASE_PORT=21000 journal/repr
 Since 4c7aab00 the next generation gets no task until purges have finished [the search](bug-upgrade-12-last-read-no-dead-letter.md)
 of the history. They share one queue with the sealing and deletion of all long runs of the partition.
 
-## Proposed fix
+## Fix
 
-Give searches a group of their own in `RetentionService`.
+Searches have a group of their own in `RetentionService`, and a new purge time announces each one to the leader.
+
+## Test
+
+`RetentionServiceTest.searchAfterContinueAsNewOvertakesTheConversionOfOtherRuns` failed without the fix.
+
+## Cost
+
+One more long purge can be in flight. From reading, not run: the index stores no group, so a search that a change of
+leader interrupts waits its turn once, or until the run's next command.

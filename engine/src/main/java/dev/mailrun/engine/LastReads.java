@@ -50,17 +50,23 @@ final class LastReads {
     }
   }
 
-  /** Records one page of closeMailbox. All its pages are one read. */
+  /**
+   * Records one page of closeMailbox. All its pages are one read, to which {@link Version1Reads}
+   * adds those of version 1.
+   */
   static void recordDrainedPage(
-      Run run, List<Long> sequences, boolean hasMore, LogContext context) {
-    boolean isFirstPage = !getRead(run).getDrainIncomplete();
-    if (isFirstPage) {
+      Run run,
+      List<Long> sequences,
+      boolean hasMore,
+      boolean followsEarlierPage,
+      LogContext context) {
+    if (!getRead(run).getDrainIncomplete()) {
       endRead(run);
     }
     LastRead.Builder read = run.record.getLastReadBuilder().setDrainIncomplete(hasMore);
     if (!hasMore) {
       read.clearRetainedCount();
-    } else if (isFirstPage && context.isVersionAtLeast(3)) {
+    } else if (!followsEarlierPage && context.isVersionAtLeast(3)) {
       read.setRetainedCount(0);
     }
     read.setEventCount(read.getEventCount() + sequences.size());

@@ -20,6 +20,11 @@ final class Retention {
   /** Updates the time of the run's RETENTION entry after a change. */
   static void updateSchedule(Run run, LogContext context) {
     RunRecord.Builder record = run.record;
+    if (record.hasReadSearch()) {
+      // A new time announces the entry to the leader, even if a backlog holds the earlier one.
+      record.setPurgeAt(context.now());
+      return;
+    }
     long purgeAt =
         hasUnfinishedWork(run)
             ? Math.min(getPurgeTime(run), context.now())
@@ -100,7 +105,6 @@ final class Retention {
   private static boolean hasUnfinishedWork(Run run) {
     return run.history.hasDiscarded()
         || Sealer.hasDueItems(run)
-        || run.record.hasReadSearch()
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
         || LastReads.hasObsoleteDrainedEvents(run)

@@ -169,6 +169,12 @@ public final class RunHandle {
     return cache.getInlineLimits();
   }
 
+  /** Returns whether the run's next task or its dead letters wait for purges. */
+  public boolean hasReadSearch() {
+    Run current = getRun();
+    return current != null && current.record.hasReadSearch();
+  }
+
   /** Returns about how many items the next purge of the run touches, besides sealed entries. */
   public int estimatePurgedItemCount() {
     return Retention.estimateItemCount(requireNonNull(getRun()));

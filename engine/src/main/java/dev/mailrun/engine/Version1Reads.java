@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
 import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.ReadSearch;
+import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
@@ -32,13 +33,20 @@ final class Version1Reads {
     // The other key schemes are only recorded for a generation that began after version 1.
     KeyScheme scheme = run.record.getKeyScheme();
     return context.isVersionAtLeast(3)
-        && !run.record.hasLastRead()
+        && (!run.record.hasLastRead() || mayLackFirstPages(run))
         && !run.record.hasReadSearch()
         && run.record.getReadBytes() > 0
         && (scheme == KeyScheme.KEY_SCHEME_UNSPECIFIED || scheme == KeyScheme.KEY_SCHEME_POSITION);
   }
 
-  /** Begins to make the last event wait or closeMailbox the last read, if the run has none. */
+  /** Returns whether the last read may be a closeMailbox that began in version 1. */
+  private static boolean mayLackFirstPages(Run run) {
+    return LastReads.getRead(run).getFirstDrainedSequence() > 1
+        && !LastReads.getRead(run).getHistoryDiscarded()
+        && !LastReads.isUndelivered(run);
+  }
+
+  /** Begins to add the untracked events of the last event wait or closeMailbox to the last read. */
   static void recoverLastRead(Run run, LogContext context) {
     if (isSearchNeeded(run, context)) {
       run.record.getReadSearchBuilder().setEndPosition(run.history.getLength());
@@ -58,7 +66,8 @@ final class Version1Reads {
     steps.clear();
     stepNames.forEach(name -> LastReads.addStep(steps, name));
     steps.setCount(steps.getCount() + unnamedStepCount);
-    if (run.record.hasLastRead()) {
+    boolean hasAllSteps = search.getEndPosition() == 0 || search.hasDrainIncomplete();
+    if (run.record.hasLastRead() && hasAllSteps) {
       run.record.getLastReadBuilder().setCompletedSteps(steps);
     }
     if (search.getEndPosition() > 0) {
@@ -108,12 +117,16 @@ final class Version1Reads {
     return true;
   }
 
+  private static boolean isUntracked(StoredEvent event) {
+    return event.getState() == EVENT_STATE_READ && !event.getDrained();
+  }
+
   private static void addToLastRead(Run run, HistoryEntry entry, boolean isDrainIncomplete) {
     List<Long> sequences =
         History.getEvents(entry).stream()
             .filter(event -> !Mailbox.isChildOutcomeName(event.getName()))
             .map(MailboxEvent::getSequence)
-            .filter(sequence -> run.mailbox.getEvent(sequence).getState() == EVENT_STATE_READ)
+            .filter(sequence -> isUntracked(run.mailbox.getEvent(sequence)))
             .toList();
     if (sequences.isEmpty()) {
       return;

@@ -76,6 +76,7 @@ final class Waits {
   /** Closes the mailbox, and records the next page of its unread events. */
   static void closeMailbox(Run run, LogContext context) {
     RunRecord.Builder record = run.record.setMailboxClosed(true);
+    boolean followsEarlierPage = record.getDrainedSequence() > 0 && hasUnreadSentEvents(record);
     List<Long> sequences = new ArrayList<>();
     long outcomeBytes = 0;
     long sequence = getDrainedSequence(run);
@@ -95,7 +96,8 @@ final class Waits {
     run.history.append(
         HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, context.now());
     if (context.isVersionAtLeast(2)) {
-      LastReads.recordDrainedPage(run, sequences, outcome.getHasMore(), context);
+      LastReads.recordDrainedPage(
+          run, sequences, outcome.getHasMore(), followsEarlierPage, context);
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -133,6 +134,27 @@ class Version1RunTest extends EngineTestBase {
     assertThat(partition.listDeadLetters(100)).hasSize(pageCount);
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(pageCount);
     assertThat(run.getEvent(1).getPayload().getData().size()).isEqualTo(Limits.PAGE_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3", "3, 3", "3, 2"})
+  void everyPageOfACloseMailboxAcrossTheUpgradeHasDeadLetters(int nextVersion, int readPageCount) {
+    var payload = createPayload("x".repeat(Limits.PAGE_BYTES));
+    for (int index = 0; index < 3; index++) {
+      run.send(createSend("payment", "r" + index).setPayload(payload));
+    }
+    run.closeMailbox();
+    partition.setPolicy(
+        PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(nextVersion));
+    for (int index = 1; index < readPageCount; index++) {
+      run.closeMailbox();
+    }
+    upgradePartition();
+    run.terminate();
+    partition.runBackgroundWork();
+
+    assertThat(partition.listDeadLetters(10)).hasSize(3);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(3);
   }
 
   @Test

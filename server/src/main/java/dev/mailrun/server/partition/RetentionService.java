@@ -10,6 +10,7 @@ import dev.mailrun.protocol.Results;
 final class RetentionService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
   private static final int LONG_RUN_GROUP = 1;
+  private static final int READ_SEARCH_GROUP = 2;
 
   /** A purge deletes about this many events or entries in the time of a short command. */
   private static final int ITEMS_PER_TOKEN = 16;
@@ -23,18 +24,24 @@ final class RetentionService extends DueIndexService {
   }
 
   @Override
+  int getGroup(RunHandle run) {
+    return run.hasReadSearch() ? READ_SEARCH_GROUP : 0;
+  }
+
+  @Override
   void handle(RunHandle run, Job job) {
     int extraTokenCount =
         leadership.getEngine().estimateSealingReadCount(run)
             + run.estimatePurgedItemCount() / ITEMS_PER_TOKEN;
     if (extraTokenCount > 0) {
       // Many jobs start before their runs are loaded, which reveals their cost.
-      job.holdTokens(LONG_RUN_GROUP, 0);
-      if (!hasRoom(LONG_RUN_GROUP)) {
-        job.deferToGroup(run, LONG_RUN_GROUP);
+      int group = run.hasReadSearch() ? READ_SEARCH_GROUP : LONG_RUN_GROUP;
+      job.holdTokens(group, 0);
+      if (!hasRoom(group)) {
+        job.deferToGroup(run, group);
         return;
       }
-      job.holdTokens(LONG_RUN_GROUP, 1 + extraTokenCount);
+      job.holdTokens(group, 1 + extraTokenCount);
       queue.chargeItems(extraTokenCount);
     }
     leadership.submit(

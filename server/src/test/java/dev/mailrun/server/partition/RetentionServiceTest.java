@@ -101,6 +101,42 @@ class RetentionServiceTest {
     assertThat(countMaxKeysPerCommitDelay()).isBetween(200L, 5_000L);
   }
 
+  /** The next generation gets no task until the search has discarded the history. */
+  @Test
+  void searchAfterContinueAsNewOvertakesTheConversionOfOtherRuns() {
+    harness.setStateMachineVersion(1);
+    for (int index = 0; index < 30; index++) {
+      String runId = "run-" + index;
+      harness.submit(TestCommands.createStart(runId));
+      sendEvent(runId, 1);
+      var wait = CommitTask.newBuilder();
+      wait.addEntriesBuilder().getWaitBuilder().addNames("scan");
+      submitCommit(runId, wait);
+      var steps = CommitTask.newBuilder();
+      for (int stepCount = 0; stepCount < 1_000; stepCount++) {
+        steps.addEntriesBuilder().getStepBuilder().setName("step").getResultBuilder();
+      }
+      for (int position = 1; position < 5_000; position += 1_000) {
+        submitCommit(runId, steps.setPosition(position));
+      }
+    }
+    harness.advanceMillis(1_000);
+    harness.policy = PartitionEngine.DEFAULT_POLICY;
+    harness.advanceMillis(750);
+    harness.setCommitDelayMillis(100);
+
+    for (int index = 0; index < 3; index++) {
+      var commit = CommitTask.newBuilder().setPosition(5_001);
+      commit.getContinueAsNewBuilder();
+      submitCommit("run-" + index, commit);
+      harness.advanceMillis(1_000);
+      var description = harness.describe("run-" + index, 0);
+      harness.advanceMillis(200);
+      assertThat(description.get().getRun().getGeneration()).isEqualTo(1);
+      assertThat(description.get().getRun().getHistoryLength()).isZero();
+    }
+  }
+
   private TestWorker switchToVersion1() {
     harness.setStateMachineVersion(1);
     return new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), 1_000);
