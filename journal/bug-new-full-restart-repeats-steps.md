@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open. It was seen twice, has no script, and its cause is not established.
+Status: open. One cause is reproduced, and its fix is unfinished (see the last two sections).
 
 ## Promise
 
@@ -32,3 +32,18 @@ In two of them one node ended its replay 4 s before the others, which speaks aga
   the leader is isolated, as it may be while its peers replay, but the window does not pause.
 - `MIN_UPTIME_MILLIS` counts from the creation of `Dispatcher`, and the client port opens only after the replay. So a long replay
   leaves a worker 0.6 s for its handshake with a cold node.
+
+## One cause: workers wait for their TLS handshakes
+
+With three nodes and 120 workers on four cores, [the script](reproductions/full-restart-repeats-steps.py) repeated 29 of 200 steps
+in one run. The 360 connections took over 2 s, and the repeats began while the last of them were still opening.
+`HandshakeLimiter` gives handshakes a quarter of the loop's time, but `ReclaimWindow` takes a missing worker for dead after 0.6 to 2 s.
+This fits the runs of [core-check](core-check.md), but not the runs with two workers above.
+
+## Unfinished fix
+
+No timeout closes the window while workers keep attaching to a node that has just started: until none has attached for 1 s,
+and for at most 10 s after the first. The script then repeated no step in one run with three nodes, and in one with seven,
+whose connections took about 7 s. It is not merged, because two tests fail with it:
+`DispatcherTest.reportsOfAllListedHoldersDoNotEndTheHoldForAnUnlistedOne` and
+`Protocol2WorkerTest.newLeaderAwaitsTheReportOfAWorkerWithoutAnInstanceId`. Only 88 simulator seeds ran; all passed.
