@@ -56,6 +56,7 @@ public final class Dispatcher {
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final long startNanos;
+  private final ReconnectPeriod reconnectPeriod;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
   /** The pools that have had assignments lately. Only they take part in turns. */
@@ -81,6 +82,7 @@ public final class Dispatcher {
     this.loop = loop;
     this.turns = turns;
     this.startNanos = loop.getNanoTime();
+    this.reconnectPeriod = new ReconnectPeriod(loop);
     this.lastActivityNanos = startNanos;
     this.pauseRecoveryEndNanos = startNanos;
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
@@ -145,6 +147,7 @@ public final class Dispatcher {
         new PartitionDispatcher(
             leadership,
             startNanos,
+            reconnectPeriod,
             this::activatePool,
             this::listInstanceIds,
             () -> partitionsById.remove(partitionId));
@@ -181,6 +184,7 @@ public final class Dispatcher {
       pool.add(session);
     }
     sessions.add(session);
+    reconnectPeriod.onWorkerAttached();
     lastFrameNanosBySession.put(session, loop.getNanoTime());
     partitionsById.values().forEach(p -> p.getReclaimWindow().addWorker(session));
     hasChangedPoolSizes = true;

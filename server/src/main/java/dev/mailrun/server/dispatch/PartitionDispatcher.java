@@ -30,13 +30,14 @@ final class PartitionDispatcher implements Leadership.Service {
   PartitionDispatcher(
       Leadership leadership,
       long nodeStartNanos,
+      ReconnectPeriod reconnectPeriod,
       Function<String, WorkerPool> poolsByWorkflow,
       BuildTracker.AttachedWorkers attachedWorkers,
       Runnable onEnd) {
     this.leadership = leadership;
     this.router =
         new TaskRouter(leadership, new RunHints(), leadership.getContext().loop().getNanoTime());
-    this.reclaimWindow = new ReclaimWindow(leadership, nodeStartNanos);
+    this.reclaimWindow = new ReclaimWindow(leadership, nodeStartNanos, reconnectPeriod);
     this.pauseDetector = new PauseDetector(leadership);
     this.builds = new BuildTracker(leadership, attachedWorkers);
     this.assignments =

@@ -23,7 +23,8 @@ import java.util.Set;
  *
  * <p>The log lists the workers that may hold a task (see {@link BuildTracker}), and the window
  * closes when all of them have reported. One that is not attached may be dead, or hold nothing, so
- * it is awaited only for the time that a worker with a task needs to connect.
+ * it is awaited only for the time that a worker with a task needs to connect. No timeout closes the
+ * window before the node's {@link ReconnectPeriod} has ended.
  */
 final class ReclaimWindow {
   /**
@@ -42,6 +43,7 @@ final class ReclaimWindow {
 
   private final PartitionContext context;
   private final long nodeStartNanos;
+  private final ReconnectPeriod reconnectPeriod;
   private final long startLogTime;
   private final TaskNotice announcement;
   private final Set<Long> unreportedHolderIds = new HashSet<>();
@@ -50,7 +52,8 @@ final class ReclaimWindow {
   private boolean hasSeenWorker;
   private boolean mayLackWorkers = true;
 
-  ReclaimWindow(Leadership leadership, long nodeStartNanos) {
+  ReclaimWindow(Leadership leadership, long nodeStartNanos, ReconnectPeriod reconnectPeriod) {
+    this.reconnectPeriod = reconnectPeriod;
     this.nodeStartNanos = nodeStartNanos;
     PartitionEngine engine = leadership.getEngine();
     Replica replica = leadership.getReplica();
@@ -75,7 +78,7 @@ final class ReclaimWindow {
       }
     }
     open = !unreportedHolderIds.isEmpty();
-    context.loop().schedule(MILLISECONDS.toNanos(MAX_DURATION_MILLIS), this::close);
+    scheduleTimeout(MILLISECONDS.toNanos(MAX_DURATION_MILLIS), this::close);
   }
 
   boolean isOpen() {
@@ -99,7 +102,7 @@ final class ReclaimWindow {
           Math.max(
               MILLISECONDS.toNanos(CONNECT_MILLIS),
               MILLISECONDS.toNanos(MIN_UPTIME_MILLIS) - uptimeNanos);
-      context.loop().schedule(delayNanos, this::markWorkersComplete);
+      scheduleTimeout(delayNanos, this::markWorkersComplete);
     }
     if (!worker.usesProtocol1()
         && (unreportedHolderIds.contains(worker.hello.getInstanceId())
@@ -123,6 +126,20 @@ final class ReclaimWindow {
   void removeWorker(WorkerSession worker) {
     unreportedWorkers.remove(worker);
     closeIfComplete();
+  }
+
+  /** Runs {@code action} after both {@code delayNanos} and the reconnect period. */
+  private void scheduleTimeout(long delayNanos, Runnable action) {
+    context.loop().schedule(delayNanos, () -> runAfterReconnectPeriod(action));
+  }
+
+  private void runAfterReconnectPeriod(Runnable action) {
+    long remainingNanos = reconnectPeriod.getRemainingNanos();
+    if (open && remainingNanos > 0) {
+      scheduleTimeout(remainingNanos, action);
+    } else {
+      action.run();
+    }
   }
 
   /** Notes that every worker that holds a task, and can reach this node, is attached. */

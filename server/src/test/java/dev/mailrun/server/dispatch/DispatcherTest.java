@@ -331,6 +331,7 @@ class DispatcherTest {
       holders.add(new TestWorker(harness, "build", 1));
       assertThat(holders.getLast().takeTasksAfter(100)).hasSize(1);
     }
+    harness.advanceMillis(ReconnectPeriod.MAX_GAP_MILLIS);
     harness.dispatcher.detach(holders.removeLast().session);
     harness.reelect();
     var other = new TestWorker(harness, "build", 1);
@@ -340,6 +341,25 @@ class DispatcherTest {
 
     assertThat(other.takeTasksAfter(ReclaimWindow.CONNECT_MILLIS - 50)).isEmpty();
     assertThat(other.takeTasksAfter(100)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 4500", "19, 9500"})
+  void holdLastsWhileWorkersAttachToAStartedNode(int workerCount, int minHoldMillis) {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+    harness.dispatcher.detach(holder.session);
+    harness.reelect();
+    var other = new TestWorker(harness, "build", 1);
+
+    for (int count = 0; count < workerCount; count++) {
+      assertThat(other.takeTasksAfter(500)).isEmpty();
+      new TestWorker(harness, "build", 0);
+    }
+
+    assertThat(other.takeTasksAfter(minHoldMillis - workerCount * 500L)).isEmpty();
+    assertThat(other.takeTasksAfter(550)).hasSize(1);
   }
 
   @Test

@@ -35,6 +35,7 @@ class Protocol2WorkerTest {
     TestWorker worker = attachWorker(2, 2);
     assertThat(worker.takeTasksAfter(50)).hasSize(1);
 
+    harness.advanceMillis(ReconnectPeriod.MAX_GAP_MILLIS);
     harness.reelect();
     assertThat(worker.takeTasksAfter(ReclaimWindow.CONNECT_MILLIS + 100)).isEmpty();
 
