@@ -474,6 +474,35 @@ final class ScopeReplayTest {
     assertThat(keys).hasSize(144).doesNotHaveDuplicates();
   }
 
+  @Test
+  @ExpectedToFail("journal/bug-new-old-build-repeats-key-after-scope.md")
+  void oldBuildRepeatsNoKeyAfterAScopeOfARewrittenLoop() {
+    BiConsumer<WorkflowContext, Integer> book =
+        (context, amount) -> {
+          recordKey(context, "charge");
+          context.scope("book", () -> recordKey(context, "book-" + amount));
+          context.waitFor(AMOUNT);
+        };
+    Workflow<Integer, Object> javaLoop =
+        (context, unused) -> {
+          while (true) {
+            book.accept(context, context.waitFor(AMOUNT).payload());
+          }
+        };
+    harness.run(javaLoop);
+    for (int amount = 1; amount <= 70; amount++) {
+      sendAmounts(amount, amount);
+    }
+
+    harness.deploy(
+        (context, unused) -> sumAmounts(context, amount -> book.accept(context, amount)));
+    sendAmounts(71);
+    harness.deploy(javaLoop);
+    sendAmounts(71, 72);
+
+    assertThat(keys).hasSize(144).doesNotHaveDuplicates();
+  }
+
   private void assertRewrittenLoopKeepsKey(Runnable failingAttempt) {
     var retriedKeys = new CopyOnWriteArrayList<String>();
     BiConsumer<WorkflowContext, Integer> book =
