@@ -123,6 +123,23 @@ final class CodecVersionTest implements TaskOwner {
         .isEqualTo(new Route(new HashSet<>(PORTS)) + "Route[ports=" + PORTS + "]");
   }
 
+  @Test
+  @ExpectedToFail("journal/bug-new-decoded-bytes-change-set-order.md")
+  void bytesThatAHandlerDecodesKeepTheRulesOfTheirEntry() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addEvent(ROUTE_JSON);
+    addStep();
+    Workflow<Void, String> handler =
+        (context, input) -> {
+          byte[] bytes = context.waitFor(EventKey.of("value", byte[].class)).payload();
+          return runStep(
+              context, String.valueOf(EncodedValue.ofBytes(bytes, "").decode(Route.class)));
+        };
+
+    assertThat(getResult(Void.class, handler))
+        .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
+  }
+
   private static String decodeRawRoute(WorkflowContext context) {
     return String.valueOf(
         context.waitFor(EventKey.of("value", EncodedValue.class)).payload().decode(Route.class));
