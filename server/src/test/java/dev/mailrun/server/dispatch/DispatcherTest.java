@@ -346,12 +346,7 @@ class DispatcherTest {
   @ParameterizedTest
   @CsvSource({"8, 4500", "19, 9500"})
   void holdLastsWhileWorkersAttachToAStartedNode(int workerCount, int minHoldMillis) {
-    harness.submit(createStart("run"));
-    var holder = new TestWorker(harness, "build", 1);
-    assertThat(holder.takeTasksAfter(50)).hasSize(1);
-    harness.dispatcher.detach(holder.session);
-    harness.reelect();
-    var other = new TestWorker(harness, "build", 1);
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
 
     for (int count = 0; count < workerCount; count++) {
       assertThat(other.takeTasksAfter(500)).isEmpty();
@@ -360,6 +355,30 @@ class DispatcherTest {
 
     assertThat(other.takeTasksAfter(minHoldMillis - workerCount * 500L)).isEmpty();
     assertThat(other.takeTasksAfter(550)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("A dead worker looks like one that waits for its TLS handshake")
+  void holdForADeadWorkerEndsWithinFiveSecondsWhileOthersAttach() {
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
+
+    List<Task> tasks = new ArrayList<>();
+    for (int count = 0; count < 10; count++) {
+      tasks.addAll(other.takeTasksAfter(500));
+      new TestWorker(harness, "build", 0);
+    }
+
+    assertThat(tasks).hasSize(1);
+  }
+
+  /** Returns another worker, which has a credit. */
+  private TestWorker electLeaderWithoutTheHolderOfATask() {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+    harness.dispatcher.detach(holder.session);
+    harness.reelect();
+    return new TestWorker(harness, "build", 1);
   }
 
   @Test
