@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every run gets a task although its worker never has a spare credit. */
 class StarvationTest {
@@ -85,5 +86,28 @@ class StarvationTest {
     }
 
     assertThat(servedClasses.stream().filter(WorkClass.LIVE_TASK::equals).count()).isEqualTo(80);
+  }
+
+  @Test
+  @ExpectedToFail("A group skips the virtual time of another group that takes its credits")
+  void flowsOfTwoGroupsShareTheCreditsOfOneWorker() {
+    var scheduler = new Scheduler(harness.partitions.getContext());
+    var credits = new Semaphore(0);
+    List<WorkClass> servedClasses = new ArrayList<>();
+    List<Flow> flows = new ArrayList<>();
+    for (WorkClass workClass : List.of(WorkClass.LIVE_TASK, WorkClass.BACKLOG_TASK)) {
+      var group = new Scheduler.FlowGroup();
+      flows.add(
+          new Flow(workClass, group, () -> credits.tryAcquire() && servedClasses.add(workClass)));
+    }
+
+    for (int turn = 0; turn < 100; turn++) {
+      harness.advanceMillis(10);
+      credits.release();
+      flows.forEach(scheduler::offerFlow);
+      scheduler.serveFlows();
+    }
+
+    assertThat(servedClasses.subList(50, 100)).contains(WorkClass.BACKLOG_TASK);
   }
 }
