@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. f5a15033 caused it, and ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,10 @@ With `Z` or `+0000` and no space (`CONTROL=1`), or with ea95f00, the handler get
 
 `ExactDates.PatternDeserializer` replaces every space with `T`, and then accepts only ISO 8601.
 
-## Proposed fix
+## Fix
 
-Also accept a remainder that parses as a zone or an offset and yields the same instant.
+A suffix that names UTC is accepted if the time is the same in UTC. Other zones need a field in the pattern.
+
+## Test
+
+`DecodingCheckTest.suffixThatConfirmsTheTimeIsAccepted` failed without the fix. The script exits with 0.

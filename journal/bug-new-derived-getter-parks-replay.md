@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0. ea95f00 does not have it.
 
-Status: fixed
+Status: open
 
 ## Promise
 
@@ -27,14 +27,12 @@ A quote that does not expire (`CONTROL=1`) replays.
 `SetterlessProperties` takes a getter for the view of a field if both have the initial value of one type, or, for a collection, if the class has
 any unassigned field. It never checks that the getter reads that field.
 
-## Fix
+## Failed attempt
 
-An unassigned primitive field counts only if a temporary change of it changes the getter's result.
+In f5a15033 an unassigned primitive field counted only if a temporary change of it changed the getter's result. That
+[corrupted lazy values](bug-new-getter-check-corrupts-lazy-value.md) and [hid lost input](bug-new-getter-of-two-fields-loses-input.md),
+so it was undone. Finding the fields that a getter reads in its bytecode has not been tried.
 
 ## Test
 
-`AnnotatedClassTest.getterThatReadsNoUnassignedFieldIsDerived` failed without the fix. The script exits with 0.
-
-## Cost and limits
-
-A field that is no primitive still counts, as does one that the getter reads together with the clock.
+`AnnotatedClassTest.getterThatReadsNoUnassignedFieldIsDerived` is expected to fail.

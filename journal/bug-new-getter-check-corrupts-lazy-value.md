@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. f5a15033 caused it, and ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,10 @@ Without `parcels` in the input (`CONTROL=1`), or with ea95f00, each parcel ships
 `SetterlessProperties.affectsGetter` changes each unassigned primitive field of the object that the handler will get, and calls the getter.
 It restores that field, but not what the getter has changed meanwhile.
 
-## Proposed fix
+## Fix
 
-Never call the application's code on a changed object that is then returned. Remove `affectsGetter`, or probe a second decoded instance.
+The temporary change of fields is undone, which reopens [a lesser bug](bug-new-derived-getter-parks-replay.md).
+
+## Test
+
+`DecodingCheckTest.lazyGetterAddsItsElementsOnce` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,10 @@ If the getter returns `capturedCents` alone (`CONTROL=1`), the run parks with an
 Since f5a15033, `SetterlessProperties.affectsGetter` changes one field at a time. Neither field alone changes the result, so the getter
 counts as derived. From reading, the code before that commit refused this input.
 
-## Proposed fix
+## Fix
 
-Remove `affectsGetter`, or also change all unassigned fields together, on a second instance.
+The temporary change of fields is undone, which reopens [a lesser bug](bug-new-derived-getter-parks-replay.md).
+
+## Test
+
+`DecodingCheckTest.valueForAGetterOfTwoFieldsIsRefused` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. f5a15033 caused it, and ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,10 @@ Without the feature (`CONTROL=1`), or with ea95f00, the run completes.
 
 `ExactDates.CheckingKeyDeserializer` refuses each integer unless the property has a numeric or lenient `@JsonFormat`.
 
-## Proposed fix
+## Fix
 
-Accept integers if the mapper writes them.
+An integer key is accepted if the mapper writes such keys.
+
+## Test
+
+`DecodingCheckTest.mapperReadsTheNumericDateKeysThatItWrites` failed without the fix. The script exits with 0.

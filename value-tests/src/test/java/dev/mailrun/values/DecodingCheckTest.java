@@ -44,7 +44,6 @@ final class DecodingCheckTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-getter-check-corrupts-lazy-value.md")
   void lazyGetterAddsItsElementsOnce() throws IOException {
     LazyOrder order = decodeJson("{\"id\": \"17\", \"parcels\": [\"parcel-17\"]}", LazyOrder.class);
 
@@ -64,7 +63,6 @@ final class DecodingCheckTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-getter-of-two-fields-loses-input.md")
   void valueForAGetterOfTwoFieldsIsRefused() {
     assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"cents\": 4200}", Payment.class))
         .hasMessageContaining("field /cents");
@@ -73,7 +71,6 @@ final class DecodingCheckTest {
   record Rates(Map<Date, Integer> centsByDay) {}
 
   @Test
-  @ExpectedToFail("journal/bug-new-numeric-date-key-parks-run.md")
   void mapperReadsTheNumericDateKeysThatItWrites() throws IOException {
     var codec =
         new JacksonCodec(
@@ -88,7 +85,6 @@ final class DecodingCheckTest {
   record Scan(@JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss", timezone = "UTC") Date time) {}
 
   @Test
-  @ExpectedToFail("journal/bug-new-date-with-utc-suffix-parks-run.md")
   void suffixThatConfirmsTheTimeIsAccepted() throws IOException {
     assertThat(decodeJson("{\"time\": \"2027-01-01 12:00:00 UTC\"}", Scan.class).time().toInstant())
         .isEqualTo(Instant.parse("2027-01-01T12:00:00Z"));

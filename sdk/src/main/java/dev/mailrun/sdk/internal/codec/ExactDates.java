@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.KeyDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.ContextualKeyDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
@@ -111,7 +113,10 @@ final class ExactDates extends BeanDeserializerModifier {
     }
   }
 
-  /** Accepts text after the pattern only if the whole text is the same time in ISO 8601. */
+  /**
+   * Accepts text after the pattern only if it confirms UTC, or the whole text is the same time in
+   * ISO 8601.
+   */
   private static final class PatternDeserializer extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
 
@@ -138,10 +143,14 @@ final class ExactDates extends BeanDeserializerModifier {
           new SimpleDateFormat(
               format.getPattern(), format.hasLocale() ? format.getLocale() : context.getLocale());
       if (pattern.parse(text, end) != null && end.getIndex() < text.length()) {
+        pattern.setTimeZone(TimeZone.getTimeZone("UTC"));
         Date expected =
-            new StdDateFormat()
-                .withTimeZone(format.hasTimeZone() ? format.getTimeZone() : context.getTimeZone())
-                .parse(text.replace(' ', 'T'), new ParsePosition(0));
+            ZERO_OFFSET.matcher(text.substring(end.getIndex()).trim()).matches()
+                ? pattern.parse(text, new ParsePosition(0))
+                : new StdDateFormat()
+                    .withTimeZone(
+                        format.hasTimeZone() ? format.getTimeZone() : context.getTimeZone())
+                    .parse(text.replace(' ', 'T'), new ParsePosition(0));
         if (expected == null
             || !expected.equals(value instanceof Calendar calendar ? calendar.getTime() : value)) {
           context.reportInputMismatch(
@@ -199,7 +208,10 @@ final class ExactDates extends BeanDeserializerModifier {
 
     @Override
     public Object deserializeKey(String key, DeserializationContext context) throws IOException {
-      if (TextualTimes.INTEGER.matcher(key).matches()) {
+      boolean writesNumbers =
+          context.getParser().getCodec() instanceof ObjectMapper mapper
+              && mapper.isEnabled(SerializationFeature.WRITE_DATE_KEYS_AS_TIMESTAMPS);
+      if (!writesNumbers && TextualTimes.INTEGER.matcher(key).matches()) {
         context.reportInputMismatch(
             type,
             "expected a %s key in ISO 8601; a number needs a @JsonFormat with a numeric shape",

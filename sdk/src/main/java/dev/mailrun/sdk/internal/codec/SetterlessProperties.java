@@ -95,11 +95,7 @@ final class SetterlessProperties {
       List<AnnotatedMember> unmappedAccessors =
           listSettableAccessors(description, property -> !hasNamedField(description, property));
       Predicate<Object> mayStoreElements =
-          bean ->
-              hasUnassignedField(
-                  bean,
-                  listReadFields(definition.getGetter(), bean, unmappedFields),
-                  unmappedAccessors);
+          bean -> hasUnassignedField(bean, unmappedFields, unmappedAccessors);
       if (!isContainer(type)) {
         // Jackson passes the message of an exception to its constructor only if it is no property.
         return checksScalars && !description.getType().isThrowable()
@@ -136,42 +132,13 @@ final class SetterlessProperties {
               .filter(field -> Objects.equals(InstanceFields.getValue(field, bean), initialValue))
               .toList();
       if (readAccessors(bean, List.of(property.getMember())).contains(initialValue)
-          && hasUnassignedField(
-              bean, listReadFields(property.getMember(), bean, unsetFields), accessors)
+          && hasUnassignedField(bean, unsetFields, accessors)
           && !Objects.equals(
               readValue(context, property, property.getMember().getType(), json), initialValue)) {
         throw MismatchedInputException.from(
             context.getParser(), type, "the property has no setter, and no field has its name");
       }
     };
-  }
-
-  /** Omits each primitive field whose temporary change leaves the getter's result unchanged. */
-  private static List<Field> listReadFields(
-      AnnotatedMember getter, Object bean, List<Field> fields) {
-    return fields.stream()
-        .filter(field -> !field.getType().isPrimitive() || affectsGetter(field, getter, bean))
-        .toList();
-  }
-
-  private static boolean affectsGetter(Field field, AnnotatedMember getter, Object bean) {
-    List<@Nullable Object> result = readAccessors(bean, List.of(getter));
-    Object value = InstanceFields.getValue(field, bean);
-    // The number survives a conversion of units, and is small enough for an element count.
-    Object otherValue =
-        switch (value) {
-          case Boolean flag -> !flag;
-          case Character character -> (char) (character + 1);
-          case Byte number -> (byte) ~number;
-          case Number number when number.intValue() == Short.MAX_VALUE -> (short) 0;
-          case null, default -> Short.MAX_VALUE;
-        };
-    setField(field, bean, otherValue);
-    try {
-      return !result.equals(readAccessors(bean, List.of(getter)));
-    } finally {
-      setField(field, bean, value);
-    }
   }
 
   private static boolean isScalar(Class<?> type) {
