@@ -27,3 +27,6 @@ exits with 0.
 ## Cost
 
 None.
+
+**Still open**, without a test. On a busy machine the script once measured a timeout that was 1,139 ms late, against a limit of 1 s.
+A commit of 10,000 failures is still applied in one turn. Smaller commits have not been tried.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 4ac430fa.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,7 +30,11 @@ The log lists the dead worker as a possible holder of tasks, so only a timeout c
 worker that attaches extends the `ReconnectPeriod`, up to 10 s, also a new process that can hold no task. The open window holds the
 whole backlog. From reading, that includes timeouts that this term decided before their workflow had a worker.
 
-## Proposed fix
+## Fix
 
-Extend the period only for a worker that the log lists as a holder. That leaves a delay if many holders reconnect slowly and one is dead,
-so also dispatch the backlog's runs that are not inherited while the window is open.
+A worker says in its hello that it has never received a task, and then does not extend the period. The log's list would not do, since it
+is bounded, and a node may lead nothing yet. [A delay remains](bug-new-full-restart-repeats-steps.md) if earlier workers reconnect slowly and one is dead.
+
+## Test
+
+`DispatcherTest.newWorkersDoNotExtendTheHoldForADeadWorker` failed without the fix. The script exits with 0.

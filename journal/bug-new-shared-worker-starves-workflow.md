@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,10 +30,12 @@ the virtual time, and `Scheduler.offerFlow` adds that advance to the blocked gro
 4 ahead of the clock, and live flows, which are at most 1 ahead, always precede it. `WorkerSession.isWithinShare` hides this
 unless the worker has at least as many busy workflows as credits.
 
-## Proposed fix
+## Fix
 
-Do not skip virtual time that flows with the same credits have advanced: pools that share a worker need one group.
+A group catches up with the clock when one of its flows is served, not when they are offered. A blocked group therefore falls behind
+the groups that take its credits, and is served first.
 
 ## Test
 
-`StarvationTest.flowsOfTwoGroupsShareTheCreditsOfOneWorker` is marked `@ExpectedToFail`.
+`StarvationTest.flowsOfTwoGroupsShareTheCreditsOfOneWorker` failed without the fix. This script, `storm-takes-live-share.py` and
+`other-workflow-starves-queues.py` exit with 0.

@@ -184,7 +184,9 @@ public final class Dispatcher {
       pool.add(session);
     }
     sessions.add(session);
-    reconnectPeriod.onWorkerAttached();
+    if (!hello.getHasReceivedNoTask()) {
+      reconnectPeriod.onWorkerAttached();
+    }
     lastFrameNanosBySession.put(session, loop.getNanoTime());
     partitionsById.values().forEach(p -> p.getReclaimWindow().addWorker(session));
     hasChangedPoolSizes = true;

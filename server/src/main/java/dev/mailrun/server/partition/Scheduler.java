@@ -37,7 +37,8 @@ public final class Scheduler {
 
   /**
    * The flows that compete for the same credits. While those are exhausted, other flows advance the
-   * clock. The group's flows move with it, so they keep their distances and thus their shares.
+   * clock. The group's flows catch up together when one of them is served, so they keep their
+   * distances and thus their shares.
    */
   public static final class FlowGroup {
     private long virtualTime;
@@ -63,6 +64,23 @@ public final class Scheduler {
       this.workClass = workClass;
       this.group = group;
       this.startItem = startItem;
+    }
+
+    /** Moves this flow with its group, and returns whether the group had moved. */
+    private boolean applySkippedTime() {
+      long addedTime = group == null ? 0 : group.skippedTime - skippedTime;
+      virtualTime += addedTime;
+      skippedTime += addedTime;
+      return addedTime != 0;
+    }
+
+    /** Moves the group to {@code clockTime} when this flow, due at {@code startTime}, is served. */
+    private void advanceGroup(long startTime, long clockTime) {
+      if (group != null) {
+        group.skippedTime += Math.max(0, clockTime - Math.max(group.virtualTime, startTime));
+        group.virtualTime = clockTime;
+        skippedTime = group.skippedTime;
+      }
     }
   }
 
@@ -97,13 +115,6 @@ public final class Scheduler {
 
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */
   public void offerFlow(Flow flow) {
-    FlowGroup group = flow.group;
-    if (group != null) {
-      group.skippedTime += virtualTime - group.virtualTime;
-      group.virtualTime = virtualTime;
-      flow.virtualTime += group.skippedTime - flow.skippedTime;
-      flow.skippedTime = group.skippedTime;
-    }
     readyFlows.add(flow);
   }
 
@@ -125,29 +136,23 @@ public final class Scheduler {
     flow.virtualTime += (long) itemCount * WorkClass.LIVE_TASK.weight / flow.workClass.weight;
   }
 
-  /** Notes that the group of {@code flow} has competed until now, so it skips none of that time. */
-  private void updateGroupTime(Flow flow) {
-    if (flow.group != null) {
-      flow.group.virtualTime = virtualTime;
-    }
-  }
-
   /** Starts items of the offered flows until each is empty, blocked or out of tokens. */
   void serveFlows() {
     budget.refillTokens(context.loop().getNanoTime());
     boolean isThrottled = false;
     for (Flow flow = readyFlows.poll(); flow != null; flow = readyFlows.poll()) {
       long startTime = flow.virtualTime;
-      if (flow.workClass.tokenCount > 0 && !budget.hasTokens()) {
+      if (flow.applySkippedTime()) {
+        readyFlows.add(flow);
+      } else if (flow.workClass.tokenCount > 0 && !budget.hasTokens()) {
         isThrottled = true;
-        updateGroupTime(flow);
       } else if (flow.startItem.getAsBoolean()) {
         // Live tasks must not advance the clock past throttled flows, which would lose their order.
         virtualTime = isThrottled ? virtualTime : Math.max(virtualTime, startTime);
         // Only now does the flow catch up with the clock, so blocked flows keep their order. It
         // keeps what startItem has charged.
         flow.virtualTime += virtualTime - startTime;
-        updateGroupTime(flow);
+        flow.advanceGroup(startTime, virtualTime);
         chargeItems(flow, 1);
         if (flow.workClass == WorkClass.LIVE_TASK) {
           budget.recordLiveTask();

@@ -371,6 +371,19 @@ class DispatcherTest {
     assertThat(tasks).hasSize(1);
   }
 
+  @Test
+  void newWorkersDoNotExtendTheHoldForADeadWorker() {
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
+
+    List<Task> tasks = new ArrayList<>();
+    for (int count = 0; count < 6; count++) {
+      tasks.addAll(other.takeTasksAfter(500));
+      new TestWorker(harness, TestWorker.createHello("build").setHasReceivedNoTask(true), 0);
+    }
+
+    assertThat(tasks).hasSize(1);
+  }
+
   /** Returns another worker, which has a credit. */
   private TestWorker electLeaderWithoutTheHolderOfATask() {
     harness.submit(createStart("run"));

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every run gets a task although its worker never has a spare credit. */
 class StarvationTest {
@@ -89,7 +88,6 @@ class StarvationTest {
   }
 
   @Test
-  @ExpectedToFail("A group skips the virtual time of another group that takes its credits")
   void flowsOfTwoGroupsShareTheCreditsOfOneWorker() {
     var scheduler = new Scheduler(harness.partitions.getContext());
     var credits = new Semaphore(0);

@@ -70,6 +70,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final Queue<PostedDecision> postedDecisions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private EventLoop.@Nullable ScheduledTask suspectTimer;
+  private boolean hasReceivedTask;
   private int deferredFrameCount;
   private volatile boolean stopping;
 
@@ -99,6 +100,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   TaskReclaimer getReclaimer() {
     return reclaimer;
+  }
+
+  boolean hasReceivedTask() {
+    return hasReceivedTask;
   }
 
   boolean hasUnfinishedTasks() {
@@ -215,6 +220,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
             session.getTransitMillis(delivered));
     task.setAssignment(new TaskAssignment(session, delivered.getToken()));
     unfinishedTasks.add(task);
+    hasReceivedTask = true;
     scheduler.onTaskAdded(task);
     scheduler.enqueue(task, loop.getNanoTime());
     reclaimer.onTaskAdded(task);

@@ -274,7 +274,13 @@ public final class WorkerCore {
   private NodeSession openSession(String address) {
     var hello =
         ClientHello.newBuilder().setAccessToken(settings.accessToken()).setClusterId(clusterId);
-    var session = new NodeSession(address, connections, listener, hello.build(), workerHello);
+    var session =
+        new NodeSession(
+            address,
+            connections,
+            listener,
+            hello.build(),
+            workerHello.toBuilder().setHasReceivedNoTask(!tasks.hasReceivedTask()).build());
     session.requestMap(mapVersion);
     return session;
   }
