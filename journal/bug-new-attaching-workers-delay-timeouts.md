@@ -35,6 +35,8 @@ whole backlog. From reading, that includes timeouts that this term decided befor
 A worker says in its hello that it has never received a task, and then does not extend the period. The log's list would not do, since it
 is bounded, and a node may lead nothing yet. [A delay remains](bug-new-full-restart-repeats-steps.md) if earlier workers reconnect slowly and one is dead.
 
+At first the flag also counted toward the identity of a worker, so a reconnection repeated steps. The scenario `step-connectivity` showed that.
+
 ## Test
 
 `DispatcherTest.newWorkersDoNotExtendTheHoldForADeadWorker` failed without the fix. The script exits with 0.

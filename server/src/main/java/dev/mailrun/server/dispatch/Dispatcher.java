@@ -168,7 +168,8 @@ public final class Dispatcher {
     if (hello.getWorkflowsCount() > MAX_WORKFLOWS_PER_WORKER) {
       return null;
     }
-    var session = new WorkerSession(link, hello);
+    // The rest of the hello identifies the worker across its connections.
+    var session = new WorkerSession(link, hello.toBuilder().clearHasReceivedNoTask().build());
     long newPoolCount =
         session.getWorkflows().stream().filter(name -> !poolsByWorkflow.containsKey(name)).count();
     if (poolsByWorkflow.size() + newPoolCount > MAX_WORKFLOWS_PER_NODE) {
