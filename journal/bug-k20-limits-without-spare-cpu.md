@@ -19,9 +19,14 @@ of 24,000 and 50,000 missed their limits. Those runs were not repeated after the
 The last run also had sends of over 2 s and a decision of 1.8 s outside the fault. The rows did not alternate, so they do not
 show whether that change costs anything.
 
+At e9bd1542, while the other cores were busy, 5 of 8 runs passed. Their decision p99 was 67, 110, 57, 49, 250, 54, 41 and 350 ms,
+and their longest send in the fault 0.5, 2.3, 0.5, 0.4, 0.8, 0.9, 0.3 and 3.6 s.
+
 ## Cause
 
-Probably a lack of CPU while the JVMs compile: the same test passes on 32 cores, and at half the load on 8. It was not profiled.
+Probably a lack of CPU while the JVMs compile: the same test passes on 32 cores, and at half the load on 8. In one sampled run,
+compiler threads took about half of the CPU time of the first 25 s. A lower priority for the C2 threads gave no clear gain: 2 of 3 runs passed,
+alternating with the last three above.
 
 ## Test
 
