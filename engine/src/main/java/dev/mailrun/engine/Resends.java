@@ -147,6 +147,7 @@ final class Resends {
       record.setResentAt(context.now());
       DeadLetters.markAcknowledged(run, sequence, letter, context);
     } else if (answer.getCode() == RESULT_CODE_UNKNOWN) {
+      recorded.setPermanent(true);
       run.mailbox.setEvent(sequence, letter.setDeliveryUnknown(true));
     } else {
       recorded.setMessage("The target refused the event. " + answer.getMessage());

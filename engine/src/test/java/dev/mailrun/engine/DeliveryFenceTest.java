@@ -306,6 +306,7 @@ class DeliveryFenceTest extends EngineTestBase {
     run.resend(resend.setTargetRunId("receiver").setStartWorkflow("refund"));
     TestRun receiver = deliverWithoutAnswerAndPurge();
     run.deliverNextIfPending();
+    assertThat(run.resend(resend).getPermanent()).isTrue();
     ResultCode code = run.resend(resend.setRequestToken(2)).getCode();
     partition.runBackgroundWork();
 

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** What an {@link Operation} asks a leader, together with its callback. */
@@ -48,8 +49,12 @@ interface Call {
     return true;
   }
 
-  /** Passes the final response to the callback, as UNKNOWN if it leaves a doubt open. */
-  void complete(Response response, boolean inDoubt);
+  /**
+   * Passes the final response to the callback, as UNKNOWN if it leaves a doubt open.
+   *
+   * @param doubtStartNanos when the validity of the attempts in doubt began, or empty if none is
+   */
+  void complete(Response response, OptionalLong doubtStartNanos);
 
   /** A state change. */
   record OfCommand(Command command, Consumer<CommandResult> callback) implements Call {
@@ -98,8 +103,9 @@ interface Call {
     }
 
     @Override
-    public void complete(Response response, boolean inDoubt) {
-      callback.accept(Idempotency.applyDoubt(command, response.getResult(), inDoubt));
+    public void complete(Response response, OptionalLong doubtStartNanos) {
+      callback.accept(
+          Idempotency.applyDoubt(command, response.getResult(), doubtStartNanos.isPresent()));
     }
   }
 
@@ -151,7 +157,7 @@ interface Call {
     }
 
     @Override
-    public void complete(Response response, boolean inDoubt) {
+    public void complete(Response response, OptionalLong doubtStartNanos) {
       callback.accept(
           response.hasQueryResult()
               ? response.getQueryResult()

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -158,7 +159,10 @@ public final class ClusterClient {
     if (isOrdered) {
       sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
     } else {
-      startCall(new Call.OfCommand(command, onResult), computeDeadline(timeoutNanos), false);
+      startCall(
+          new Call.OfCommand(command, onResult),
+          computeDeadline(timeoutNanos),
+          OptionalLong.empty());
     }
   }
 
@@ -186,7 +190,7 @@ public final class ClusterClient {
       loop.execute(() -> callback.accept(Results.toQueryResult(refusal)));
       return () -> {};
     }
-    Operation operation = startCall(call, computeDeadline(timeoutNanos), false);
+    Operation operation = startCall(call, computeDeadline(timeoutNanos), OptionalLong.empty());
     return () -> fail(operation, CANCELLED);
   }
 
@@ -258,11 +262,11 @@ public final class ClusterClient {
     return loop.getNanoTime() + Math.clamp(timeoutNanos, 0, MAX_TIMEOUT_NANOS);
   }
 
-  private Operation startCall(Call call, long deadlineNanos, boolean inDoubt) {
+  private Operation startCall(Call call, long deadlineNanos, OptionalLong doubtStartNanos) {
     var operation = new Operation(this, call, deadlineNanos);
-    operation.inDoubt = inDoubt;
+    doubtStartNanos.ifPresent(operation::inheritDoubt);
     pendingOperations.add(operation);
-    timers.setTimer(operation, deadlineNanos);
+    timers.setTimer(operation, operation.getDeadlineNanos());
     router.dispatch(operation);
     return operation;
   }
@@ -346,8 +350,13 @@ public final class ClusterClient {
             keepFailure ? operation.lastFailure : getMessage(response));
       }
       case RESULT_CODE_UNKNOWN, RESULT_CODE_UNSPECIFIED, UNRECOGNIZED -> {
-        operation.inDoubt = true;
-        retryElsewhere(operation, response.getLeaderNodeId(), response.getResult().getMessage());
+        if (response.getResult().getPermanent()) {
+          router.confirmLeader(operation);
+          complete(operation, response);
+        } else {
+          operation.inDoubt = true;
+          retryElsewhere(operation, response.getLeaderNodeId(), response.getResult().getMessage());
+        }
       }
       case RESULT_CODE_SLOT_MOVED -> {
         router.requestMapIfNewer(source, response.getMapVersion());
@@ -485,7 +494,7 @@ public final class ClusterClient {
 
       operation.cancelTimer();
       operation.detach();
-      operation.call.complete(response, operation.inDoubt || operation.resultPending);
+      operation.call.complete(response, operation.getDoubtStartNanos());
     }
   }
 

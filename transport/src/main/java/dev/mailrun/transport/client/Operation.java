@@ -75,6 +75,18 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
             < expiryNanos - nowNanos;
   }
 
+  /** Continues another operation, whose attempts since {@code startNanos} are in doubt. */
+  void inheritDoubt(long startNanos) {
+    inDoubt = true;
+    renewExpiry(startNanos);
+  }
+
+  OptionalLong getDoubtStartNanos() {
+    return inDoubt || resultPending
+        ? OptionalLong.of(expiryNanos - validityNanos)
+        : OptionalLong.empty();
+  }
+
   private void renewExpiry(long nowNanos) {
     long validityMillis =
         Math.max(

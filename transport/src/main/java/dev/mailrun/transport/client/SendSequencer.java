@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -31,14 +32,16 @@ final class SendSequencer {
 
   /** Starts the attempts of a call. It never completes the call in this frame. */
   interface CallStarter {
-    void startCall(Call call, long deadlineNanos, boolean inDoubt);
+    void startCall(Call call, long deadlineNanos, OptionalLong doubtStartNanos);
   }
 
   private static final class Send {
     final Command command;
     final long deadlineNanos;
     final Consumer<CommandResult> callback;
-    boolean inDoubt;
+
+    /** When the first attempt that is in doubt was sent, if there is one. */
+    OptionalLong doubtStartNanos = OptionalLong.empty();
 
     Send(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
       this.command = command;
@@ -48,11 +51,12 @@ final class SendSequencer {
 
     boolean isSettledBy(CommandResult result) {
       return !Results.isRetryable(result)
-          && (!inDoubt || Idempotency.settlesEarlierAttempt(command, result.getCode()));
+          && (doubtStartNanos.isEmpty()
+              || Idempotency.settlesEarlierAttempt(command, result.getCode()));
     }
 
     void complete(CommandResult result) {
-      callback.accept(Idempotency.applyDoubt(command, result, inDoubt));
+      callback.accept(Idempotency.applyDoubt(command, result, doubtStartNanos.isPresent()));
     }
   }
 
@@ -91,12 +95,14 @@ final class SendSequencer {
       boolean isFull = sendCount > Limits.MAX_FOLLOWING_SENDS || byteCount > MAX_GROUP_BYTES;
       // A start would let a send be accepted behind one that was refused for a missing run.
       boolean startsRun = send.command.getSend().hasStart();
-      if (sendCount > 0 && (isFull || startsRun || send.inDoubt != first.inDoubt)) {
+      if (sendCount > 0
+          && (isFull || startsRun || !send.doubtStartNanos.equals(first.doubtStartNanos))) {
         break;
       }
       sendCount++;
     }
-    starter.startCall(new Group(queue, first, sendCount), first.deadlineNanos, first.inDoubt);
+    starter.startCall(
+        new Group(queue, first, sendCount), first.deadlineNanos, first.doubtStartNanos);
   }
 
   /** The first {@code sendCount} sends of a queue, as one call with the deadline of the first. */
@@ -147,10 +153,10 @@ final class SendSequencer {
     }
 
     @Override
-    public void complete(Response response, boolean inDoubt) {
+    public void complete(Response response, OptionalLong doubtStartNanos) {
       Iterator<Send> sends = queue.iterator();
-      for (int index = 0; inDoubt && index < sendCount; index++) {
-        sends.next().inDoubt = true;
+      for (int index = 0; doubtStartNanos.isPresent() && index < sendCount; index++) {
+        sends.next().doubtStartNanos = doubtStartNanos;
       }
       if (first.isSettledBy(response.getResult())) {
         completeSettledPrefix(response);

@@ -109,6 +109,34 @@ class AttemptExpiryTest {
   }
 
   @Test
+  void retriesOfTheRestOfALostGroupOfSendsEndWithinTheRetention() {
+    oldLeader.answerWith(RESULT_CODE_UNAVAILABLE);
+    for (int index = 0; index < 3; index++) {
+      submitCommand(Command.KindCase.SEND, RETENTION_MILLIS);
+    }
+    oldLeader.responder =
+        request ->
+            request.getFollowingSendsCount() == 0
+                ? FakeCluster.answer(ResultCode.RESULT_CODE_ACCEPTED)
+                : null;
+    cluster.advanceMillis(1_000);
+    assertThat(oldLeader.requests.getLast().getFollowingSendsCount()).isEqualTo(1);
+    newLeader.responder =
+        request ->
+            FakeCluster.answer(
+                request.getFollowingSendsCount() == 1
+                    ? ResultCode.RESULT_CODE_DUPLICATE
+                    : RESULT_CODE_UNAVAILABLE);
+    oldLeader.kill();
+    cluster.advanceMillis(RETENTION_MILLIS);
+
+    assertThat(results)
+        .containsExactly(
+            ResultCode.RESULT_CODE_ACCEPTED, ResultCode.RESULT_CODE_DUPLICATE, RESULT_CODE_UNKNOWN);
+    assertExpiresWithin(newLeader.requests.getLast(), RETENTION_MILLIS);
+  }
+
+  @Test
   void retriesOfRefusedAttemptsContinueBeyondTheRetention() {
     oldLeader.answerWith(RESULT_CODE_UNAVAILABLE);
     submitCommand(Command.KindCase.TERMINATE, RETENTION_MILLIS);

@@ -550,6 +550,19 @@ class ClusterClientTest {
   }
 
   @Test
+  void recordedUnknownOfAResendIsReportedWithoutRetries() {
+    connect();
+    Response.Builder answer = FakeCluster.answer(ResultCode.RESULT_CODE_UNKNOWN);
+    answer.getResultBuilder().setPermanent(true);
+    first.responder = request -> answer;
+    submit(RESEND);
+    cluster.advanceMillis(100);
+
+    assertThat(results).containsExactly(ResultCode.RESULT_CODE_UNKNOWN);
+    assertThat(first.requests).hasSize(1);
+  }
+
+  @Test
   void resumeIsConfirmedOnlyAfterItsLostAttemptHasExpired() {
     Command.Builder command = Command.newBuilder().setRunId(SEND.getRunId());
     command.getResumeBuilder();
