@@ -19,3 +19,4 @@ a run's retention.
 
 **Still open.** The validity is at least 1 s, or ordinary latency would fail every command; its test is expected to fail.
 A released SDK sets no expiry on these commands, so a node cannot tell a delayed attempt from a new one.
+`ClientSessionTest.startOfAnEarlierSdkThatIsDelayedBeyondTheRetentionIsRefused` is expected to fail.

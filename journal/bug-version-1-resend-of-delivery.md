@@ -18,4 +18,4 @@ and clears the field before its proposal. A leader of 0.1.0 ignores the field, a
 
 **What remains.** A request to a node of 0.1.0 gets 400 if a later release leads the target: 6 of 16 in that run. That node
 submits the same bytes as for a client's send with a reserved ID, which SEND-10 refuses. A leader of the second release
-refuses either form. Nothing is stored.
+refuses either form. Nothing is stored. `ClientSessionTest.resendOfAFirstReleaseNodeKeepsAReservedReferenceId` is expected to fail.

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientSessionTest {
   private static final String LONGEST_NAME = "é".repeat(Limits.MAX_NAME_BYTES / 2);
@@ -140,6 +141,37 @@ class ClientSessionTest {
         .isEqualTo(expectedCode);
     assertThat(harness.appliedCommands)
         .noneMatch(command -> command.getSend().getIsVersion1Resend());
+  }
+
+  @Test
+  @ExpectedToFail("A node of 0.1.0 does not mark the send of a re-send")
+  void resendOfAFirstReleaseNodeKeepsAReservedReferenceId() throws Exception {
+    harness.setStateMachineVersion(1);
+    harness.submit(TestCommands.createStart("run"));
+    harness.advanceMillis(50);
+    sendFrame(ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()));
+    Command.Builder send = TestCommands.createSend("run").toBuilder();
+    send.getSendBuilder().setReferenceId(OutboxReferenceIds.formatPrefix(7) + 1);
+
+    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(send)));
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames.getLast().getResponses(0).getResult().getCode())
+        .isEqualTo(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  @ExpectedToFail("A start of an earlier SDK has no expiry")
+  void startOfAnEarlierSdkThatIsDelayedBeyondTheRetentionIsRefused() throws Exception {
+    map.getSettingsBuilder().setRunRetentionMs(2_000);
+    sendFrame(ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()));
+    var request = Request.newBuilder().setCommand(TestCommands.createStart("run"));
+
+    harness.advanceMillis(3_000);
+    sendFrame(ClientFrame.newBuilder().addRequests(request));
+    harness.advanceMillis(50);
+
+    assertThat(harness.appliedCommands).noneMatch(Command::hasStart);
   }
 
   @Test
