@@ -35,5 +35,4 @@ A restart takes an epoch after the highest one, also if a record has undone that
 
 ## Cost and limits
 
-Not tried, from reading: if the new build records a scope in the middle of an iteration and the old build continues that iteration,
-the old build lacks the counts of the steps before that scope.
+It left [a scope in the middle of an iteration](bug-new-old-build-repeats-key-after-scope.md), which is fixed too.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. ea95f00 repeats keys too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,15 @@ With 3 step names (`CONTROL=1`) all keys differ.
 The record of the scope holds the new epoch, but only the counts of the names that the scope used. `StepKeys.restoreState` of the
 old build clears its counts and adopts that epoch, so it counts the charge from 0 again.
 
-## Proposed fix
+## Fix
 
-Let the first record of an epoch hold all counts of that epoch.
+The first record of an epoch, and each record that replaces it, also holds the epoch's other counts, in `earlier_step_counts`.
+Only code that is in another epoch reads them. In `step_counts` they would count as names of the enclosing scopes, which would
+move later restarts and so change keys of the second release.
+
+Since [the fix of the related bug](bug-k5-rewritten-loop-changes-keys.md), the new build starts an epoch only if an earlier SDK
+recorded the last step.
+
+## Test
+
+`ScopeReplayTest.oldBuildRepeatsNoKeyAfterAScopeOfARewrittenLoop` failed without the fix, with the entries of either SDK.

@@ -136,11 +136,16 @@ final class ReplayContext implements WorkflowContext {
     List<StepBranch> branches = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
       long keyIndex = stepKeys.allocateIndex(steps.get(index).name(), index, cursor);
-      branches.add(new StepBranch(run, values, steps.get(index), index, keyIndex, 1));
+      branches.add(
+          new StepBranch(
+              run, values, steps.get(index), index, keyIndex, stepKeys.createContext(), 1));
     }
     var runner =
         new StepRunner(cursor, gate, waits, signals, decoder, new AttemptExecutor(environment));
     StepEntry[] outcomes = runner.runSteps(branches);
+    for (StepEntry outcome : outcomes) {
+      stepKeys.applyContext(outcome.hasKeyContext() ? outcome.getKeyContext() : null);
+    }
     List<T> results = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {
       results.add(StepBranch.decodeResult(values, steps.get(index), outcomes[index]));

@@ -63,6 +63,7 @@ final class ScopeRunner {
     int outerStartPosition = cursor.getScopeStartPosition();
     cursor.setScopeStartPosition(scope.startPosition);
     openScopes.add(scope);
+    stepKeys.enterScope(name);
     try {
       Loop<S> outcome = Loop.next(initialState);
       while (!outcome.isLast()) {
@@ -71,6 +72,7 @@ final class ScopeRunner {
       }
       return outcome.state();
     } finally {
+      stepKeys.exitScope();
       openScopes.removeLast();
       cursor.setScopeStartPosition(outerStartPosition);
     }

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.KeyContext;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
@@ -12,10 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the index within the parallel group
  * @param keyIndex the value of {@link StepKeys#allocateIndex}
+ * @param keyContext the value of {@link StepKeys#createContext}
  * @param attempt the number of the next attempt, from 1
  */
 record StepBranch(
-    RunIdentity run, ValueConverter values, Step<?> step, int index, long keyIndex, int attempt) {
+    RunIdentity run,
+    ValueConverter values,
+    Step<?> step,
+    int index,
+    long keyIndex,
+    @Nullable KeyContext keyContext,
+    int attempt) {
   private static final String INTERRUPTION_TYPE = "WorkerShutdown";
   private static final String CRASH_TYPE = "StepCrash";
   private static final String WITHDRAWAL_TYPE = "StepNotStarted";
@@ -28,7 +36,7 @@ record StepBranch(
   StepBranch toNextAttempt(StepEntry last) {
     long nextKeyIndex = last.hasKeyIndex() ? last.getKeyIndex() : keyIndex;
     int nextAttempt = countsAsAttempt(last) ? attempt + 1 : attempt;
-    return new StepBranch(run, values, step, index, nextKeyIndex, nextAttempt);
+    return new StepBranch(run, values, step, index, nextKeyIndex, keyContext, nextAttempt);
   }
 
   /** Returns the backoff that follows a failure of this attempt. */
@@ -117,6 +125,7 @@ record StepBranch(
   }
 
   private StepEntry.Builder startEntry() {
-    return StepEntry.newBuilder().setName(step.name()).setBranchIndex(index);
+    StepEntry.Builder entry = StepEntry.newBuilder().setName(step.name()).setBranchIndex(index);
+    return keyContext == null ? entry : entry.setKeyContext(keyContext);
   }
 }

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mailrun.protocol.KeyContext;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ScopeRecord;
@@ -23,14 +24,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The record of a scope holds the counts of the names that it has used. If those are too many,
  * all counts restart in a new epoch. That depends only on the handler's calls, so every execution
- * does it at the same point.
+ * does it at the same point. A loop or scope that a deploy has added restarts nothing once it has
+ * passed a {@link KeyContext} of the earlier code, which may have started the next step.
  */
 final class StepKeys implements ScopedState {
   private static final int MAX_NAMES_PER_SCOPE = 64;
 
   private record Counter(String name, int stepCount, int lastUsePosition) {}
 
+  private record EnclosingScope(int nameHash, boolean mayRestart) {}
+
   private final KeyScheme scheme;
+
+  /** From version 3, a commit excludes the earlier SDKs, which would ignore a context. */
+  private final boolean recordsContext;
+
+  private final List<EnclosingScope> enclosingScopes = new ArrayList<>();
 
   /** In the order of last use. */
   private SequencedMap<String, Counter> countersByName = new LinkedHashMap<>();
@@ -43,6 +52,9 @@ final class StepKeys implements ScopedState {
   /** The epoch of the last record that the handler has passed. */
   private int recordedEpoch;
 
+  /** The start position of the first record of {@link #recordedEpoch}, or -1 for epoch 0. */
+  private int epochStartPosition = -1;
+
   /**
    * The counts without the restarts since the last record, or null if there was none. Code that had
    * no such loop or scope may have written the history, and its next record then continues these.
@@ -51,6 +63,7 @@ final class StepKeys implements ScopedState {
 
   StepKeys(Task task) {
     this.scheme = selectScheme(task);
+    this.recordsContext = task.getStateMachineVersion() >= 3;
   }
 
   static KeyScheme selectScheme(Task task) {
@@ -92,9 +105,58 @@ final class StepKeys implements ScopedState {
     return stepCount;
   }
 
-  /** Starts a new epoch if too many names were used from {@code startPosition} on. */
+  void enterScope(String name) {
+    enclosingScopes.add(new EnclosingScope(name.hashCode(), true));
+  }
+
+  void exitScope() {
+    enclosingScopes.removeLast();
+  }
+
+  /** Returns the context for a new step entry or record, or null if it needs none. */
+  @Nullable KeyContext createContext() {
+    boolean isNeeded = countersByName.size() > MAX_NAMES_PER_SCOPE || epoch != recordedEpoch;
+    for (EnclosingScope scope : enclosingScopes) {
+      isNeeded |= !scope.mayRestart();
+    }
+    if (!recordsContext || !isNeeded) {
+      return null;
+    }
+    KeyContext.Builder context = KeyContext.newBuilder().setEpoch(epoch);
+    for (EnclosingScope scope : enclosingScopes) {
+      if (scope.mayRestart()) {
+        context.addScopeNameHashes(scope.nameHash());
+      }
+    }
+    return context.build();
+  }
+
+  /** Adopts the context of a step entry or record that the handler has passed. */
+  void applyContext(@Nullable KeyContext context) {
+    enclosingScopes.replaceAll(
+        scope ->
+            new EnclosingScope(
+                scope.nameHash(),
+                context == null || context.getScopeNameHashesList().contains(scope.nameHash())));
+    if (context != null) {
+      undoRestarts(context.getEpoch());
+      maxEpoch = Math.max(maxEpoch, context.getEpoch());
+    }
+  }
+
+  /** Undoes the restarts since the last record if the code that used {@code usedEpoch} had none. */
+  private void undoRestarts(int usedEpoch) {
+    if (countersWithoutRestart != null && usedEpoch == recordedEpoch) {
+      countersByName = countersWithoutRestart;
+      countersWithoutRestart = null;
+      epoch = recordedEpoch;
+    }
+  }
+
+  /** Starts a new epoch if the innermost scope, from {@code startPosition}, has too many names. */
   void limitNameCount(int startPosition) {
     if (countersByName.size() > MAX_NAMES_PER_SCOPE
+        && enclosingScopes.getLast().mayRestart()
         && getCountersUsedFrom(startPosition, MAX_NAMES_PER_SCOPE + 1).size()
             > MAX_NAMES_PER_SCOPE) {
       if (countersWithoutRestart == null) {
@@ -108,28 +170,46 @@ final class StepKeys implements ScopedState {
   @Override
   public void saveState(ScopeRecord.Builder scope) {
     scope.setKeyEpoch(epoch);
-    for (Counter counter : getCountersUsedFrom(scope.getStartPosition(), Integer.MAX_VALUE)) {
-      scope.addStepCounts(
-          NamedNumber.newBuilder().setName(counter.name()).setNumber(counter.stepCount()));
+    KeyContext context = createContext();
+    if (context != null) {
+      scope.setKeyContext(context);
+    }
+    // Code without the loop that began the epoch learns of it from this record alone.
+    int startPosition = scope.getStartPosition();
+    boolean isFirstOfEpoch = epoch != recordedEpoch || startPosition <= epochStartPosition;
+    for (Counter counter :
+        getCountersUsedFrom(isFirstOfEpoch ? 0 : startPosition, Integer.MAX_VALUE)) {
+      var count = NamedNumber.newBuilder().setName(counter.name()).setNumber(counter.stepCount());
+      if (counter.lastUsePosition() >= startPosition) {
+        scope.addStepCounts(count);
+      } else {
+        scope.addEarlierStepCounts(count);
+      }
     }
   }
 
   @Override
   public void restoreState(ScopeRecord scope) {
-    if (countersWithoutRestart != null && scope.getKeyEpoch() == recordedEpoch) {
-      countersByName = countersWithoutRestart;
-    } else if (epoch != scope.getKeyEpoch()) {
+    applyContext(scope.hasKeyContext() ? scope.getKeyContext() : null);
+    undoRestarts(scope.getKeyEpoch());
+    if (epoch != scope.getKeyEpoch()) {
       countersByName.clear();
+      putCounts(scope.getEarlierStepCountsList(), scope.getStartPosition());
     }
     countersWithoutRestart = null;
     epoch = scope.getKeyEpoch();
     if (epoch != recordedEpoch) {
       recordedEpoch = epoch;
       maxEpoch = epoch;
+      epochStartPosition = scope.getStartPosition();
     }
-    for (NamedNumber count : scope.getStepCountsList()) {
+    putCounts(scope.getStepCountsList(), scope.getStartPosition());
+  }
+
+  private void putCounts(List<NamedNumber> counts, int position) {
+    for (NamedNumber count : counts) {
       String name = count.getName();
-      countersByName.putLast(name, new Counter(name, count.getNumber(), scope.getStartPosition()));
+      countersByName.putLast(name, new Counter(name, count.getNumber(), position));
     }
   }
 

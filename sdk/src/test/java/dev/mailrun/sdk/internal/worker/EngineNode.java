@@ -68,6 +68,9 @@ final class EngineNode implements Network, KeyValueReader {
   /** Does the same for a commit. */
   boolean dropsNextCommitResult;
 
+  /** Makes the node record steps as an earlier SDK commits them. */
+  boolean dropsKeyContexts;
+
   private boolean grantsReclaims;
 
   /**
@@ -93,7 +96,21 @@ final class EngineNode implements Network, KeyValueReader {
             .build());
   }
 
-  CommandResult apply(Command command) {
+  private static Command removeKeyContexts(Command command) {
+    Command.Builder copy = command.toBuilder();
+    for (int index = 0; index < command.getCommit().getEntriesCount(); index++) {
+      var entry = copy.getCommitBuilder().getEntriesBuilder(index);
+      if (entry.hasStep()) {
+        entry.getStepBuilder().clearKeyContext();
+      } else if (entry.getMarker().hasScope()) {
+        entry.getMarkerBuilder().getScopeBuilder().clearKeyContext();
+      }
+    }
+    return copy.build();
+  }
+
+  CommandResult apply(Command submitted) {
+    Command command = dropsKeyContexts ? removeKeyContexts(submitted) : submitted;
     CommandResult refusal = CommandValidator.validate(command);
     return refusal != null ? refusal : engine.apply(getRun(command.getRunId()), command).result();
   }

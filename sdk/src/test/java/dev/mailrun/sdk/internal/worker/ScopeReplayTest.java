@@ -398,8 +398,10 @@ final class ScopeReplayTest {
             .strip();
   }
 
-  @Test
-  void rewrittenLoopWithManyStepNamesKeepsTheKeyOfARetriedStep() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewrittenLoopWithManyStepNamesKeepsTheKeyOfARetriedStep(boolean dropsKeyContexts) {
+    harness.update(node -> node.dropsKeyContexts = dropsKeyContexts);
     assertRewrittenLoopKeepsKey(
         () -> {
           throw new IllegalStateException("unavailable");
@@ -408,7 +410,6 @@ final class ScopeReplayTest {
 
   /** An error fails the task and records no attempt, like the loss of a worker. */
   @Test
-  @ExpectedToFail("a loop restarts the step counts after 64 names, and an ordinary loop does not")
   void rewrittenLoopWithManyStepNamesKeepsTheKeyOfAnUnrecordedAttempt() {
     assertRewrittenLoopKeepsKey(
         () -> {
@@ -417,7 +418,19 @@ final class ScopeReplayTest {
   }
 
   @Test
-  void rewrittenLoopWithScopesAndManyStepNamesRepeatsNoKey() {
+  @ExpectedToFail("journal/bug-k5-rewritten-loop-changes-keys.md")
+  void rewrittenLoopKeepsTheKeyOfAnUnrecordedAttemptOfAnEarlierSdk() {
+    harness.update(node -> node.dropsKeyContexts = true);
+    assertRewrittenLoopKeepsKey(
+        () -> {
+          throw new LinkageError("crashed");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewrittenLoopWithScopesAndManyStepNamesRepeatsNoKey(boolean dropsKeyContexts) {
+    harness.update(node -> node.dropsKeyContexts = dropsKeyContexts);
     BiConsumer<WorkflowContext, Integer> book =
         (context, amount) ->
             context.scope(
@@ -444,8 +457,10 @@ final class ScopeReplayTest {
     assertThat(keys).hasSize(72).doesNotHaveDuplicates();
   }
 
-  @Test
-  void alternatingBuildsOfARewrittenLoopRepeatNoKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alternatingBuildsOfARewrittenLoopRepeatNoKey(boolean dropsKeyContexts) {
+    harness.update(node -> node.dropsKeyContexts = dropsKeyContexts);
     BiConsumer<WorkflowContext, Integer> book =
         (context, amount) -> {
           recordKey(context, "charge");
@@ -474,9 +489,10 @@ final class ScopeReplayTest {
     assertThat(keys).hasSize(144).doesNotHaveDuplicates();
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-new-old-build-repeats-key-after-scope.md")
-  void oldBuildRepeatsNoKeyAfterAScopeOfARewrittenLoop() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldBuildRepeatsNoKeyAfterAScopeOfARewrittenLoop(boolean dropsKeyContexts) {
+    harness.update(node -> node.dropsKeyContexts = dropsKeyContexts);
     BiConsumer<WorkflowContext, Integer> book =
         (context, amount) -> {
           recordKey(context, "charge");
