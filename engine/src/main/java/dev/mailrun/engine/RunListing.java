@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Release 0.1.0 lists a slot in key order, and any of its nodes may get or return a cursor at
  * state machine version 1. So that order applies at version 1, and after it until the end of the
  * slot of such a cursor. A partition that has skipped version 2 marks its own cursors by their
- * status.
+ * status. A cursor in key order has a suffix, by which version 2 recognizes it too.
  */
 final class RunListing {
   private static final int MERGED_CURSOR_STATUS = 0;
+
+  /** A key ends with its run ID, and UTF-8 does not use this byte. */
+  private static final byte KEY_ORDER_SUFFIX = (byte) 0xff;
 
   private final KeyValueReader store;
   private final ListRuns filter;
@@ -46,7 +49,7 @@ final class RunListing {
     byte[] position = startKey;
     while (!isPageFull()) {
       int slot = RunKeys.decodeSlot(position);
-      boolean isMerged = !usesKeyOrder(getCursorStatus(position));
+      boolean isMerged = !usesKeyOrder(position);
       // Holds the next key of each status in the slot.
       var heads =
           new PriorityQueue<byte[]>(
@@ -55,9 +58,7 @@ final class RunListing {
       while (!heads.isEmpty()) {
         byte[] key = heads.remove();
         if (isPageFull()) {
-          return isMerged && context.skippedVersion2()
-              ? ListingIndex.insertStatus(ListingIndex.removeStatus(key), MERGED_CURSOR_STATUS)
-              : key;
+          return isMerged ? createMergedCursor(key) : createKeyOrderCursor(key);
         }
         if (seekInSlot(keys, visitKey(key))
             && ListingIndex.decodeStatus(keys.getKey()) == ListingIndex.decodeStatus(key)) {
@@ -72,9 +73,30 @@ final class RunListing {
     return position;
   }
 
-  private boolean usesKeyOrder(int cursorStatus) {
+  private byte[] createMergedCursor(byte[] key) {
+    return context.skippedVersion2()
+        ? ListingIndex.insertStatus(ListingIndex.removeStatus(key), MERGED_CURSOR_STATUS)
+        : key;
+  }
+
+  /**
+   * Returns a cursor from which a seek, also one of release 0.1.0, finds no key below {@code key}.
+   */
+  private static byte[] createKeyOrderCursor(byte[] key) {
+    if (key[key.length - 1] == 0) {
+      // No byte string lies between such a key and its prefix, which may be a key too.
+      return key;
+    }
+    byte[] cursor = Arrays.copyOf(key, key.length + 1);
+    cursor[key.length - 1]--;
+    cursor[key.length] = KEY_ORDER_SUFFIX;
+    return cursor;
+  }
+
+  private boolean usesKeyOrder(byte[] position) {
     return !context.isVersionAtLeast(2)
-        || (context.skippedVersion2() && cursorStatus != MERGED_CURSOR_STATUS);
+        || (getCursorStatus(position) != MERGED_CURSOR_STATUS
+            && (context.skippedVersion2() || position[position.length - 1] == KEY_ORDER_SUFFIX));
   }
 
   private static int getCursorStatus(byte[] position) {

@@ -92,6 +92,10 @@ class ListingsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void listingContinuesFromEachCursorOfTheFirstRelease(int version) {
+    assertListingContinuesFromEachCursor(version);
+  }
+
+  private static void assertListingContinuesFromEachCursor(int version) {
     var upgraded = new TestPartition(InlineLimits.DEFAULT, 1);
     List<String> runIds = findRunIdsOfSlot(12);
     runIds.forEach(upgraded::startRun);
@@ -192,7 +196,12 @@ class ListingsTest {
   }
 
   @Test
-  @ExpectedToFail("A cursor of version 1 cannot be told from one of version 2")
+  @ExpectedToFail("A cursor of 0.1.0 cannot be told from one of the second release")
+  void listingContinuesFromEachCursorOfTheFirstReleaseAtVersion2() {
+    assertListingContinuesFromEachCursor(2);
+  }
+
+  @Test
   void listingContinuesAcrossTheSwitchFromVersion1ToVersion2() {
     var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
     List<String> runIds = findRunIdsOfSlot(6);
