@@ -22,7 +22,8 @@ last read, so [the search](bug-upgrade-12-last-read-no-dead-letter.md) of its hi
 ## Fix
 
 The search also begins if the last read is a `closeMailbox` of a generation that version 1 may have begun, and adds
-its untracked pages. A termination before the last page makes dead letters of all pages, whatever the unread policy.
+its untracked pages.
+See also [a termination before the last page](bug-terminate-during-upgraded-close-mailbox.md).
 
 ## Test
 

@@ -17,3 +17,5 @@ Found by an independent tester, a model. Promise: STEP-2, DEPLOY-3.
 **Still open** if that entry is outside the record, which a dispatch would have to read, and for the empty history of a later generation. Expected to fail: `FailedRunUpgradeTest.resumptionAtVersion2KeepsTheEarlierBuildOfALaterGeneration`.
 
 The second case has no exact answer. In one history a generation begins under 0.1.0, parks in its first step and is resumed at version 2. In another it begins at the time of that resume, and a worker of the second release loses its first step. The first needs position keys, the second occurrence keys. `IndistinguishableHistoriesTest.resumedGenerationAndNewGeneration` shows that both store equal bytes.
+
+The build ledger can show that no worker of the second release has lost a task, as in the test. Position keys are still wrong then. In the second history, a backup from before the generation began restores with occurrence keys, because it cannot know that its source switched to version 3 before the first task. That needs no fault, so it would be the more frequent bug. This is from reasoning, and was not built.

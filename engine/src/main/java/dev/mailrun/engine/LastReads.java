@@ -85,7 +85,7 @@ final class LastReads {
     return getRead(run).hasRetainedCount();
   }
 
-  private static void addToRetainedCount(Run run, StoredEvent event, int countDelta) {
+  static void addToRetainedCount(Run run, StoredEvent event, int countDelta) {
     if (isUndelivered(run) && !UnreadEvents.isDiscardedName(run, event.getName())) {
       run.record
           .getLastReadBuilder()

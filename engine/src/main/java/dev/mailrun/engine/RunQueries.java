@@ -78,7 +78,7 @@ final class RunQueries {
             .setHistoryLength(run.history.getLength())
             .setEventCount(run.mailbox.getEventCount())
             .setUnreadCount(
-                run.isClosed()
+                run.isClosed() && !UnreadEvents.isPolicyPending(run)
                     ? record.getForwarding().getRemainingCount()
                     : record.getUnreadCount())
             .setDeadLetterCount(record.getDeadLetterCount())

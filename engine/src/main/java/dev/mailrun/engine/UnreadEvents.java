@@ -40,7 +40,12 @@ final class UnreadEvents {
     }
     boolean awaitsForward =
         run.record.hasForwarding() && sequence >= run.record.getForwarding().getNextSequence();
-    return awaitsForward ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
+    return awaitsForward || isPolicyPending(run) ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
+  }
+
+  /** Returns whether {@link Version1Reads} still counts the unread events of a closed run. */
+  static boolean isPolicyPending(Run run) {
+    return run.isClosed() && run.record.hasReadSearch() && LastReads.isUndelivered(run);
   }
 
   static boolean isDiscardedName(Run run, String name) {
@@ -65,6 +70,9 @@ final class UnreadEvents {
 
   /** Counts the dead letters of a run that has just closed, or begins to forward its events. */
   static void applyPolicy(Run run) {
+    if (isPolicyPending(run)) {
+      return;
+    }
     RunRecord.Builder record = run.record;
     UnreadEventPolicy policy = record.getUnreadEventPolicy();
     long retainedCount = record.getUnreadCount() - record.getUnreadChildOutcomeCount();

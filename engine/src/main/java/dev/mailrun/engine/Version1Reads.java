@@ -17,6 +17,9 @@ import java.util.List;
  *
  * <p>The command that ends a generation begins a backward search, and purges continue it. Until it
  * ends, the history stays, and the next generation gets no task.
+ *
+ * <p>The search also supplies the retained count of an unfinished closeMailbox that began before
+ * version 3. The unread event policy of a closed run then applies when the search ends.
  */
 final class Version1Reads {
   /** A command ends its search once it has read this many entries and events. */
@@ -32,11 +35,17 @@ final class Version1Reads {
   static boolean isSearchNeeded(Run run, LogContext context) {
     // The other key schemes are only recorded for a generation that began after version 1.
     KeyScheme scheme = run.record.getKeyScheme();
+    boolean mayBeFromVersion1 =
+        scheme == KeyScheme.KEY_SCHEME_UNSPECIFIED || scheme == KeyScheme.KEY_SCHEME_POSITION;
     return context.isVersionAtLeast(3)
-        && (!run.record.hasLastRead() || mayLackFirstPages(run))
         && !run.record.hasReadSearch()
         && run.record.getReadBytes() > 0
-        && (scheme == KeyScheme.KEY_SCHEME_UNSPECIFIED || scheme == KeyScheme.KEY_SCHEME_POSITION);
+        && (lacksRetainedCount(run)
+            || (mayBeFromVersion1 && (!run.record.hasLastRead() || mayLackFirstPages(run))));
+  }
+
+  private static boolean lacksRetainedCount(Run run) {
+    return LastReads.getRead(run).getDrainIncomplete() && !LastReads.isUndelivered(run);
   }
 
   /** Returns whether the last read may be a closeMailbox that began in version 1. */
@@ -74,7 +83,11 @@ final class Version1Reads {
       run.record.setReadSearch(search);
       return;
     }
+    boolean isPolicyPending = UnreadEvents.isPolicyPending(run);
     run.record.clearReadSearch();
+    if (isPolicyPending) {
+      UnreadEvents.applyPolicy(run);
+    }
     if (search.getDiscardsHistory()) {
       Lifecycle.discardHistory(run, context);
     }
@@ -106,6 +119,12 @@ final class Version1Reads {
     }
     if (entry.hasCloseMailbox() && !search.hasDrainIncomplete()) {
       search.setDrainIncomplete(entry.getCloseMailbox().getHasMore());
+      if (search.getDrainIncomplete() && !run.isClosed()) {
+        run.record.getLastReadBuilder().setDrainIncomplete(true).setRetainedCount(0);
+      }
+    }
+    if (entry.hasCloseMailbox() && LastReads.isUndelivered(run)) {
+      countRetainedEvents(run, entry);
     }
     if (entry.hasCloseMailbox() || LastReads.isEventWait(entry.getWait())) {
       addToLastRead(run, entry, search.getDrainIncomplete());
@@ -115,6 +134,15 @@ final class Version1Reads {
       stepNames.addFirst(entry.getStep().getName());
     }
     return true;
+  }
+
+  private static void countRetainedEvents(Run run, HistoryEntry page) {
+    for (MailboxEvent listed : History.getEvents(page)) {
+      StoredEvent event = run.mailbox.getEvent(listed.getSequence());
+      if (event.getState() == EVENT_STATE_READ) {
+        LastReads.addToRetainedCount(run, event, 1);
+      }
+    }
   }
 
   private static boolean isUntracked(StoredEvent event) {
@@ -142,7 +170,7 @@ final class Version1Reads {
         run.mailbox.setEvent(sequence, run.mailbox.getEvent(sequence).toBuilder().setDrained(true));
       }
     }
-    if (run.isClosed()) {
+    if (run.isClosed() && !LastReads.isUndelivered(run)) {
       DeadLetters.addToCount(run, sequences.getFirst(), sequences.size());
     }
   }

@@ -6,6 +6,8 @@ import static dev.mailrun.engine.Commands.createSend;
 import static dev.mailrun.engine.Commands.createStep;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +15,9 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetterCause;
 import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
@@ -155,6 +159,54 @@ class Version1RunTest extends EngineTestBase {
 
     assertThat(partition.listDeadLetters(10)).hasSize(3);
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(3);
+  }
+
+  /** Each digit of {@code pageVersions} is the state machine version that records one page. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, refund",
+    "13, ''",
+    "23, refund",
+    "2, ''",
+    "1111111, ''",
+    "1112233, refund",
+    "2222222, refund"
+  })
+  void terminationDuringACloseMailboxAcrossTheUpgradeAppliesTheUnreadEventPolicy(
+      String pageVersions, String followUpWorkflow) {
+    run.setUnreadEventPolicy(followUpWorkflow, "scan");
+    int eventCount = pageVersions.length() * Limits.MAX_OUTCOME_EVENTS + 200;
+    for (int index = 1; index <= eventCount; index++) {
+      run.send(index % 100 == 1 ? "payment" : "scan", "r" + index);
+    }
+    for (int index = 0; index < pageVersions.length(); index++) {
+      partition.setPolicy(
+          PartitionEngine.DEFAULT_POLICY.toBuilder()
+              .setStateMachineVersion(pageVersions.charAt(index) - '0'));
+      run.closeMailbox();
+    }
+    upgradePartition();
+    run.terminate();
+    boolean forwards = !followUpWorkflow.isEmpty();
+    if (forwards) {
+      assertThat(run.getEventStates()).doesNotContain(EVENT_STATE_DEAD_LETTER);
+      assertThat(run.describe().getUnreadCount()).isPositive();
+    }
+    partition.runBackgroundWork();
+
+    int paymentCount = eventCount / 100;
+    EventState retainedState = forwards ? EVENT_STATE_FORWARDED : EVENT_STATE_DEAD_LETTER;
+    for (MailboxEvent event : run.listEvents()) {
+      assertThat(event.getState())
+          .isEqualTo(event.getName().equals("scan") ? EVENT_STATE_DISCARDED : retainedState);
+    }
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(forwards ? 0 : paymentCount);
+    assertThat(partition.listDeadLetters(100)).hasSize(forwards ? 0 : paymentCount);
+    if (forwards) {
+      TestRun followUp = partition.getRun(run.describe().getFollowUpRunId());
+      assertThat(followUp.listEvents()).hasSize(paymentCount);
+      assertThat(followUp.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+    }
   }
 
   @Test
