@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -29,6 +29,16 @@ Values that fit (`CONTROL=1`) decode exactly.
 `ExactKeys` compares keys by their order only for `TreeMap`, and wraps only `MapDeserializer`. `ExactDates` checks only subtypes of
 `Date` and `Calendar`, but Jackson reads an `XMLGregorianCalendar` through a `Date`.
 
-## Proposed fix
+## Fix
 
-Compare the size of the map with the number of keys, check numbers in `modifyKeyDeserializer`, and add the type to `ExactDates`.
+The keys of every `SortedMap` are compared by their natural order. The key deserializer itself checks numbers, so that covers
+`Map.Entry`. `ExactDates` checks an `XMLGregorianCalendar` like a `Calendar`. Values of earlier releases replay as before.
+
+## Test
+
+`DecodingCheckTest.repeatedKeyOfAConcurrentSortedMapIsRefused` and `changedTextIsRefusedUnlessRecordedEarlier` failed without the fix.
+The script exits with 0.
+
+## Cost
+
+Such values are now decoding errors. A run parks if an unreleased build of codec version 3 has decoded one.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
@@ -16,7 +17,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.TreeSet;
 
 /** Refuses a map key that its JDK type cannot hold, or that is an earlier key in another form. */
@@ -36,6 +37,34 @@ final class ExactKeys extends BeanDeserializerModifier {
             && !CodecVersion.isFirstStrict(config)
         ? new CheckingDeserializer((MapDeserializer) standard)
         : standard;
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer standard) {
+    return Set.of(Byte.class, Float.class, Double.class).contains(type.getRawClass())
+            && StrictJson.isBuiltIn(standard)
+            && !CodecVersion.isFirstStrict(config)
+        ? new NumberKeyDeserializer(standard)
+        : standard;
+  }
+
+  private static final class NumberKeyDeserializer extends KeyDeserializer {
+    private final KeyDeserializer standard;
+
+    NumberKeyDeserializer(KeyDeserializer standard) {
+      this.standard = standard;
+    }
+
+    @Override
+    public Object deserializeKey(String text, DeserializationContext context) throws IOException {
+      Object key = standard.deserializeKey(text, context);
+      if (!ExactNumbers.isExact(text, key)) {
+        context.reportInputMismatch(
+            Map.class, "%s cannot hold the key %.40s", key.getClass().getName(), text);
+      }
+      return key;
+    }
   }
 
   private static final class CheckingDeserializer extends MapDeserializer {
@@ -60,9 +89,12 @@ final class ExactKeys extends BeanDeserializerModifier {
     @Override
     public Map<Object, Object> deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
+      boolean isSorted =
+          SortedMap.class.isAssignableFrom(getMapClass())
+              && getValueType().getKeyType().isTypeOrSubTypeOf(Comparable.class);
       var keys =
           new CheckingKeyDeserializer(
-              _keyDeserializer, getMapClass() == TreeMap.class ? new TreeSet<>() : new HashSet<>());
+              _keyDeserializer, isSorted ? new TreeSet<>() : new HashSet<>());
       return super.withResolved(
               keys,
               _valueTypeDeserializer,
@@ -87,12 +119,6 @@ final class ExactKeys extends BeanDeserializerModifier {
     @Override
     public Object deserializeKey(String text, DeserializationContext context) throws IOException {
       Object key = standard.deserializeKey(text, context);
-      if ((key instanceof Byte || key instanceof Float || key instanceof Double)
-          && StrictJson.isBuiltIn(standard)
-          && !ExactNumbers.isExact(text, key)) {
-        context.reportInputMismatch(
-            Map.class, "%s cannot hold the key %.40s", key.getClass().getName(), text);
-      }
       if (!earlierKeys.add(key)) {
         context.reportInputMismatch(Map.class, "the key %.40s equals an earlier key", text);
       }

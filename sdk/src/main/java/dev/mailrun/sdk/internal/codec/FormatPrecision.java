@@ -1,16 +1,21 @@
 package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Calendar;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The precision that a {@link JsonFormat} declares for a time. Zero stands for an exact time. */
+/**
+ * The precision that a {@link JsonFormat} or a mapper declares for a time. Zero stands for an exact
+ * time.
+ */
 final class FormatPrecision {
   private static final Pattern QUOTED_TEXT_OR_FIELD = Pattern.compile("'[^']*+'|([a-zA-Z])\\1*+");
 
@@ -56,24 +61,74 @@ final class FormatPrecision {
   /**
    * Returns whether {@code actual} is a time less than {@code precision} before {@code expected}.
    */
-  @SuppressWarnings("JavaUtilDate")
   static boolean isTruncation(
       @Nullable Object expected, @Nullable Object actual, Duration precision) {
-    Duration loss;
-    if (expected instanceof Date left && actual instanceof Date right) {
-      loss = Duration.ofMillis(left.getTime()).minusMillis(right.getTime());
-    } else if (expected instanceof Calendar left && actual instanceof Calendar right) {
-      loss = Duration.between(right.toInstant(), left.toInstant());
-    } else if (expected instanceof Duration left && actual instanceof Duration right) {
-      loss = left.minus(right).abs();
-    } else if (expected instanceof Temporal left
-        && actual instanceof Temporal right
-        && left.getClass() == right.getClass()
-        && left.isSupported(ChronoUnit.NANOS)) {
-      loss = Duration.between(right, left);
-    } else {
+    Duration loss = computeLoss(expected, actual);
+    return loss != null && !loss.isNegative() && loss.compareTo(precision) < 0;
+  }
+
+  /**
+   * Returns whether both are times in one unit of the format that {@code writer} has for their
+   * class. A format that omits a larger unit, such as AM or PM, writes another text between them.
+   */
+  static boolean isInSameUnit(Object expected, Object actual, Function<Object, JsonNode> writer) {
+    Duration loss = computeLoss(expected, actual);
+    if (loss == null) {
       return false;
     }
-    return !loss.isNegative() && loss.compareTo(precision) < 0;
+    // The date of a java.sql.Time has no meaning.
+    if (actual.getClass().getName().equals("java.sql.Time")) {
+      loss = Duration.ZERO;
+    }
+    if (loss.abs().compareTo(getMaxUnitLength("M")) >= 0) {
+      return false;
+    }
+    if (actual instanceof Calendar calendar
+        && !calendar.getTimeZone().hasSameRules(((Calendar) expected).getTimeZone())) {
+      return false;
+    }
+    JsonNode json = writer.apply(expected);
+    return json.equals(writer.apply(actual))
+        && json.equals(writer.apply(addDuration(actual, loss.dividedBy(2))));
+  }
+
+  /** Returns {@code time} itself if it is no point in time. */
+  @SuppressWarnings("JavaUtilDate")
+  private static Object addDuration(Object time, Duration duration) {
+    return switch (time) {
+      case Date date -> {
+        var copy = (Date) date.clone();
+        copy.setTime(date.getTime() + duration.toMillis());
+        yield copy;
+      }
+      case Calendar calendar -> {
+        var copy = (Calendar) calendar.clone();
+        copy.setTimeInMillis(calendar.getTimeInMillis() + duration.toMillis());
+        yield copy;
+      }
+      case Temporal temporal -> temporal.plus(duration);
+      default -> time;
+    };
+  }
+
+  /** Returns null unless both are times of one kind. */
+  @SuppressWarnings("JavaUtilDate")
+  private static @Nullable Duration computeLoss(
+      @Nullable Object expected, @Nullable Object actual) {
+    if (expected instanceof Date left && actual instanceof Date right) {
+      return Duration.ofMillis(left.getTime()).minusMillis(right.getTime());
+    }
+    if (expected instanceof Calendar left && actual instanceof Calendar right) {
+      return Duration.between(right.toInstant(), left.toInstant());
+    }
+    if (expected instanceof Duration left && actual instanceof Duration right) {
+      return left.minus(right).abs();
+    }
+    return expected instanceof Temporal left
+            && actual instanceof Temporal right
+            && left.getClass() == right.getClass()
+            && left.isSupported(ChronoUnit.NANOS)
+        ? Duration.between(right, left)
+        : null;
   }
 }

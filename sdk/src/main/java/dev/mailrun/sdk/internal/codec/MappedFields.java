@@ -96,6 +96,16 @@ final class MappedFields {
         .equals(mapper.valueToTree(second).path(property.name()));
   }
 
+  /** Returns whether both are times that differ only below the precision of the mapper's format. */
+  boolean isSameTime(Object expected, Object actual) {
+    try {
+      return FormatPrecision.isInSameUnit(expected, actual, mapper::valueToTree);
+    } catch (IllegalArgumentException e) {
+      // Only the serializer of a property or of an enclosing object can write the class.
+      return false;
+    }
+  }
+
   private Map<Field, PropertyMapping> findMappings(Class<?> type) {
     SerializationConfig config = mapper.getSerializationConfig();
     BeanDescription written = config.introspect(mapper.constructType(type));

@@ -194,7 +194,10 @@ public final class ValueComparison {
     if (expected.getClass().isArray()) {
       return compareOrdered(listElements(expected), listElements(actual));
     }
-    if (mode == Mode.STATE && isOpaque(expected)) {
+    if ((mode == Mode.STATE && isOpaque(expected))
+        || (mode == Mode.TRANSFERRED
+            && mappedFields != null
+            && mappedFields.isSameTime(expected, actual))) {
       return null;
     }
     String difference =
