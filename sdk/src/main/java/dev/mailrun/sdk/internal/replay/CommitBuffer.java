@@ -11,6 +11,7 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,15 @@ final class CommitBuffer {
   private static final int MAX_ENTRY_BYTES_PER_COMMIT =
       Limits.MAX_COMMIT_BYTES - 2 * Limits.MAX_PAYLOAD_BYTES - (256 << 10);
 
+  /**
+   * A node copies the event of each decoding error, and applies a commit in one turn of its loop.
+   * This limit admits the errors of about one batch of events.
+   */
+  private static final int MAX_UNDECODABLE_BYTES_PER_COMMIT = 4 << 20;
+
+  private static final int MIN_UNDECODABLE_EVENT_BYTES =
+      MAX_UNDECODABLE_BYTES_PER_COMMIT / Limits.MAX_OUTCOME_EVENTS;
+
   private final String runId;
   private final long instanceId;
   private final int generation;
@@ -33,6 +43,11 @@ final class CommitBuffer {
   private final @Nullable KeyScheme unrecordedKeyScheme;
 
   private final @Nullable CodecRecord unrecordedCodec;
+
+  /** The indexes of the entries that begin a commit because of earlier decoding errors. */
+  private final BitSet splitIndexes = new BitSet(0);
+
+  private int undecodableBytes;
   private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
   private @Nullable UnreadEventPolicy policy;
@@ -72,6 +87,19 @@ final class CommitBuffer {
     hasUnrecordedStep = false;
   }
 
+  /**
+   * Notes that the next entry is a decoding error that a replay would find again. One inside a step
+   * is not, and so stays in the commit of its step.
+   */
+  void countHandlerError(int payloadBytes) {
+    int costBytes = Math.max(payloadBytes, MIN_UNDECODABLE_EVENT_BYTES);
+    undecodableBytes += costBytes;
+    if (undecodableBytes > MAX_UNDECODABLE_BYTES_PER_COMMIT) {
+      splitIndexes.set(entries.size());
+      undecodableBytes = costBytes;
+    }
+  }
+
   void markStepStarted() {
     hasUnrecordedStep = true;
   }
@@ -99,6 +127,7 @@ final class CommitBuffer {
       HistoryEntry entry = entries.get(index);
       commitBytes += entry.getSerializedSize();
       if (commitBytes > MAX_ENTRY_BYTES_PER_COMMIT
+          || splitIndexes.get(index)
           || commit.getEntriesCount() == Limits.MAX_COMMIT_ENTRIES) {
         commands.add(toCommand(commit));
         commit = startCommit(firstPosition + index);
@@ -107,6 +136,8 @@ final class CommitBuffer {
       commit.addEntries(entry);
     }
     entries.clear();
+    splitIndexes.clear();
+    undecodableBytes = 0;
     end.accept(commit);
     commands.add(toCommand(commit));
     return commands;

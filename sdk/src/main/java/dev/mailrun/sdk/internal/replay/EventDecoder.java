@@ -137,6 +137,7 @@ final class EventDecoder implements ScopedState {
           values.isUnrecordedError(source.codecVersion(), source.payload(), type);
       if (canRecordErrors && cursor.peek() == null) {
         Failure error = Failures.summarize(e);
+        cursor.countHandlerError(source.payload().getData().size());
         appendMarker(call, error);
         if (!isUnrecordedError && mayFollowLostTask()) {
           // The failure drops the marker, and reports that this build cannot decode the event.

@@ -157,6 +157,11 @@ final class HistoryCursor implements ScopedState {
     countEntry(entry);
   }
 
+  /** See {@link CommitBuffer#countHandlerError}. */
+  void countHandlerError(int payloadBytes) {
+    buffer.countHandlerError(payloadBytes);
+  }
+
   private void countEntry(HistoryEntry entry) {
     replayCost += estimateReplayCost(entry);
     position++;
