@@ -10,6 +10,7 @@ import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.RunStatus;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +185,18 @@ public final class RunHandle {
   public boolean hasTaskFailure() {
     Run decoded = getRun();
     return decoded != null && decoded.record.getTaskFailureCount() > 0;
+  }
+
+  /** Returns the builds whose workers have died on the loaded run since its last progress. */
+  public Set<String> getCrashedBuildIds() {
+    return Set.copyOf(requireNonNull(getRun()).record.getCrashedBuildIdsList());
+  }
+
+  /** Returns whether the run is not parked, and its next failed task would park it. */
+  public boolean isAtLastAttempt() {
+    Run decoded = getRun();
+    return decoded != null
+        && decoded.record.getTaskFailureCount() == Parking.MAX_CONSECUTIVE_FAILURES - 1;
   }
 
   /** Returns whether the run is parked, and has killed a worker of the build {@code buildId}. */

@@ -57,6 +57,7 @@ public final class Node {
   private final TurnScheduler forwardingTurns;
   private final Partitions partitions;
   private final ClusterMember member;
+  private final Dispatcher dispatcher;
   private final ClientService clientService;
   private final ClusterClient client;
   private final WorkerDiscovery workerDiscovery;
@@ -90,7 +91,7 @@ public final class Node {
             () -> policy.getTimeoutsHeld() ? 1 : 0);
     member = createMember(partitions);
     member.setLoadSource(new PartitionLoads(partitions));
-    var dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
+    dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     clientService =
         new ClientService(
@@ -150,6 +151,7 @@ public final class Node {
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
+    dispatcher.onClientPortOpened();
     onServing.run();
   }
 

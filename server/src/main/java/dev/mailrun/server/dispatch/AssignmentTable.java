@@ -281,7 +281,8 @@ final class AssignmentTable {
           startNanos.isPresent()
               && hints.addWorkerLoss(
                   assignment.run.getRunId(),
-                  NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()));
+                  NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()),
+                  NANOSECONDS.toMicros(lossNanos - worker.attachNanos));
       if (isRepeatedLoss && assignment.isExecutingAlone()) {
         fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run, worker.hello)));
       } else {

@@ -10,6 +10,7 @@ import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.TaskToken;
@@ -74,6 +75,9 @@ public final class Dispatcher {
   /** It may overflow, which its difference to a multiple of the time undoes. */
   private long pendingSubmitMicrosSum;
 
+  /** The latency of the fastest applied commit. Before the first, none is slow. */
+  private long minCommitMicros = Integer.MAX_VALUE;
+
   private int delayedRunCount;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
@@ -124,7 +128,9 @@ public final class Dispatcher {
 
   private void endTurn() {
     long totalAgeMicros = pendingCommandCount * getUptimeMicros() - pendingSubmitMicrosSum;
-    boolean areCommitsSlow = totalAgeMicros > pendingCommandCount * SLOW_COMMIT_AGE_MICROS;
+    // Refusing commands cannot shorten the latency that the disks or the network always have.
+    long slowAgeMicros = Math.max(SLOW_COMMIT_AGE_MICROS, 2 * minCommitMicros);
+    boolean areCommitsSlow = totalAgeMicros > pendingCommandCount * slowAgeMicros;
     activePools.forEach(pool -> pool.endTurn(areCommitsSlow));
     activePools.removeIf(WorkerPool::isIdle);
     delayedRunCount = 0;
@@ -141,12 +147,21 @@ public final class Dispatcher {
     return delayedRunCount;
   }
 
+  /** Notes that workers can connect from now on. */
+  public void onClientPortOpened() {
+    reconnectPeriod.onClientPortOpened();
+  }
+
+  /** Counts the connections of the client port whose first frame has not arrived. */
+  public void addPendingHandshakes(int countDelta) {
+    reconnectPeriod.addPendingHandshakes(countDelta);
+  }
+
   public void onLeadershipStart(Leadership leadership) {
     int partitionId = leadership.getReplica().getGroupId();
     var partition =
         new PartitionDispatcher(
             leadership,
-            startNanos,
             reconnectPeriod,
             this::activatePool,
             this::listInstanceIds,
@@ -169,7 +184,9 @@ public final class Dispatcher {
       return null;
     }
     // The rest of the hello identifies the worker across its connections.
-    var session = new WorkerSession(link, hello.toBuilder().clearHasReceivedNoTask().build());
+    var session =
+        new WorkerSession(
+            link, hello.toBuilder().clearHasReceivedNoTask().build(), loop.getNanoTime());
     long newPoolCount =
         session.getWorkflows().stream().filter(name -> !poolsByWorkflow.containsKey(name)).count();
     if (poolsByWorkflow.size() + newPoolCount > MAX_WORKFLOWS_PER_NODE) {
@@ -285,6 +302,7 @@ public final class Dispatcher {
       callback.accept(NodeResults.OVERLOADED);
     } else {
       long submitMicros = getUptimeMicros();
+      boolean isCommit = request.getCommand().hasCommit();
       pendingCommandBytes += sizeBytes;
       pendingCommandCount++;
       pendingSubmitMicrosSum += submitMicros;
@@ -295,6 +313,9 @@ public final class Dispatcher {
             pendingCommandBytes -= sizeBytes;
             pendingCommandCount--;
             pendingSubmitMicrosSum -= submitMicros;
+            if (isCommit && result.getCode() == ResultCode.RESULT_CODE_OK) {
+              minCommitMicros = Math.min(minCommitMicros, getUptimeMicros() - submitMicros);
+            }
             callback.accept(result);
           });
     }
@@ -354,6 +375,11 @@ public final class Dispatcher {
         worker ->
             nowNanos - requireNonNull(lastFrameNanosBySession.get(worker))
                 < HEARTBEAT_TIMEOUT_NANOS);
+  }
+
+  /** Notes that another node has a worker of a build of {@code workflow} that this one lacks. */
+  void onBuildDiscovered(String workflow) {
+    partitionsById.values().forEach(partition -> partition.onBuildDiscovered(workflow));
   }
 
   @Nullable WorkerPool findPool(String workflow) {

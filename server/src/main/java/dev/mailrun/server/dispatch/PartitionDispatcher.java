@@ -29,7 +29,6 @@ final class PartitionDispatcher implements Leadership.Service {
 
   PartitionDispatcher(
       Leadership leadership,
-      long nodeStartNanos,
       ReconnectPeriod reconnectPeriod,
       Function<String, WorkerPool> poolsByWorkflow,
       BuildTracker.AttachedWorkers attachedWorkers,
@@ -37,7 +36,7 @@ final class PartitionDispatcher implements Leadership.Service {
     this.leadership = leadership;
     this.router =
         new TaskRouter(leadership, new RunHints(), leadership.getContext().loop().getNanoTime());
-    this.reclaimWindow = new ReclaimWindow(leadership, nodeStartNanos, reconnectPeriod);
+    this.reclaimWindow = new ReclaimWindow(leadership, reconnectPeriod);
     this.pauseDetector = new PauseDetector(leadership);
     this.builds = new BuildTracker(leadership, attachedWorkers);
     this.assignments =
@@ -59,7 +58,7 @@ final class PartitionDispatcher implements Leadership.Service {
 
   /** Starts to queue the runs of a workflow. Until then they are only in the due indexes. */
   void addWorkflow(WorkerPool pool) {
-    var queue = new WorkflowQueue(router, assignments, pool);
+    var queue = new WorkflowQueue(router, assignments, reclaimWindow, pool);
     queuesByWorkflow.put(pool.workflow, queue);
     activeQueues.add(queue);
   }
@@ -72,6 +71,13 @@ final class PartitionDispatcher implements Leadership.Service {
     WorkflowQueue queue = activateQueue(workflow);
     if (queue != null) {
       queue.retryParkedRuns(buildId);
+    }
+  }
+
+  void onBuildDiscovered(String workflow) {
+    WorkflowQueue queue = activateQueue(workflow);
+    if (queue != null) {
+      queue.onBuildDiscovered();
     }
   }
 
@@ -126,7 +132,7 @@ final class PartitionDispatcher implements Leadership.Service {
     }
     builds.poll();
     for (WorkflowQueue queue : List.copyOf(activeQueues)) {
-      queue.poll(reclaimWindow.isOpen());
+      queue.poll();
       if (queue.isIdle()) {
         activeQueues.remove(queue);
       }

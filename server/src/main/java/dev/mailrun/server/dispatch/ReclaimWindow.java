@@ -37,24 +37,28 @@ final class ReclaimWindow {
 
   /**
    * A worker's connection to a machine that was off can be silent for 2 s between retransmissions.
-   * So a node waits for missing workers until it has been up for this long.
+   * So a node waits for missing workers until its client port has been open for this long.
    */
   static final long MIN_UPTIME_MILLIS = 2_500;
 
+  /** A pause of this node counts toward a timeout as at most one tick. */
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Leadership leadership;
   private final PartitionContext context;
-  private final long nodeStartNanos;
   private final ReconnectPeriod reconnectPeriod;
   private final long startLogTime;
   private final TaskNotice announcement;
   private final Set<Long> unreportedHolderIds = new HashSet<>();
   private final Set<WorkerSession> unreportedWorkers = new HashSet<>();
   private boolean open;
+  private boolean extended;
   private boolean hasSeenWorker;
   private boolean mayLackWorkers = true;
 
-  ReclaimWindow(Leadership leadership, long nodeStartNanos, ReconnectPeriod reconnectPeriod) {
+  ReclaimWindow(Leadership leadership, ReconnectPeriod reconnectPeriod) {
     this.reconnectPeriod = reconnectPeriod;
-    this.nodeStartNanos = nodeStartNanos;
+    this.leadership = leadership;
     PartitionEngine engine = leadership.getEngine();
     Replica replica = leadership.getReplica();
     context = leadership.getContext();
@@ -85,6 +89,11 @@ final class ReclaimWindow {
     return open;
   }
 
+  /** Returns whether the reconnect period has postponed a timeout of this window. */
+  boolean isExtended() {
+    return extended;
+  }
+
   /** Returns whether an earlier leader may have assigned {@code run}, which has handler work. */
   boolean isInherited(RunHandle run) {
     // The retry time of a failed task is later than the entry that set it.
@@ -97,11 +106,10 @@ final class ReclaimWindow {
     }
     if (!hasSeenWorker) {
       hasSeenWorker = true;
-      long uptimeNanos = context.loop().getNanoTime() - nodeStartNanos;
       long delayNanos =
           Math.max(
               MILLISECONDS.toNanos(CONNECT_MILLIS),
-              MILLISECONDS.toNanos(MIN_UPTIME_MILLIS) - uptimeNanos);
+              MILLISECONDS.toNanos(MIN_UPTIME_MILLIS) - reconnectPeriod.getUptimeNanos());
       scheduleTimeout(delayNanos, this::markWorkersComplete);
     }
     if (!worker.usesProtocol1()
@@ -128,15 +136,32 @@ final class ReclaimWindow {
     closeIfComplete();
   }
 
-  /** Runs {@code action} after both {@code delayNanos} and the reconnect period. */
+  /**
+   * Runs {@code action} after both {@code delayNanos} and the reconnect period. No worker can
+   * reclaim a task while this leader is isolated or paused, so that time does not count.
+   */
   private void scheduleTimeout(long delayNanos, Runnable action) {
-    context.loop().schedule(delayNanos, () -> runAfterReconnectPeriod(action));
+    long tickNanos = Math.min(delayNanos, TICK_NANOS);
+    context
+        .loop()
+        .schedule(tickNanos, () -> onTick(delayNanos - (isIsolated() ? 0 : tickNanos), action));
   }
 
-  private void runAfterReconnectPeriod(Runnable action) {
-    long remainingNanos = reconnectPeriod.getRemainingNanos();
-    if (open && remainingNanos > 0) {
+  private boolean isIsolated() {
+    return leadership.isActive() && leadership.getReplica().isIsolated();
+  }
+
+  private void onTick(long remainingNanos, Runnable action) {
+    if (!open) {
+      return;
+    }
+    long reconnectNanos = reconnectPeriod.getRemainingNanos();
+    if (remainingNanos > 0) {
       scheduleTimeout(remainingNanos, action);
+    } else if (reconnectNanos > 0) {
+      extended = true;
+      context.turns().requestTurn();
+      scheduleTimeout(Math.min(reconnectNanos, TICK_NANOS), action);
     } else {
       action.run();
     }

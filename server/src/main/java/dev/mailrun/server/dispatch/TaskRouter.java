@@ -10,13 +10,14 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.partition.Leadership;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers may get the task of a run, and builds that task. */
 record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** From this many lost workers in a row, a run is suspected of killing them. */
-  private static final int SUSPECT_LOSS_COUNT = 2;
+  static final int SUSPECT_LOSS_COUNT = 2;
 
   /** Higher, because a worker of protocol 1 executes its suspects one after another. */
   private static final int PROTOCOL_1_SUSPECT_LOSS_COUNT = 4;
@@ -92,12 +93,28 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** Returns a worker with a credit that passes {@code filter}, preferring a cached handler's. */
   @Nullable WorkerSession findWorker(
       RunHandle run, WorkerPool pool, Predicate<WorkerSession> filter) {
+    if (run.isAtLastAttempt()) {
+      return pool.findWorker(filter.and(createStabilityFilter(run)));
+    }
     RunHints.CachedHandler cached = hints.getCachedHandler(run.getRunId());
     return cached != null
             && cached.worker().canTakeTask(pool.workflow)
             && filter.test(cached.worker())
         ? cached.worker()
         : pool.findWorker(filter);
+  }
+
+  /**
+   * Excludes the workers of a crashed build that have not yet survived without {@code run} for
+   * longer than the lost ones did with it. A crash loop with another cause thus does not park it.
+   */
+  private Predicate<WorkerSession> createStabilityFilter(RunHandle run) {
+    long stableAgeMicros = hints.getWorkerLosses(run.getRunId()).stableAgeMicros();
+    long nowNanos = leadership.getContext().loop().getNanoTime();
+    Set<String> crashedBuildIds = run.getCrashedBuildIds();
+    return worker ->
+        !crashedBuildIds.contains(worker.hello.getBuildId())
+            || NANOSECONDS.toMicros(nowNanos - worker.attachNanos) >= stableAgeMicros;
   }
 
   @Nullable ItemPrefetch createTaskPrefetch(RunHandle run, WorkerSession worker) {

@@ -167,9 +167,11 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
                     !sighting.getBuildId().isEmpty()
                         && !pool.hasWorker(createBuildFilter(sighting)))
             .toList();
-    Set<String> requestedBuildIds =
-        pool.remoteBuilds.update(
-            remote.stream().map(WorkerSighting::getBuildId).collect(toSet()), discoveryMillis);
+    Set<String> buildIds = remote.stream().map(WorkerSighting::getBuildId).collect(toSet());
+    if (!pool.remoteBuilds.containsAll(buildIds)) {
+      dispatcher.onBuildDiscovered(pool.workflow);
+    }
+    Set<String> requestedBuildIds = pool.remoteBuilds.update(buildIds, discoveryMillis);
     for (WorkerSighting sighting : remote) {
       if (requestedBuildIds.contains(sighting.getBuildId())) {
         var request = DiscoveryMessage.newBuilder().addRequestedBuilds(sighting).build();

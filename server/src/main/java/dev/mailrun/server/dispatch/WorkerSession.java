@@ -45,6 +45,7 @@ public final class WorkerSession {
 
   final Link link;
   final WorkerHello hello;
+  final long attachNanos;
 
   /** The highest {@code Request.first_cached_handler_number} so far. */
   long firstCachedHandlerNumber;
@@ -56,9 +57,10 @@ public final class WorkerSession {
   private long creditBytes;
   private int smallestPoolSize;
 
-  WorkerSession(Link link, WorkerHello hello) {
+  WorkerSession(Link link, WorkerHello hello, long attachNanos) {
     this.link = link;
     this.hello = hello;
+    this.attachNanos = attachNanos;
     hello.getWorkflowsList().forEach(workflow -> usageByWorkflow.put(workflow, new Usage()));
   }
 

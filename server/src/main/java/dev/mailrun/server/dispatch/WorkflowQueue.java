@@ -42,6 +42,7 @@ final class WorkflowQueue {
   private final Leadership leadership;
   private final TaskRouter router;
   private final AssignmentTable assignments;
+  private final ReclaimWindow reclaimWindow;
   private final WorkerPool pool;
   private final Predicate<WorkerSession> supportedWorkers;
   private final int capacity;
@@ -54,13 +55,24 @@ final class WorkflowQueue {
   /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
   private boolean isSweepNew;
 
+  /** Whether a run has left {@link #backlog} until the reclaim window closes. */
+  private boolean hasSkippedInheritedRun;
+
+  /** Whether a run has left {@link #parked} until a build appears that it has not killed. */
+  private boolean hasSkippedParkedRun;
+
   private int loadingCount;
   private int sweptTaskCount;
 
-  WorkflowQueue(TaskRouter router, AssignmentTable assignments, WorkerPool pool) {
+  WorkflowQueue(
+      TaskRouter router,
+      AssignmentTable assignments,
+      ReclaimWindow reclaimWindow,
+      WorkerPool pool) {
     this.leadership = router.leadership();
     this.router = router;
     this.assignments = assignments;
+    this.reclaimWindow = reclaimWindow;
     this.pool = pool;
     this.supportedWorkers = router::supportsWorker;
     this.capacity = leadership.getContext().limits().queueCapacity();
@@ -129,20 +141,38 @@ final class WorkflowQueue {
     return new DueRun(run.getRunId(), run.getSlot(), 0, run.getDueTime(getIndex(run)), readyTime);
   }
 
+  void onBuildDiscovered() {
+    if (hasSkippedParkedRun) {
+      hasSkippedParkedRun = false;
+      parked.rescanIndex();
+    }
+  }
+
   void retryParkedRuns(String buildId) {
+    onBuildDiscovered();
     isSweepNew = true;
     var filter = supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId));
     sweep = new ParkedSweep(createQueue(Table.PARKED, WorkClass.MAINTENANCE, filter), filter);
   }
 
-  /** Offers the flows of one turn. {@code holdsIndexes} omits all that a scan may yield. */
-  void poll(boolean holdsIndexes) {
+  /**
+   * Offers the flows of one turn. An open reclaim window holds all that a scan may yield, which
+   * saves loading the inherited runs twice. Once it is extended, it holds only those.
+   */
+  void poll() {
     isSweepNew = false;
     if (!live.isEmpty()) {
       leadership.getScheduler().offerFlow(liveFlow);
     }
-    if (holdsIndexes) {
+    if (reclaimWindow.isOpen()) {
+      if (reclaimWindow.isExtended()) {
+        backlog.refill(leadership.getTime());
+      }
       return;
+    }
+    if (hasSkippedInheritedRun) {
+      hasSkippedInheritedRun = false;
+      backlog.rescanIndex();
     }
     if (sweep != null
         && ((sweep.queue().isIdle() && loadingCount == 0 && sweptTaskCount == 0)
@@ -160,6 +190,7 @@ final class WorkflowQueue {
     return live.isEmpty()
         && loadingCount == 0
         && sweep == null
+        && !hasSkippedInheritedRun
         && backlog.isIdle()
         && parked.isIdle();
   }
@@ -255,6 +286,10 @@ final class WorkflowQueue {
         || assignments.isAssigned(run.getRunId())) {
       return null;
     }
+    if (!candidate.isLive() && reclaimWindow.isOpen() && reclaimWindow.isInherited(run)) {
+      hasSkippedInheritedRun = true;
+      return null;
+    }
     Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run, pool);
     WorkerSession worker =
         router.findWorker(
@@ -280,9 +315,12 @@ final class WorkflowQueue {
   }
 
   private void deferRun(Table index, RunHandle run) {
-    // Further workers are unlikely to help a run that waits for a deploy, possibly for days.
     if (pool.hasWorker(worker -> !run.isParkedForKillingBuild(worker.hello.getBuildId()))) {
       pool.markStarved();
+    } else if (!pool.remoteBuilds.requestOtherBuilds(run.getCrashedBuildIds())) {
+      // The run waits for a deploy, possibly for days.
+      hasSkippedParkedRun = true;
+      return;
     }
     DueQueue queue = index == Table.PARKED ? parked : backlog;
     queue.addRun(createEntry(run, leadership.getTime() + DEFERRAL_MILLIS));

@@ -164,7 +164,7 @@ public final class DueQueue {
   }
 
   /** Yields every entry of the index again, after the next checkpoint. */
-  void rescanIndex() {
+  public void rescanIndex() {
     SlotRange slots = leadership.getReplica().getSlots();
     DueIndexScan.listSlotStarts(slots).forEach(start -> addPosition(upcoming, start.slot(), 0));
     leadership.getReplica().requestCheckpoint();

@@ -58,11 +58,20 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   private long lastProgressNanos;
   private OptionalLong lastSentNanos = OptionalLong.empty();
+  private boolean isHandshakePending = true;
   private boolean closed;
 
   ClientSession(ClientService service, Dispatcher dispatcher) {
     this.service = service;
     this.dispatcher = dispatcher;
+    dispatcher.addPendingHandshakes(1);
+  }
+
+  private void endHandshake() {
+    if (isHandshakePending) {
+      isHandshakePending = false;
+      dispatcher.addPendingHandshakes(-1);
+    }
   }
 
   Set<Right> getRights() {
@@ -117,6 +126,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
     lastFrameNanos = service.getNanoTime();
     lastProgressNanos = lastFrameNanos;
+    endHandshake();
     if (!closed && rights.isEmpty()) {
       clientHello = ClientFrames.parseHello(bytes);
       authenticate(clientHello);
@@ -288,6 +298,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   void close() {
     if (!closed) {
       closed = true;
+      endHandshake();
       service.remove(this);
       Objects.requireNonNull(connection).close();
       if (dialBack != null) {

@@ -6,8 +6,10 @@ import static dev.mailrun.server.partition.TestCommands.createCommit;
 import static dev.mailrun.server.partition.TestCommands.createCompletion;
 import static dev.mailrun.server.partition.TestCommands.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
@@ -27,13 +29,20 @@ import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.dispatch.wire.DiscoveryMessage;
+import dev.mailrun.server.dispatch.wire.WorkerSighting;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.peer.PeerChannel;
+import dev.mailrun.transport.peer.PeerMessenger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -346,6 +355,7 @@ class DispatcherTest {
   @ParameterizedTest
   @CsvSource({"8, 4500", "19, 9500"})
   void holdLastsWhileWorkersAttachToAStartedNode(int workerCount, int minHoldMillis) {
+    harness.dispatcher.addPendingHandshakes(1);
     TestWorker other = electLeaderWithoutTheHolderOfATask();
 
     for (int count = 0; count < workerCount; count++) {
@@ -358,8 +368,79 @@ class DispatcherTest {
   }
 
   @Test
+  void holdAfterALongReplayCountsFromTheOpeningOfTheClientPort() {
+    harness.advanceMillis(5_000);
+    harness.dispatcher.onClientPortOpened();
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
+
+    assertThat(other.takeTasksAfter(ReclaimWindow.MAX_DURATION_MILLIS - 50)).isEmpty();
+    assertThat(other.takeTasksAfter(100)).hasSize(1);
+  }
+
+  @Test
+  void holdLastsWhileTheFirstHandshakesArePending() {
+    harness.dispatcher.addPendingHandshakes(1);
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
+
+    assertThat(other.takeTasksAfter(ReconnectPeriod.FIRST_HANDSHAKE_MILLIS - 100)).isEmpty();
+    assertThat(other.takeTasksAfter(200)).hasSize(1);
+  }
+
+  @Test
+  void holdDoesNotExpireWhileAnIsolatedLeaderRefusesReclaims() {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    Task task = holder.takeTasksAfter(5_000).getFirst();
+    var other = new TestWorker(harness, "build", 0);
+    harness.reelect();
+    harness.isolated = true;
+    harness.advanceMillis(ReclaimWindow.MAX_DURATION_MILLIS);
+    assertThat(reclaim(holder, task).hasTaskToken()).isFalse();
+
+    harness.isolated = false;
+    other.addCredits(1);
+
+    assertThat(other.takeTasksAfter(200)).isEmpty();
+    assertThat(reclaim(holder, task).hasTaskToken()).isTrue();
+  }
+
+  @Test
+  void extendedHoldDelaysNoTaskOfThisTerm() {
+    harness.dispatcher.addPendingHandshakes(1);
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
+    harness.advanceMillis(50);
+    // Without a worker of its workflow, a run is only in the due index.
+    Command.Builder start = createStart("new").toBuilder();
+    start.getStartBuilder().setWorkflow("second");
+    harness.submit(start.build());
+    harness.advanceMillis(500);
+    var second = new TestWorker(harness, TestWorker.createHello("build").addWorkflows("second"), 9);
+    second.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+
+    for (int count = 0; count < 8; count++) {
+      assertThat(other.takeTasksAfter(500)).isEmpty();
+      new TestWorker(harness, "build", 0);
+    }
+
+    assertThat(second.takeTasksAfter(0)).map(Task::getRunId).containsExactly("new");
+    other.addCredits(-1);
+    assertThat(second.takeTasksAfter(1_100)).map(Task::getRunId).containsExactly("run");
+  }
+
+  @Test
   @ExpectedToFail("A dead worker looks like one that waits for its TLS handshake")
+  void holdForADeadWorkerEndsWithinFiveSecondsWhileHandshakesArePending() {
+    harness.dispatcher.addPendingHandshakes(1);
+
+    verifyHoldEndsWithinFiveSeconds();
+  }
+
+  @Test
   void holdForADeadWorkerEndsWithinFiveSecondsWhileOthersAttach() {
+    verifyHoldEndsWithinFiveSeconds();
+  }
+
+  private void verifyHoldEndsWithinFiveSeconds() {
     TestWorker other = electLeaderWithoutTheHolderOfATask();
 
     List<Task> tasks = new ArrayList<>();
@@ -599,14 +680,137 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail("Losses at regular intervals look like those that a run causes")
   void crashLoopWithAnotherCauseParksNoRun() {
+    verifyCrashLoopParksNoRun();
+  }
+
+  private void verifyCrashLoopParksNoRun() {
     harness.submit(createStart("run"));
     for (int crash = 0; crash < 10; crash++) {
       crashWorker(true, 2_000);
     }
 
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
+  void runContinuesOnItsBuildAfterACrashLoop() {
+    verifyCrashLoopParksNoRun();
+
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(8_200)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 2000", "2000, 10", "40000, 40000"})
+  void runThatKillsEveryWorkerLateInItsStepIsParked(long newWorkerMillis, long oldWorkerMillis) {
+    harness.submit(createStart("run"));
+
+    for (int crash = 0; crash < 8 && getStatus() != RunStatus.RUN_STATUS_PARKED; crash++) {
+      var worker = new TestWorker(harness, "build", 10);
+      List<Task> tasks = worker.takeTasksAfter(1_000);
+      Task task = (tasks.isEmpty() ? worker.takeTasksAfter(30_000) : tasks).getFirst();
+      var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
+      worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+      harness.advanceMillis(tasks.isEmpty() ? oldWorkerMillis : newWorkerMillis);
+      harness.dispatcher.detach(worker.session);
+      harness.advanceMillis(50);
+    }
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+  }
+
+  @Test
+  @ExpectedToFail("A worker that has been attached for 30 s counts as stable")
+  void slowCrashLoopWithAnotherCauseParksNoRun() {
+    harness.submit(createStart("run"));
+    for (int crash = 0; crash < 10; crash++) {
+      var worker = new TestWorker(harness, "build", 10);
+      for (int second = 0; second < 90; second++) {
+        for (Task task : worker.takeTasksAfter(1_000)) {
+          var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
+          worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+        }
+      }
+      harness.dispatcher.detach(worker.session);
+    }
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @Test
+  void parkedRunThatKilledTheOnlyBuildCausesNoWork() {
+    parkRunBesideItsBuild();
+    var turnCount = new AtomicInteger();
+    harness.turns.addStage(TurnScheduler.Phase.SEND, turnCount::incrementAndGet);
+    harness.advanceMillis(10_000);
+    int parkedTurnCount = turnCount.get();
+    var terminate = TerminateRun.getDefaultInstance();
+    harness.submit(Command.newBuilder().setRunId("run").setTerminate(terminate).build());
+    harness.advanceMillis(1_000);
+    turnCount.set(0);
+
+    harness.advanceMillis(10_000);
+
+    assertThat(parkedTurnCount).isLessThanOrEqualTo(turnCount.get() + 5);
+  }
+
+  @Test
+  void parkedRunRequestsARemoteWorkerOfABuildThatItHasNotKilled() {
+    parkRunBesideItsBuild();
+    WorkerPool pool = harness.dispatcher.listPools().getFirst();
+    List<DiscoveryMessage> messages = new ArrayList<>();
+    var messenger =
+        new PeerMessenger() {
+          @Override
+          public void register(PeerChannel channel, Receiver receiver) {}
+
+          @Override
+          public void send(int targetId, PeerChannel channel, MessageLite message) {
+            messages.add((DiscoveryMessage) message);
+          }
+
+          @Override
+          public void sendNow(int targetId, PeerChannel channel, MessageLite message) {
+            send(targetId, channel, message);
+          }
+
+          @Override
+          public boolean isWritable(int targetId) {
+            return true;
+          }
+        };
+    var discovery = new WorkerDiscovery(harness.loop, new Random(1), messenger, harness.dispatcher);
+    discovery.start();
+    var gossip = DiscoveryMessage.newBuilder();
+    for (String buildId : List.of("build", "fixed")) {
+      gossip.addSightingsBuilder().setWorkflow(pool.workflow).setNodeId(2).setBuildId(buildId);
+    }
+
+    assertThatNoException().isThrownBy(() -> discovery.onMessage(2, gossip.build().toByteString()));
+    harness.advanceMillis(2_000);
+
+    assertThat(messages)
+        .flatMap(DiscoveryMessage::getRequestedBuildsList)
+        .map(WorkerSighting::getBuildId)
+        .containsOnly("fixed");
+  }
+
+  /** Returns after the first retry time of the run. */
+  private void parkRunBesideItsBuild() {
+    harness.submit(createStart("run"));
+    crashWorkers(10, true);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(60_000)).isEmpty();
+  }
+
+  @Test
+  void parkedRunReachesANewBuildWhoseSweepWasReplaced() {
+    parkRunBesideItsBuild();
+
+    var fixed = new TestWorker(harness, "fixed", 10);
+    harness.dispatcher.detach(new TestWorker(harness, "canary", 0).session);
+
+    assertThat(fixed.takeTasksAfter(500)).hasSize(1);
   }
 
   @Test
@@ -734,6 +938,7 @@ class DispatcherTest {
 
   @Test
   void runsCountAsDelayedOnlyWhileCreditsWaitForTheLog() {
+    completeRunWithAFastCommit();
     var worker = new TestWorker(harness, "build", 10);
     for (int index = 0; index < 100; index++) {
       harness.submit(createStart("run-" + index));
@@ -770,6 +975,7 @@ class DispatcherTest {
 
   @Test
   void runThatLoadsWhileTheCreditsRunOutStillCountsAsDelayed() {
+    completeRunWithAFastCommit();
     var worker = new TestWorker(harness, "build", 0);
     int runCount = 2_000; // More than the cache holds.
     for (int index = 0; index < runCount; index++) {
@@ -805,8 +1011,11 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail("A backlog counts toward admission whenever commits take over 50 ms")
   void backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow() {
+    verifySlowCommitsDelayNoBacklog();
+  }
+
+  private void verifySlowCommitsDelayNoBacklog() {
     var worker = new TestWorker(harness, "build", 4);
     IntStream.range(0, 500).forEach(index -> harness.submit(createStart("run-" + index)));
     harness.advanceMillis(50);
@@ -819,6 +1028,21 @@ class DispatcherTest {
       runTurns(12);
       worker.addCredits(4);
     }
+  }
+
+  @Test
+  @ExpectedToFail("Commits that have become slow look like those of an overloaded node")
+  void backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow() {
+    completeRunWithAFastCommit();
+
+    verifySlowCommitsDelayNoBacklog();
+  }
+
+  private void completeRunWithAFastCommit() {
+    harness.submit(createStart("fast"));
+    var worker = new TestWorker(harness, "build", 1);
+    worker.commit(createCompletion(worker.takeTasksAfter(50).getFirst()));
+    harness.advanceMillis(50);
   }
 
   /** Returns, for each task, the index of the one of four workers that received it. */

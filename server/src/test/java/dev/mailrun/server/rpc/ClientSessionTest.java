@@ -26,6 +26,7 @@ import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.StubClusterClock;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
+import dev.mailrun.server.partition.TestWorker;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.ManualConnection;
 import java.util.ArrayList;
@@ -73,6 +74,26 @@ class ClientSessionTest {
   @BeforeEach
   void openSession() {
     session.onOpen(connection);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 0", "hello, 1", "close, 1"})
+  void onlyAConnectionWithoutAFrameExtendsTheHoldForAMissingWorker(
+      String event, int expectedTaskCount) throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(50)).hasSize(1);
+    harness.dispatcher.detach(holder.session);
+    harness.reelect();
+
+    if (event.equals("hello")) {
+      sendWorkerHello("worker", "other");
+    } else if (event.equals("close")) {
+      session.onClose(connection, null);
+    }
+
+    assertThat(new TestWorker(harness, "build", 1).takeTasksAfter(3_000))
+        .hasSize(expectedTaskCount);
   }
 
   @ParameterizedTest
