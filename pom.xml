@@ -185,6 +185,10 @@
                 <shadedPattern>dev.mailrun.shaded.org.objenesis</shadedPattern>
               </relocation>
               <relocation>
+                <pattern>org.objectweb.asm</pattern>
+                <shadedPattern>dev.mailrun.shaded.org.objectweb.asm</shadedPattern>
+              </relocation>
+              <relocation>
                 <pattern>net.jpountz</pattern>
                 <shadedPattern>dev.mailrun.shaded.net.jpountz</shadedPattern>
               </relocation>

@@ -28,7 +28,7 @@ counts as derived. From reading, the code before that commit refused this input.
 
 ## Fix
 
-The temporary change of fields is undone, which reopens [a lesser bug](bug-new-derived-getter-parks-replay.md).
+The temporary change of fields is undone, which reopened [a lesser bug](bug-new-derived-getter-parks-replay.md) until its second fix.
 
 ## Test
 

@@ -36,8 +36,16 @@ scalars must have the same elements, in any order. Values of earlier releases re
 
 `AnnotatedClassTest.valueThatAGetterWithoutASetterWouldLoseIsRefused` failed without the fix. The script exits with 0.
 
+## Second fix
+
+[Its bytecode](bug-new-derived-getter-parks-replay.md) now shows whether a getter returns just an unassigned field, or a view or copy of one.
+Its JSON must then be the value of that field, whatever the type and the initial value. A first version compared JSON text, and refused a
+`Map.of` that another process had written, so keys and nested elements may be in any order.
+
+`AnnotatedClassTest.valueForAGetterWithAnInitialValueIsRefused` and `DecodingCheckTest.getterOfAnUnassignedFieldAcceptsOnlyItsValue`
+failed without it.
+
 ## Limits
 
-Reflection does not show whether a getter is derived. So that one that reads the clock still decodes, a getter with another initial value
-counts as derived. A view of objects is still compared by its size.
-`AnnotatedClassTest.valueForAGetterWithAnInitialValueIsRefused` is expected to fail.
+A getter that computes or formats its result keeps the first rules. Comparing it would park recorded values whenever a deploy changes
+its formula. `DecodingCheckTest.valueForAFormulaOfAnUnassignedFieldIsRefused` is expected to fail.

@@ -36,6 +36,11 @@
       <version>3.4</version>
     </dependency>
     <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm</artifactId>
+      <version>9.11.1</version>
+    </dependency>
+    <dependency>
       <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-engine</artifactId>
       <version>${project.version}</version>
@@ -59,6 +64,7 @@
               <include>io.netty:*</include>
               <include>com.google.protobuf:*</include>
               <include>org.objenesis:*</include>
+              <include>org.ow2.asm:*</include>
               <include>at.yawk.lz4:*</include>
             </includes>
           </artifactSet>

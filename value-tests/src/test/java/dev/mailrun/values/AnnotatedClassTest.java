@@ -53,7 +53,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jackson's annotations keep their meaning beside the rules that the default codec adds. */
 final class AnnotatedClassTest {
@@ -648,7 +647,6 @@ final class AnnotatedClassTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-getter-without-setter-loses-input.md")
   void valueForAGetterWithAnInitialValueIsRefused() {
     assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"cents\": 4200}", Subscription.class))
         .hasMessageContaining("field /cents");
@@ -681,7 +679,6 @@ final class AnnotatedClassTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-derived-getter-parks-replay.md")
   void getterThatReadsNoUnassignedFieldIsDerived() throws IOException {
     String json =
         "{\"expiresAt\": \"1960-01-01T00:00:00Z\", \"valid\": true, \"labels\": [\"valid\"]}";

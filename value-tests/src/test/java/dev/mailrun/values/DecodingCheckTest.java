@@ -26,18 +26,23 @@ import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Calendar;
+import java.util.Collections;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TimeZone;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import javax.xml.datatype.XMLGregorianCalendar;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.DefaultTimeZone;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks of the default codec refuse a changed value, and leave any other value as it is. */
 final class DecodingCheckTest {
@@ -83,6 +88,163 @@ final class DecodingCheckTest {
   void valueForAGetterOfTwoFieldsIsRefused() {
     assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"cents\": 4200}", Payment.class))
         .hasMessageContaining("field /cents");
+  }
+
+  record Coupon(long expiresAt) {
+    boolean hasExpired() {
+      return System.currentTimeMillis() > expiresAt;
+    }
+  }
+
+  interface TimeSource {
+    long getMillis();
+  }
+
+  static final class Wallet {
+    private static final TimeSource TIME_SOURCE = System::currentTimeMillis;
+
+    private final List<Coupon> issuedCoupons = new ArrayList<>();
+    private final long expiresAt;
+    private boolean revoked;
+    private int cachedLength;
+
+    @JsonCreator
+    Wallet(@JsonProperty("expiresAt") long expiresAt) {
+      this.expiresAt = expiresAt;
+      issuedCoupons.add(new Coupon(expiresAt));
+    }
+
+    public boolean isValid() {
+      return !revoked && !getUsable().isEmpty();
+    }
+
+    public List<Coupon> getUsable() {
+      return issuedCoupons.stream().filter(coupon -> !coupon.hasExpired()).toList();
+    }
+
+    public boolean isOpen() {
+      return !revoked && TIME_SOURCE.getMillis() < expiresAt;
+    }
+
+    public int getTier() {
+      return (int) (expiresAt / 1000);
+    }
+
+    int computeLength() {
+      if (cachedLength == 0) {
+        cachedLength = issuedCoupons.toString().length();
+      }
+      return cachedLength;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"valid\": true",
+        "\"open\": true",
+        "\"usable\": [{\"expiresAt\": 5}]",
+        "\"tier\": 2"
+      })
+  void resultOfAClockOrOfAnEarlierFormulaIsIgnored(String property) throws IOException {
+    Wallet wallet = decodeJson("{\"expiresAt\": 5, " + property + "}", Wallet.class);
+
+    assertThat(wallet).usingRecursiveComparison().isEqualTo(new Wallet(5));
+  }
+
+  static final class Fee {
+    public long cents = 5;
+  }
+
+  static class Plan {
+    private final List<Fee> feeList = new ArrayList<>(List.of(new Fee()));
+    private final Map<String, Fee> feeMap = new HashMap<>(Map.of("a", new Fee()));
+    private final Map<String, Object> limitMap = new TreeMap<>(Map.of("a", 1L, "b", 2L));
+    private final List<String> stageList = List.of("a", "b");
+    private final Fee firstFee = new Fee();
+    private final long[] levelArray = {1};
+    private String noteText = "none";
+    private double taxRate = 1;
+
+    public List<Fee> getFees() {
+      return new ArrayList<>(feeList);
+    }
+
+    public Map<String, Fee> getNamed() {
+      return Collections.unmodifiableMap(feeMap);
+    }
+
+    public Map<String, Object> getLimits() {
+      return Collections.unmodifiableMap(limitMap);
+    }
+
+    public List<String> getStages() {
+      return new ArrayList<>(stageList);
+    }
+
+    public Fee getSetup() {
+      return firstFee;
+    }
+
+    public long[] getLevels() {
+      return levelArray.clone();
+    }
+
+    public Optional<String> getNote() {
+      return Optional.ofNullable(noteText);
+    }
+
+    public double getTax() {
+      return taxRate;
+    }
+  }
+
+  static final class NamedPlan extends Plan {
+    @JsonCreator
+    NamedPlan(@JsonProperty("id") String unused) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          fees   | [{"cents": 5}]      | [{"cents": 6}]
+          named  | {"a": {"cents": 5}} | {"a": {"cents": 6}}
+          limits | {"b": 2, "a": 1}    | {"b": 1, "a": 2}
+          stages | ["a", "b"]          | ["b", "a"]
+          setup  | {"cents": 5}        | {"cents": 6}
+          levels | [1]                 | [2]
+          note   | "none"              | "fragile"
+          tax    | 1                   | "high"
+          """)
+  void getterOfAnUnassignedFieldAcceptsOnlyItsValue(String name, String exact, String changed)
+      throws IOException {
+    String prefix = "{\"id\": \"17\", \"" + name + "\": ";
+
+    assertThat(decodeJson(prefix + exact + "}", NamedPlan.class))
+        .usingRecursiveComparison()
+        .isEqualTo(new NamedPlan("17"));
+    assertThatThrownBy(() -> decodeJson(prefix + changed + "}", NamedPlan.class))
+        .hasMessageContaining("field /" + name);
+  }
+
+  static final class Tariff {
+    private long priceInCents = 100;
+
+    @JsonCreator
+    Tariff(@JsonProperty("id") String unused) {}
+
+    public long getEuros() {
+      return priceInCents / 100;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-getter-without-setter-loses-input.md")
+  void valueForAFormulaOfAnUnassignedFieldIsRefused() {
+    assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"euros\": 42}", Tariff.class))
+        .hasMessageContaining("field /euros");
   }
 
   record Rates(Map<Date, Integer> centsByDay) {}

@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.internal.codec;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -9,11 +11,14 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.TokenBufferDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import com.fasterxml.jackson.databind.util.ClassUtil;
@@ -22,6 +27,8 @@ import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,19 +99,10 @@ final class SetterlessProperties {
     Class<?> type = definition.getGetter().getRawType();
     List<Field> unmappedFields = listUnmappedFields(description);
     if (!unmappedFields.isEmpty()) {
-      List<AnnotatedMember> accessors = listSettableAccessors(description, property -> true);
-      List<AnnotatedMember> unmappedAccessors =
-          listSettableAccessors(description, property -> !hasNamedField(description, property));
-      Predicate<Object> mayStoreElements =
-          bean -> hasUnassignedField(bean, unmappedFields, unmappedAccessors);
-      if (!isContainer(type)) {
-        // Jackson passes the message of an exception to its constructor only if it is no property.
-        return checksScalars && !description.getType().isThrowable()
-            ? createScalarCheck(type, unmappedFields, unmappedAccessors)
-            : null;
-      }
-      return (context, property, bean, json) ->
-          fillUnmappedCollection(context, property, bean, json, accessors, mayStoreElements);
+      // Jackson passes the message of an exception to its constructor only if it is no property.
+      return isContainer(type) || (checksScalars && !description.getType().isThrowable())
+          ? findUnmappedMutator(description, definition.getGetter(), unmappedFields)
+          : null;
     }
     return isContainer(type)
             && TransientProperties.hasAnnotatedGetter(definition)
@@ -115,9 +114,144 @@ final class SetterlessProperties {
         : null;
   }
 
+  /** Compares the JSON with the result of {@code getter} only if that shows an unmapped field. */
+  private static @Nullable Mutator findUnmappedMutator(
+      BeanDescription description, AnnotatedMethod getter, List<Field> unmappedFields) {
+    GetterCode code = GetterCode.analyzeGetter(description.getBeanClass(), getter.getAnnotated());
+    // A final scalar has no state beyond what the creator computes.
+    List<Field> readFields =
+        unmappedFields.stream()
+            .filter(field -> !code.isNondeterministic() && code.mayReadField(field))
+            .filter(field -> !Modifier.isFinal(field.getModifiers()) || !isScalar(field.getType()))
+            .toList();
+    List<AnnotatedMember> accessors = listSettableAccessors(description, property -> true);
+    List<AnnotatedMember> unmappedAccessors =
+        listSettableAccessors(description, property -> !hasNamedField(description, property));
+    boolean isConverted =
+        Stream.of(JsonFormat.class, JsonSerialize.class, JsonRawValue.class)
+            .anyMatch(getter::hasAnnotation);
+    Field returnedField =
+        unmappedFields.stream()
+            .filter(field -> !isConverted && code.returnsField(field))
+            .filter(field -> !isReturned(description, field, unmappedAccessors))
+            .findFirst()
+            .orElse(null);
+    if (!isContainer(getter.getRawType())) {
+      return returnedField != null
+          ? SetterlessProperties::checkState
+          : createScalarCheck(getter.getRawType(), readFields, unmappedAccessors);
+    }
+    Mutator viewCheck =
+        (context, property, bean, json) -> {
+          if (!readFields.isEmpty()
+              && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
+            checkView(context, property, bean, json, returnedField);
+          }
+        };
+    return (context, property, bean, json) ->
+        fillUnmappedCollection(context, property, bean, json, accessors, viewCheck);
+  }
+
+  private static boolean isReturned(
+      BeanDescription description, Field field, List<AnnotatedMember> accessors) {
+    return accessors.stream()
+        .anyMatch(
+            accessor ->
+                accessor.getMember() instanceof Method getter
+                    && GetterCode.analyzeGetter(description.getBeanClass(), getter)
+                        .returnsField(field));
+  }
+
+  private static void checkState(
+      DeserializationContext context, SettableBeanProperty property, Object bean, TokenBuffer json)
+      throws IOException {
+    for (Object state : readAccessors(bean, List.of(property.getMember()))) {
+      if (hasOtherState(context, property, state, json, false)) {
+        throw createNoSetterError(context, property);
+      }
+    }
+  }
+
+  /** Returns whether {@code json} is neither what {@code state} writes nor a copy of it. */
+  private static boolean hasOtherState(
+      DeserializationContext context,
+      SettableBeanProperty property,
+      @Nullable Object state,
+      TokenBuffer json,
+      boolean isOrdered)
+      throws IOException {
+    JavaType type = property.getMember().getType();
+    Object decoded;
+    try {
+      decoded = readValue(context, property, type, json);
+    } catch (JsonMappingException e) {
+      // The result of a getter may be of a type that Jackson can only write.
+      return isScalar(type.getRawClass())
+          && json.firstToken() != JsonToken.VALUE_NULL
+          && !hasSameJson(context, state, json, isOrdered);
+    }
+    return ValueComparison.findDifference(
+                JacksonCodec.DEFAULT,
+                isOrdered ? state : toUnordered(state),
+                isOrdered ? decoded : toUnordered(decoded))
+            != null
+        && !hasSameJson(context, state, json, isOrdered)
+        && !hasSameJson(context, state, decoded, isOrdered);
+  }
+
+  private static @Nullable Object toUnordered(@Nullable Object value) {
+    return value != null && isContainer(value.getClass()) ? toElementSet(value) : value;
+  }
+
+  private static boolean hasSameJson(
+      DeserializationContext context,
+      @Nullable Object first,
+      @Nullable Object second,
+      boolean isOrdered)
+      throws IOException {
+    return normalizeJson(writeTree(context, first), isOrdered)
+        .equals(normalizeJson(writeTree(context, second), isOrdered));
+  }
+
+  private static JsonNode writeTree(DeserializationContext context, @Nullable Object value)
+      throws IOException {
+    // Without a mapper, a buffer keeps the object for the default codec.
+    ObjectMapper mapper =
+        context.getParser().getCodec() instanceof ObjectMapper codec ? codec : null;
+    try (var json = new TokenBuffer(mapper, false)) {
+      json.writeObject(value);
+      return (JsonNode)
+          Objects.requireNonNull(JacksonCodec.DEFAULT.decode(encodeJson(json), JsonNode.class));
+    }
+  }
+
+  /** Drops the order of keys and nested elements, which may be a hash order of one process. */
+  private static Object normalizeJson(JsonNode node, boolean isOrdered) {
+    if (node.isObject()) {
+      return node.propertyStream()
+          .collect(
+              Collectors.toMap(Map.Entry::getKey, entry -> normalizeJson(entry.getValue(), false)));
+    }
+    if (!node.isArray()) {
+      return node;
+    }
+    Stream<Object> elements = node.valueStream().map(element -> normalizeJson(element, false));
+    return isOrdered
+        ? elements.toList()
+        : elements.collect(Collectors.groupingBy(element -> element, Collectors.counting()));
+  }
+
+  private static JsonMappingException createNoSetterError(
+      DeserializationContext context, SettableBeanProperty property) {
+    return MismatchedInputException.from(
+        context.getParser(),
+        property.getMember().getType(),
+        "the property has no setter, and no field has its name");
+  }
+
   /**
    * Refuses a value for a getter that returns null, 0 or false like a field of its {@code type}
-   * that nothing assigns. Any other result is derived.
+   * that it reads and nothing assigns. Any other result is derived.
    */
   private static @Nullable Mutator createScalarCheck(
       Class<?> type, List<Field> unmappedFields, List<AnnotatedMember> accessors) {
@@ -135,8 +269,7 @@ final class SetterlessProperties {
           && hasUnassignedField(bean, unsetFields, accessors)
           && !Objects.equals(
               readValue(context, property, property.getMember().getType(), json), initialValue)) {
-        throw MismatchedInputException.from(
-            context.getParser(), type, "the property has no setter, and no field has its name");
+        throw createNoSetterError(context, property);
       }
     };
   }
@@ -227,8 +360,7 @@ final class SetterlessProperties {
 
   /**
    * Fills the getter's collection if it is in a field that no other property sets, or in an object
-   * in such a field. A view or a copy must already have the size and the scalars of {@code json},
-   * unless {@code mayStoreElements} is false for {@code bean}, in which case it is derived.
+   * in such a field. Any other collection goes to {@code viewCheck}.
    */
   @SuppressWarnings("ReferenceEquality")
   private static void fillUnmappedCollection(
@@ -237,7 +369,7 @@ final class SetterlessProperties {
       Object bean,
       TokenBuffer json,
       List<AnnotatedMember> settableAccessors,
-      Predicate<Object> mayStoreElements)
+      Mutator viewCheck)
       throws IOException {
     Object target = property.getMember().getValue(bean);
     Set<Object> assignedValues = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -254,10 +386,28 @@ final class SetterlessProperties {
       fillCollection(context, property, target, json);
       return;
     }
+    viewCheck.assignValue(context, property, bean, json);
+  }
+
+  /** A view or a copy must already have the size and the scalars of {@code json}. */
+  private static void checkView(
+      DeserializationContext context,
+      SettableBeanProperty property,
+      Object bean,
+      TokenBuffer json,
+      @Nullable Field returnedField)
+      throws IOException {
+    Object view = property.getMember().getValue(bean);
     try (JsonParser parser = json.asParserOnFirstToken()) {
-      if (mayStoreElements.test(bean)
-          && (context.readValue(parser, JsonNode.class).size() != countElements(target)
-              || hasOtherScalars(context, property, target, json))) {
+      if (context.readValue(parser, JsonNode.class).size() != countElements(view)
+          || (returnedField != null
+              ? hasOtherState(
+                  context,
+                  property,
+                  view,
+                  json,
+                  view instanceof List && List.class.isAssignableFrom(returnedField.getType()))
+              : hasOtherScalars(context, property, view, json))) {
         throw createError(context, property);
       }
     }
