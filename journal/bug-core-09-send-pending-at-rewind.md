@@ -30,7 +30,21 @@ sends pending at a correction. The scripts of core/09 and operator/14 exit with 
 
 ## Cost
 
-None. Times from before a correction do not order a send and a start. So if the receiver starts between the
-correction and the first attempt of such a send, it gets the event, and the sender is told so.
+None.
 
-**Still open.** Expected to fail: `DeliveryFenceTest.receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend`.
+## A receiver that started after the correction got the event
+
+Times from before a correction do not order a send and a start. Each partition now logs the epoch of cluster time when it changes. A send
+that preceded a rewind names the epoch that followed, and a run that started in that epoch is not found. The refusal raises the run's
+fence, and an event that an earlier attempt stored stays accepted. A new leader logs a due rewind before it delivers anything.
+
+`DeliveryFenceTest.receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend`, whose correction now begins an epoch, shows it. So does
+`SendAcrossCorrectionTest` on whole clusters, where 5 of 8 seeds fail without the rule for a new leader. The cost is 10 bytes in the first
+entries of an epoch, and about 20 in a partition's metadata.
+
+A comparison of the start with the time of the sender's rewind needs no epoch, but is wrong. A receiver's partition that resumes
+later may need no rewind, and its earlier runs would not be found.
+
+**Still open.** The send reaches such a run if the sender's partition needed no rewind, because the correction exceeded its idle time by
+at most 1 s, or if the epoch changes again before the delivery. Different epochs alone are no order, since nodes that start together
+briefly have two. Expected to fail: `DeliveryFenceTest.receiverThatStartsAfterACorrectionWithoutARewindIsNotFoundByAnEarlierSend`.

@@ -83,7 +83,7 @@ final class History {
 
   void resolveDelivery(HistoryEntry.Builder resolved, long now) {
     release(record.getOpenDelivery());
-    record.clearOpenDelivery().clearDeliveryStamp();
+    record.clearOpenDelivery().clearDeliveryStamp().clearDeliveryRewindMs();
     append(resolved, List.of(), now);
   }
 

@@ -64,7 +64,7 @@ final class Outbox {
       if (entry.hasStartChild()) {
         return ChildStarts.buildDelivery(run, entry.getStartChild(), getDeliveryId(run), context);
       }
-      command = buildSend(run, entry.getSendEvent());
+      command = buildSend(run, entry.getSendEvent(), context);
     } else if (run.record.getParentNotificationPending()) {
       command = buildParentNotification(run);
     } else {
@@ -150,11 +150,12 @@ final class Outbox {
     return Math.max(run.record.getClosedAt(), run.record.getDeliveryStamp());
   }
 
-  private static Command.Builder buildSend(Run run, SendEventEntry entry) {
+  private static Command.Builder buildSend(Run run, SendEventEntry entry, LogContext context) {
     return Command.newBuilder()
         .setRunId(entry.getRunId())
         .setSend(
             createSend(run, entry.getName(), entry.getPayload())
+                .setPrecedesTimeEpoch(Rewinds.findEpochAfterDelivery(run, context))
                 .setDeliveryStamp(run.record.getDeliveryStamp()));
   }
 

@@ -132,6 +132,7 @@ public final class PartitionEngine {
       now = batch.getEarliest();
       rewinds = Rewinds.addRewind(context, now, upperBound);
     }
+    rewinds = Rewinds.recordEpoch(rewinds, batch.getTimeEpoch(), context.now(), now);
     // An absent policy has version 0. Any other older one is from a leader with an outdated map.
     PartitionPolicy policy =
         Policies.isOlder(batch.getPolicy(), context.policy())
@@ -195,6 +196,11 @@ public final class PartitionEngine {
   /** Returns whether an entry with {@code upperBound} on true time would set log time back. */
   public boolean isRewindDue(long upperBound) {
     return Rewinds.isDue(context, upperBound);
+  }
+
+  /** Returns the last epoch of cluster time in the log, or 0. */
+  public long getTimeEpoch() {
+    return context.rewinds().getTimeEpoch();
   }
 
   /** Returns how far the time of the due indexes is ahead of log time, which is normally 0. */
@@ -385,7 +391,7 @@ public final class PartitionEngine {
             .setCatchUp(catchUp.getState())
             .setDeliveryFence(deliveryFence.getAbsentRunFence());
     builds.writeTo(metadata);
-    if (getTotalRewindMillis() > 0) {
+    if (getTotalRewindMillis() > 0 || getTimeEpoch() != 0) {
       metadata.setRewinds(context.rewinds());
     }
     return metadata.build().toByteString();
@@ -473,7 +479,9 @@ public final class PartitionEngine {
       case RESULT_CODE_ACCEPTED -> true;
       case RESULT_CODE_OK -> !command.hasExpire();
       case RESULT_CODE_QUOTA_EXCEEDED -> Sends.isRunToRun(command.getSend());
-      default -> Sends.endsForwarding(command.getSend(), context);
+      default ->
+          Sends.endsForwarding(command.getSend(), context)
+              || command.getSend().getPrecedesTimeEpoch() != 0;
     };
   }
 

@@ -28,12 +28,39 @@ final class Rewinds {
 
   static RewindState addRewind(LogContext context, long earliest, long upperBound) {
     RewindState previous = context.rewinds();
-    return RewindState.newBuilder()
+    return previous.toBuilder()
         .setTotalMs(previous.getTotalMs() + context.now() - earliest)
         .setHighestLogTime(Math.max(previous.getHighestLogTime(), context.now()))
         .setRewoundAt(upperBound)
         .setTotalCatchUpMs(context.totalCatchUpMillis())
         .build();
+  }
+
+  /** Records the {@code timeEpoch}, or 0, of an entry that sets log time to {@code now}. */
+  static RewindState recordEpoch(RewindState rewinds, long timeEpoch, long previousNow, long now) {
+    if (timeEpoch == 0 || timeEpoch == rewinds.getTimeEpoch()) {
+      return rewinds;
+    }
+    return rewinds.toBuilder()
+        .setTimeEpoch(timeEpoch)
+        .setEpochStartTotalMs(rewinds.getTotalMs())
+        .setEpochStartTime(now == previousNow ? now + 1 : now)
+        .build();
+  }
+
+  /** Returns the current epoch if a rewind lies between the open delivery and its start, or 0. */
+  static long findEpochAfterDelivery(Run run, LogContext context) {
+    long commitTotalMillis = run.record.getTotalRewindMs() - run.record.getDeliveryRewindMs();
+    RewindState rewinds = context.rewinds();
+    return commitTotalMillis < rewinds.getEpochStartTotalMs() ? rewinds.getTimeEpoch() : 0;
+  }
+
+  /** Returns false unless {@code timeEpoch} is the current one, since no other is stored. */
+  static boolean isStartedInEpoch(Run run, long timeEpoch, LogContext context) {
+    return timeEpoch != 0
+        && timeEpoch == context.rewinds().getTimeEpoch()
+        && !run.record.getPrecedesRewind()
+        && run.record.getStartedAt() >= context.rewinds().getEpochStartTime();
   }
 
   /** Converts a log time of {@code run} to index time. */
@@ -64,6 +91,9 @@ final class Rewinds {
     if (context.isVersionAtLeast(3)) {
       // A catch-up that preceded the rewind is subject to the limit below.
       Deadlines.applyCatchUp(record, context.rewinds().getTotalCatchUpMs());
+      if (record.hasOpenDelivery()) {
+        record.setDeliveryRewindMs(record.getDeliveryRewindMs() + rewindMillis);
+      }
     } else {
       record.setDeliveryFence(Math.min(record.getDeliveryFence(), rewoundAt));
     }

@@ -124,6 +124,11 @@ final class Sends {
   private static @Nullable CommandResult checkAdmission(
       Run run, SendEvent send, LogContext context) {
     RunRecord.Builder record = run.record;
+    if (isRunToRun(send) && Rewinds.isStartedInEpoch(run, send.getPrecedesTimeEpoch(), context)) {
+      // An attempt with another precedesTimeEpoch must not store the event after this answer.
+      record.setDeliveryFence(Math.max(record.getDeliveryFence(), send.getDeliveryStamp()));
+      return RunResults.RUN_NOT_FOUND;
+    }
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }

@@ -14,6 +14,8 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.StartChildEntry;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt of a delivery arrives long after the sender recorded the answer to another. */
@@ -161,10 +163,63 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail("Times from before a rewind do not order a send and a start")
   void receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend() {
     run.sendToRun("receiver", "a");
-    partition.now -= RETENTION_MILLIS;
+    restartCluster(-RETENTION_MILLIS);
+    partition.startRun("receiver");
+
+    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  void onlyTheSendThatPrecededARewindMissesANewReceiver() {
+    run.sendToRun("receiver", "a");
+    Command delayedAttempt = run.getNextDelivery().command();
+    restartCluster(-RETENTION_MILLIS);
+    TestRun receiver = partition.startRun("receiver");
+    run.send("adjusts-the-record", "r1");
+
+    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    partition.apply(delayedAttempt);
+    run.sendToRun("receiver", "b");
+    run.deliverNext();
+    assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("b"));
+  }
+
+  @Test
+  void sendThatANewReceiverStoredIsReportedAsAcceptedAfterARewind() {
+    run.sendToRun("receiver", "a");
+    Command attempt = run.getNextDelivery().command();
+    restartCluster(-RETENTION_MILLIS);
+    partition.startRun("receiver");
+    partition.apply(attempt);
+
+    assertThat(deliverAndGetResult()).isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, -5000", "true, 0", "true, 5000", "false, -5000", "false, 5000"})
+  void epochOrdersASendAndAStartInAnotherPartition(boolean startsFirst, long advanceMillis) {
+    TestPartition destination = mode.createPartition();
+    destination.startRun(startsFirst ? "receiver" : "other");
+    partition.now += 10_000;
+    TestRun sender = partition.startRun("sender");
+    sender.sendToRun("receiver", "a");
+    restartCluster(-15_000);
+    partition.beginBatch();
+    destination.now += advanceMillis;
+    destination.timeEpoch = partition.timeEpoch;
+    destination.startRun(startsFirst ? "other" : "receiver");
+
+    assertThat(destination.apply(sender.getNextDelivery().command()).getCode())
+        .isEqualTo(startsFirst ? ResultCode.RESULT_CODE_ACCEPTED : RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail("Without a rewind, a new epoch does not order a send and a start")
+  void receiverThatStartsAfterACorrectionWithoutARewindIsNotFoundByAnEarlierSend() {
+    run.sendToRun("receiver", "a");
+    restartCluster(-500);
     partition.startRun("receiver");
 
     assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
@@ -352,6 +407,11 @@ class DeliveryFenceTest extends EngineTestBase {
     }
     assertThat(receiver.exists()).isFalse();
     return receiver;
+  }
+
+  private void restartCluster(long timeChangeMillis) {
+    partition.now += timeChangeMillis;
+    partition.timeEpoch++;
   }
 
   private ResultCode deliverAndGetResult() {

@@ -46,6 +46,7 @@ final class TestPartition {
   long now = START_TIME;
   long uncertaintyMillis;
   long possibleLagMillis;
+  long timeEpoch;
   long deadLetterCount;
 
   /** Replaces the engine before each command, so that all state must come from the store. */
@@ -111,6 +112,7 @@ final class TestPartition {
             .setEarliest(now)
             .setLatest(now + uncertaintyMillis)
             .setPossibleLagMs(possibleLagMillis)
+            .setTimeEpoch(timeEpoch)
             .build());
   }
 

@@ -82,6 +82,10 @@ public final class NodeTime {
     return NANOSECONDS.toMillis(elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos));
   }
 
+  long getEpoch() {
+    return Objects.requireNonNull(clock).getEpoch();
+  }
+
   /** Returns the uptimes at this turn's sample. */
   List<MachineUptime> listUptimes() {
     return Objects.requireNonNull(clock).listUptimes(sampleNanos, sampleEndNanos);

@@ -23,6 +23,7 @@ import java.util.Map;
  */
 final class OutboxService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
+  private static final long LOG_TIME_CHECK_INTERVAL_MILLIS = 20;
 
   private record Attempt(Command command, int group, int tokenCount, int reservedBytes) {
     int getSizeBytes() {
@@ -32,6 +33,7 @@ final class OutboxService extends DueIndexService {
 
   private final CommandRouter router;
   private final DestinationBudget destinations;
+  private boolean isLogTimeChecked;
 
   OutboxService(Leadership leadership, CommandRouter router, DestinationBudget destinations) {
     super(
@@ -41,6 +43,19 @@ final class OutboxService extends DueIndexService {
         limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
     this.router = router;
     this.destinations = destinations;
+  }
+
+  /** A send states that it preceded a rewind, so a new leader logs a due rewind first. */
+  @Override
+  public void poll() {
+    NodeTime time = leadership.getContext().time();
+    isLogTimeChecked =
+        isLogTimeChecked || (time.isConfirmed() && !leadership.getProposer().isRewindDue());
+    if (isLogTimeChecked) {
+      super.poll();
+    } else {
+      time.requestTurnAfter(LOG_TIME_CHECK_INTERVAL_MILLIS);
+    }
   }
 
   @Override

@@ -198,6 +198,10 @@ final class Proposer {
         && policy.getStateMachineVersion() >= 3) {
       builder.addAllUptimes(context.time().listUptimes());
     }
+    if (context.time().getEpoch() != engine.getTimeEpoch()
+        && policy.getStateMachineVersion() >= 3) {
+      builder.setTimeEpoch(context.time().getEpoch());
+    }
     CommandBatch batch =
         builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
     Proposal proposal = queue.isEmpty() ? new Proposal(0) : queue.getFirst();

@@ -1,0 +1,85 @@
+package dev.mailrun.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.SendRefusedException;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.workload.Operator;
+import dev.mailrun.simulator.workload.OrderWorkflows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Run-to-run sends are pending while the cluster restarts with corrected clocks. */
+class SendAcrossCorrectionTest {
+  private static final String SENDER = "retrying-sender";
+  private static final Duration WALL_ERROR = Duration.ofDays(1);
+  private static final List<String> SENDER_IDS =
+      IntStream.range(0, 60).mapToObj(index -> "sender-" + index).toList();
+
+  private final List<Long> acceptedSendTimes = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void onlySendsAfterTheCorrectionReachNewReceivers(long seed) {
+    Simulation simulation = Simulation.start(Scenario.CORRECTED_BACKUP, seed, null);
+    var operator = new Operator(simulation.scheduler, simulation.cluster, simulation.random);
+    List<WorkflowDefinition<?>> workflows =
+        new ArrayList<>(new OrderWorkflows().createDefinitions());
+    workflows.add(
+        WorkflowDefinition.of(SENDER, Void.class, (context, _) -> sendUntilAccepted(context)));
+    simulation.cluster.addWorker(workflows);
+    // A new leader then reads its outbox before its first entry has committed.
+    simulation
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().setExtraNetworkLatency(Latency.ofMillis(5, 20)));
+    ClockScenarios.restartWithWallError(simulation, WALL_ERROR);
+    operator.executeCommands(SENDER_IDS.stream().map(SendAcrossCorrectionTest::createSenderStart));
+    simulation.scheduler.runFor(Duration.ofSeconds(2));
+
+    // A surviving handler could commit a send after the correction, with a sendTime from before it.
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
+    ClockScenarios.restartWithWallError(simulation, Duration.ZERO);
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::start);
+    operator.executeCommands(
+        SENDER_IDS.stream().map(runId -> OrderWorkflows.createStart(runId + "-target", 600_000)));
+    for (String runId : SENDER_IDS) {
+      simulation.cluster.waitUntil(
+          runId + " completes", () -> operator.describeRun(runId).hasResult(), Operator.TIMEOUT);
+    }
+
+    assertThat(acceptedSendTimes)
+        .hasSizeGreaterThanOrEqualTo(SENDER_IDS.size())
+        .allMatch(sendTime -> sendTime <= simulation.scheduler.getNowMillis());
+  }
+
+  private long sendUntilAccepted(WorkflowContext context) {
+    while (true) {
+      long sendTime = context.currentTime().toEpochMilli();
+      try {
+        context.send(context.runId() + "-target", EventKey.of("scan", Long.class), sendTime);
+        acceptedSendTimes.add(sendTime);
+        return sendTime;
+      } catch (SendRefusedException _) {
+        // The receiver had not started at sendTime.
+      }
+    }
+  }
+
+  private static Command createSenderStart(String runId) {
+    return Command.newBuilder()
+        .setRunId(runId)
+        .setStart(StartRun.newBuilder().setWorkflow(SENDER))
+        .build();
+  }
+}
