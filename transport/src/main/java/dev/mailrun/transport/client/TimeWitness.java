@@ -14,7 +14,7 @@ public final class TimeWitness {
   /** A monotonic clock gains less than 1 in this. */
   private static final long DRIFT_DIVISOR = 2_000;
 
-  /** Nodes whose time decreased, and that stay behind the bound for this long, were corrected. */
+  /** Nodes whose time decreased in a new epoch, and stays behind for this long, were corrected. */
   private static final long CORRECTION_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   /** Other nodes that are behind may have stopped clocks, which NTP sets within 1,024 s. */
@@ -26,48 +26,37 @@ public final class TimeWitness {
   /** The frames of different nodes may be out of order by this much. */
   private static final long MAX_SKEW_MILLIS = 1_000;
 
-  private long earliestMillis;
-  private long receiveNanos;
+  private final Bound overallBound = new Bound();
+  private Bound epochBound = new Bound();
   private long lastFrameNanos;
-  private long contradictionNanos;
-  private boolean hasTimeDecreased;
   private long epoch;
-  private long epochEarliestMillis;
-  private long epochReceiveNanos;
 
   /** Ignores a {@code nodeEarliestMillis} of 0. A {@code nodeEpoch} of 0 is unknown. */
   void recordBound(long nodeEarliestMillis, long nodeEpoch, long nowNanos) {
     if (nodeEarliestMillis == 0) {
       return;
     }
-    contradictionNanos += Math.min(nowNanos - lastFrameNanos, MAX_FRAME_INTERVAL_NANOS);
+    long intervalNanos = Math.min(nowNanos - lastFrameNanos, MAX_FRAME_INTERVAL_NANOS);
     lastFrameNanos = nowNanos;
-    hasTimeDecreased |= nodeEarliestMillis < earliestMillis - MAX_SKEW_MILLIS;
-    long timeoutNanos = hasTimeDecreased ? CORRECTION_TIMEOUT_NANOS : STOPPED_CLOCK_TIMEOUT_NANOS;
-    boolean hasExpired = contradictionNanos > timeoutNanos;
     if (nodeEpoch != 0 && nodeEpoch != epoch) {
       epoch = nodeEpoch;
-      epochEarliestMillis = 0;
+      epochBound = new Bound();
     }
-    if (nodeEarliestMillis > getEpochEarliestMillis(nowNanos) || hasExpired) {
-      epochEarliestMillis = nodeEarliestMillis;
-      epochReceiveNanos = nowNanos;
+    if (epochBound.recordFrame(nodeEarliestMillis, nodeEpoch, intervalNanos, nowNanos)) {
+      epochBound.setReading(nodeEarliestMillis, nodeEpoch, nowNanos);
     }
-    if (nodeEarliestMillis > getEarliestMillis(nowNanos) || hasExpired) {
-      earliestMillis = nodeEarliestMillis;
-      receiveNanos = nowNanos;
-      contradictionNanos = 0;
-      hasTimeDecreased = false;
+    if (overallBound.recordFrame(nodeEarliestMillis, nodeEpoch, intervalNanos, nowNanos)) {
+      overallBound.setReading(epochBound.earliestMillis, epochBound.epoch, epochBound.receiveNanos);
     }
   }
 
   long getReceivedEarliestMillis() {
-    return earliestMillis;
+    return overallBound.earliestMillis;
   }
 
   /** Returns 0 until a node has sent a bound. */
   long getEarliestMillis(long nowNanos) {
-    return extrapolateBound(earliestMillis, nowNanos - receiveNanos);
+    return overallBound.extrapolateTo(nowNanos);
   }
 
   long getEpoch() {
@@ -75,12 +64,40 @@ public final class TimeWitness {
   }
 
   long getEpochEarliestMillis(long nowNanos) {
-    return extrapolateBound(epochEarliestMillis, nowNanos - epochReceiveNanos);
+    return epochBound.extrapolateTo(nowNanos);
   }
 
-  private static long extrapolateBound(long earliestMillis, long elapsedNanos) {
-    return earliestMillis == 0
-        ? 0
-        : earliestMillis + NANOSECONDS.toMillis(elapsedNanos - elapsedNanos / DRIFT_DIVISOR);
+  private static final class Bound {
+    private long earliestMillis;
+    private long epoch;
+    private long receiveNanos;
+    private long contradictionNanos;
+    private boolean hasTimeDecreased;
+
+    /** Returns whether this bound is obsolete: the frame is ahead of it, or it has expired. */
+    boolean recordFrame(
+        long nodeEarliestMillis, long nodeEpoch, long intervalNanos, long nowNanos) {
+      // Within an epoch, a decrease is a delayed frame, or a node that stopped before the others.
+      boolean mayBeCorrected = nodeEpoch == 0 || nodeEpoch != epoch;
+      hasTimeDecreased |= mayBeCorrected && nodeEarliestMillis < earliestMillis - MAX_SKEW_MILLIS;
+      contradictionNanos += intervalNanos;
+      long timeoutNanos = hasTimeDecreased ? CORRECTION_TIMEOUT_NANOS : STOPPED_CLOCK_TIMEOUT_NANOS;
+      return nodeEarliestMillis > extrapolateTo(nowNanos) || contradictionNanos > timeoutNanos;
+    }
+
+    void setReading(long nodeEarliestMillis, long nodeEpoch, long frameNanos) {
+      earliestMillis = nodeEarliestMillis;
+      epoch = nodeEpoch;
+      receiveNanos = frameNanos;
+      contradictionNanos = 0;
+      hasTimeDecreased = false;
+    }
+
+    long extrapolateTo(long nowNanos) {
+      long elapsedNanos = nowNanos - receiveNanos;
+      return earliestMillis == 0
+          ? 0
+          : earliestMillis + NANOSECONDS.toMillis(elapsedNanos - elapsedNanos / DRIFT_DIVISOR);
+    }
   }
 }

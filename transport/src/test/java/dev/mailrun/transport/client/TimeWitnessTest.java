@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimeWitnessTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -22,9 +24,12 @@ class TimeWitnessTest {
     assertThat(getLagMillis()).isBetween(0L, 310L);
   }
 
-  @Test
-  void boundFollowsNodesThatStayBehindItForAMinute() {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "0, 0", "0, 1", "1, 0"})
+  void boundFollowsNodesThatStayBehindItForAMinute(long firstEpoch, long nextEpoch) {
+    epoch = firstEpoch;
     receiveFrame(500, 0);
+    epoch = nextEpoch;
     while (elapsedMillis < 60_000) {
       receiveFrame(500, 600_000);
     }
@@ -51,10 +56,13 @@ class TimeWitnessTest {
     assertThat(getLagMillis()).isEqualTo(20_000);
   }
 
-  @Test
-  void boundFollowsACorrectionOfUnderAMinute() {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "0, 0", "0, 1", "1, 0"})
+  void boundFollowsACorrectionOfUnderAMinute(long firstEpoch, long nextEpoch) {
+    epoch = firstEpoch;
     long downtimeMillis = 5_000;
     receiveFrame(500, 0);
+    epoch = nextEpoch;
     receiveFrame(downtimeMillis, 20_000);
     while (elapsedMillis < downtimeMillis + 62_000) {
       receiveFrame(500, 20_000);
@@ -83,6 +91,31 @@ class TimeWitnessTest {
 
     assertThat(witness.getEpoch()).isEqualTo(1);
     assertThat(getEpochLagMillis()).isBetween(0L, 11L);
+  }
+
+  @Test
+  void boundOutlastsNodesWhoseClocksStoppedAtDifferentTimes() {
+    receiveFrame(500, 0);
+    receiveFrame(20_000, 23_000);
+    while (elapsedMillis < 1_100_000) {
+      receiveFrame(500, 20_000);
+    }
+
+    assertThat(getLagMillis()).isBetween(0L, 560L);
+    assertThat(getEpochLagMillis()).isBetween(0L, 560L);
+  }
+
+  @Test
+  void boundOfTheEpochSurvivesASuspensionAtTheExpiryOfAnEarlierBound() {
+    receiveFrame(500, 0);
+    epoch++;
+    while (elapsedMillis < 60_500) {
+      receiveFrame(500, 600_000);
+    }
+    receiveFrame(20_000, 620_000);
+
+    assertThat(getEpochLagMillis()).isBetween(600_000L, 600_020L);
+    assertThat(getLagMillis()).isEqualTo(getEpochLagMillis());
   }
 
   private long getEpochLagMillis() {
