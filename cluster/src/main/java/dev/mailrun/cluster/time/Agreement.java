@@ -104,13 +104,25 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
     return range.widen(MachineClocks.getMaxDrift(now - time));
   }
 
-  /** Returns whether this agreement is narrower than {@code other}, or shows that it lags. */
-  boolean isBetterThan(Agreement other, long now) {
+  /**
+   * Returns whether this agreement is narrower than {@code other}. Of two disjoint ones the later
+   * is better, since the earlier lags, unless {@code quorum} wall clocks confirm the earlier.
+   */
+  boolean isBetterThan(
+      Agreement other, List<PeerSample> samples, int quorum, long maxSkew, long now) {
     OffsetRange ownRange = getRange(now);
     OffsetRange otherRange = other.getRange(now);
-    return ownRange.overlaps(otherRange)
-        ? ownRange.getWidth() + possibleLag < otherRange.getWidth() + other.possibleLag
-        : ownRange.lower() > otherRange.upper();
+    if (ownRange.overlaps(otherRange)) {
+      return ownRange.getWidth() + possibleLag < otherRange.getWidth() + other.possibleLag;
+    }
+    boolean isLater = ownRange.lower() > otherRange.upper();
+    OffsetRange earlierRange = isLater ? otherRange : ownRange;
+    OffsetRange laterRange = (isLater ? ownRange : otherRange).widen(maxSkew);
+    long confirmingCount =
+        listWalls(samples, now).stream()
+            .filter(wall -> wall.overlaps(earlierRange) && !wall.overlaps(laterRange))
+            .count();
+    return isLater == (confirmingCount < quorum);
   }
 
   /**

@@ -41,6 +41,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** How long a started node waits for silent members, one of which may hold the time. */
   private static final long COLD_START_DELAY_NANOS = 1_000 * NANOS_PER_MILLI;
 
+  /** How long a started node ignores a peer whose time is far ahead of both their wall clocks. */
+  private static final long ADOPTION_DELAY_NANOS = COLD_START_DELAY_NANOS / 2;
+
   /** How long a node waits for a majority's votes before it relies on held time. */
   private static final long VOTE_TIMEOUT_NANOS = 2_000 * NANOS_PER_MILLI;
 
@@ -354,6 +357,11 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     } else if (sample.steadyOffset().getWidth() > settings.maxSkew().toNanos()) {
       // A slow reply agrees with almost any clock, so it must not make a wrong one trusted.
       return;
+    } else if (!steadyClock.hasSynchronized()
+        && steadyClock.isPeerAheadOfBothWallClocks(sample)
+        && sample.receiveTime() - resumeTime < ADOPTION_DELAY_NANOS) {
+      // The peer may have missed a correction, and would form a majority with this node.
+      return;
     } else if (sample.hasSynchronized()) {
       steadyClock.adopt(sample);
     }
@@ -419,7 +427,10 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
    */
   private void holdAgreement(@Nullable Agreement offered, List<PeerSample> clocks, long now) {
     Agreement held = agreement;
-    if (offered != null && (held == null || offered.isBetterThan(held, now))) {
+    long maxSkew = settings.maxSkew().toNanos();
+    if (offered != null
+        && (held == null
+            || offered.isBetterThan(held, clocks, members.get().getQuorum(), maxSkew, now))) {
       held = offered;
     } else if (held == null) {
       // Among clocks with one status the latest wins, because a suspension only loses time.
@@ -430,9 +441,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       }
     }
     if (held != null) {
-      agreement =
-          held.narrowToWallClocks(clocks, settings.maxSkew().toNanos(), now)
-              .limitPossibleLag(clocks, now);
+      agreement = held.narrowToWallClocks(clocks, maxSkew, now).limitPossibleLag(clocks, now);
       steadyClock.onAgreement(agreement);
     }
   }

@@ -322,6 +322,11 @@ final class SteadyClock {
     }
   }
 
+  boolean isPeerAheadOfBothWallClocks(PeerSample peer) {
+    long latestWallOffset = Math.max(wallOffset.upper(), peer.wallOffset().upper());
+    return peer.steadyOffset().lower() > latestWallOffset + settings.maxSkew().toNanos();
+  }
+
   /** Starts from the peer's time, unless the peer considers the wall clock's time possible. */
   void adopt(PeerSample peer) {
     offset = wallOffset.clamp(offset);

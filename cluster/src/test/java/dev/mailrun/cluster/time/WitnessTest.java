@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
+import dev.mailrun.protocol.MachineUptime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -153,6 +154,59 @@ class WitnessTest {
 
     cluster.assertLagCoveredFor(ofSeconds(2));
     cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false", "5, true", "9, true"})
+  void nodeThatMissedACorrectionDoesNotRestoreItsTime(int nodeCount, boolean restartsPeer) {
+    for (long seed = 1; seed <= 10; seed++) {
+      ClockSimulation cluster = correctTimeWithoutFirstNode(nodeCount, seed, ZERO);
+      if (restartsPeer) {
+        cluster.getNode(1).startProcess();
+      }
+
+      cluster.assertSafeFor(ofSeconds(10));
+      cluster.assertAccurateFor(ofSeconds(5), 50);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Its only peer may instead be a node whose clocks both stopped")
+  void nodeWithAFastWallClockThatMissedACorrectionDoesNotRestoreItsTime() {
+    correctTimeWithoutFirstNode(3, 1, ofHours(1)).assertSafeFor(ofSeconds(10));
+  }
+
+  /** Node 0 is isolated during a correction by an hour, and rejoins while node 1 is down. */
+  private static ClockSimulation correctTimeWithoutFirstNode(
+      int nodeCount, long seed, Duration remainingWallError) {
+    var cluster = new ClockSimulation(nodeCount, seed);
+    cluster.nodes.forEach(node -> node.stepWallClock(ofHours(1)));
+    cluster.startAll().nodes.forEach(node -> node.stepWallClock(ofHours(-1)));
+    cluster.getNode(0).stepWallClock(remainingWallError);
+    cluster.advance(ofSeconds(5));
+    cluster.getNode(0).isolated = true;
+    cluster.nodes.subList(1, nodeCount).forEach(Node::kill);
+    cluster.nodes.subList(1, nodeCount).forEach(Node::startProcess);
+    cluster.advance(ofSeconds(10));
+    cluster.getNode(1).kill();
+    cluster.advance(ofSeconds(5));
+    cluster.getNode(0).isolated = false;
+    return cluster;
+  }
+
+  @Test
+  @ExpectedToFail("Each node samples only four peers")
+  void anyTwoOfManyNodesReportTheUptimeOfACommonMachine() {
+    var cluster = new ClockSimulation(25, 1).startAll();
+
+    assertThat(listMachineIds(cluster.getNode(0)))
+        .containsAnyElementsOf(listMachineIds(cluster.getNode(12)));
+  }
+
+  private static List<Integer> listMachineIds(Node node) {
+    return node.clock.listUptimes(node.getNanoTime(), node.getNanoTime()).stream()
+        .map(MachineUptime::getNodeId)
+        .toList();
   }
 
   @Test
