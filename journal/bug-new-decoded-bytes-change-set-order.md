@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 1a0c20e6. It takes an upgrade from ea95f00.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,17 @@ If the wait decodes the event (`CONTROL=1`), each parcel ships once.
 Only an `EncodedValue` that the SDK creates has `hasEarlierRules`, and only its own `decode` reads that.
 bug-new-encoded-value-changes-set-order.md names this limit.
 
-## Proposed fix
+## Fix
 
-On a handler's thread, let `JacksonCodec` use the codec version of the last entry that the handler has passed.
+On a handler's thread and outside steps, every `JacksonCodec` and every mapper from `createMapperBuilder` decodes by the rules of the SDK
+that first executed the code at that position. A step is not replayed, so it has the current rules, as have the SDK's checks of new values.
+
+## Test
+
+In `CodecVersionTest`, `bytesThatAHandlerDecodesKeepTheRulesOfTheirEntry`, `mapperThatAHandlerCallsHasTheRulesOfItsPosition` and
+`rulesAreCommittedBeforeAStepThatFollowsADecodingByTheHandler` failed without the fix. The script exits with 0.
+
+## Cost and limits
+
+A handler that decodes a value itself before its first step takes one more commit, so that no earlier SDK repeats that step.
+A decoding on another thread, or with a `MappingIterator`, gets the current rules.

@@ -37,4 +37,4 @@ An `EncodedValue` from an entry of an earlier SDK decodes by the rules of the se
 ## Cost and limits
 
 An input of type `EncodedValue` can take one more commit before the first step. Bytes that a handler passes to a codec or
-mapper itself get the current rules.
+mapper itself have [their own fix](bug-new-decoded-bytes-change-set-order.md).

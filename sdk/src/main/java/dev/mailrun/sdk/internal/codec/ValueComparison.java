@@ -125,7 +125,8 @@ public final class ValueComparison {
       return null;
     }
     var comparison = new ValueComparison(Mode.TRANSFERRED, codec);
-    return comparison.finishComparison(comparison.compareWithOwnCopy(value));
+    return VersionedCodec.<@Nullable String>decodeAsCurrent(
+        () -> comparison.finishComparison(comparison.compareWithOwnCopy(value)));
   }
 
   /**

@@ -50,7 +50,7 @@ final class VersionedMapper extends JsonMapper {
   }
 
   private static boolean needsEarlierRules(DeserializationConfig config) {
-    return VersionedCodec.isDecodingFirstStrict() && !CodecVersion.isFirstStrict(config);
+    return VersionedCodec.needsFirstStrict() && !CodecVersion.isFirstStrict(config);
   }
 
   private static final class Context extends DefaultDeserializationContext {

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
+import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -59,6 +60,13 @@ public final class HandlerExecution implements Runnable {
   @Override
   public void run() {
     gate.enterHandler();
+    VersionedCodec.runHandler(
+        () -> gate.isHandlerActive() && values.selectEarlierRulesForHandler(),
+        this::runUntilUnwound);
+    gate.exitHandler();
+  }
+
+  private void runUntilUnwound() {
     try {
       runToEnd();
     } catch (Throwable cause) {
@@ -66,7 +74,6 @@ public final class HandlerExecution implements Runnable {
         var unused = cursor.crash(cause);
       }
     }
-    gate.exitHandler();
   }
 
   /** Continues a blocked handler; {@code history} starts at {@link Decision#resumePosition}. */

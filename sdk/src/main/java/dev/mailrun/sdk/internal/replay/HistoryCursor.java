@@ -47,6 +47,7 @@ final class HistoryCursor implements ScopedState {
   private SkippedRanges skippedRanges;
   private long passedBytes;
   private int scopeStartPosition = NO_SCOPE;
+  private int lastScopeRecordPosition;
   private int lastRequiredVersionPosition = -1;
   private int unkeyedMarkerCount;
   private int trailingMarkerCount;
@@ -81,6 +82,11 @@ final class HistoryCursor implements ScopedState {
 
   void setScopeStartPosition(int scopeStartPosition) {
     this.scopeStartPosition = scopeStartPosition;
+  }
+
+  /** Returns the position of the last record of a scope or loop that the handler has passed. */
+  int getLastScopeRecordPosition() {
+    return lastScopeRecordPosition;
   }
 
   /** Returns the size of the entries that the handler has passed inside scopes. */
@@ -171,6 +177,9 @@ final class HistoryCursor implements ScopedState {
       case MARKER_KIND_VERSION, MARKER_KIND_DECODE_FAILURE, MARKER_KIND_SCOPE, MARKER_KIND_LOOP ->
           unkeyedMarkerCount++;
       default -> {}
+    }
+    if (entry.getMarker().hasScope()) {
+      lastScopeRecordPosition = position - 1;
     }
     if (MarkerRecorder.isVersionMarker(entry) && !MarkerRecorder.isSkippable(entry)) {
       lastRequiredVersionPosition = position - 1;

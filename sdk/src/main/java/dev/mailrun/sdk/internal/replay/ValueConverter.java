@@ -124,7 +124,7 @@ record ValueConverter(
       Payload payload = encode(description, value, type.getType());
       reason =
           ValueComparison.findDifference(
-              codec, value, Payloads.decodeRecorded(codec, payload, type));
+              codec, value, decodeRecorded(CodecVersion.CURRENT, payload, type));
       if (reason == null) {
         return payload;
       }
@@ -207,6 +207,17 @@ record ValueConverter(
         : CodecVersion.CURRENT;
   }
 
+  /**
+   * Returns whether a worker of an earlier SDK first executed the code at the handler's position,
+   * which is about to decode a value itself.
+   */
+  boolean selectEarlierRulesForHandler() {
+    cursor.markVersionDependentValue();
+    // A replay may skip the entries of a scope, so they must all be earlier.
+    return getCodecVersion() != CodecVersion.CURRENT
+        && cursor.getLastScopeRecordPosition() <= versions.getFirstPosition();
+  }
+
   /** Decodes an event or the result of a child, on any thread. */
   <T> T decodeReceived(int version, Payload payload, TypeToken<T> type) {
     replayLenientError(version, payload, type);
@@ -245,7 +256,7 @@ record ValueConverter(
     // Lenient rules alone would hide a type that a deploy has changed.
     T value;
     try {
-      value = decoder.apply(codec);
+      value = VersionedCodec.decodeAsCurrent(() -> decoder.apply(codec));
     } catch (PayloadDecodeException e) {
       if (version != CodecVersion.LENIENT) {
         throw e;

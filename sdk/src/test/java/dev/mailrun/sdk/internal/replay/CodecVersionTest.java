@@ -36,8 +36,10 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -124,7 +126,6 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-decoded-bytes-change-set-order.md")
   void bytesThatAHandlerDecodesKeepTheRulesOfTheirEntry() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addEvent(ROUTE_JSON);
@@ -138,6 +139,50 @@ final class CodecVersionTest implements TaskOwner {
 
     assertThat(getResult(Void.class, handler))
         .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
+  }
+
+  @Test
+  void mapperThatAHandlerCallsHasTheRulesOfItsPosition() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addStep();
+    var mapper = JacksonCodec.createMapperBuilder().build();
+    Workflow<Void, String> handler =
+        (context, input) ->
+            runStep(context, mapper.readValue(ROUTE_JSON, Route.class))
+                + mapper.readValue(ROUTE_JSON, Route.class);
+
+    assertThat(getResult(Void.class, handler))
+        .isEqualTo(new Route(new HashSet<>(PORTS)) + "Route[ports=" + PORTS + "]");
+    assertThat(decodeRouteBytes().ports()).containsExactlyElementsOf(PORTS);
+  }
+
+  @Test
+  void stepAndScopeResultHaveTheCurrentRulesAtAnEarlierPosition() {
+    task.getEarlierBuildsBuilder().setMinProtocolVersion(2);
+    var route = new Route(new LinkedHashSet<>(PORTS));
+
+    assertThat(
+            getResult(
+                Void.class,
+                (context, input) ->
+                    context.step("act", String.class, step -> decodeRouteBytes().toString())))
+        .isEqualTo(route.toString());
+    assertThat(
+            getResult(
+                Void.class,
+                (context, input) -> context.scope("plan", Route.class, () -> route).toString()))
+        .isEqualTo(route.toString());
+  }
+
+  @Test
+  void rulesAreCommittedBeforeAStepThatFollowsADecodingByTheHandler() {
+    assertRulesAreCommittedFirst(
+        Void.class, (context, input) -> failInStep(context, decodeRouteBytes()));
+  }
+
+  private static Route decodeRouteBytes() {
+    return Objects.requireNonNull(
+        EncodedValue.ofBytes(ROUTE_JSON.getBytes(UTF_8), "").decode(Route.class));
   }
 
   private static String decodeRawRoute(WorkflowContext context) {
