@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.DueIndex;
 import dev.mailrun.engine.InlineLimits;
+import dev.mailrun.engine.Listings;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.RunHandle;
 import dev.mailrun.engine.RunRowReader;
@@ -13,13 +14,16 @@ import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunRow;
@@ -38,6 +42,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -50,8 +55,17 @@ final class FormatSweepScenario {
   private static final int MAX_PAYLOAD_BYTES = 600;
   private static final String EVENT_NAME = "scan";
   private static final String SLEEPING_RUN_ID = "sleeping";
+  private static final String DRAINING_RUN_ID = "draining";
   private static final int STEP_COUNT = 100;
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(2);
+
+  /** They share a slot, so that a page ends inside it. */
+  private static final List<String> LISTED_RUN_IDS =
+      IntStream.range(0, Integer.MAX_VALUE)
+          .mapToObj(index -> "listed-" + index)
+          .filter(runId -> Slots.computeSlot(runId) == 0)
+          .limit(2)
+          .toList();
 
   private final Simulation simulation;
   private final InlineLimits limits;
@@ -78,7 +92,9 @@ final class FormatSweepScenario {
       scenario.createSourceRun("long-" + index);
     }
     scenario.createSleepingRun();
+    scenario.createDrainingRun();
     scenario.createEqualDeadLetterAndEvent();
+    scenario.createListedRuns();
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
     simulation.faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
@@ -95,7 +111,10 @@ final class FormatSweepScenario {
     }
     scenario.checkLastRead(operator);
     scenario.checkResend(operator, sourceVersion);
+    scenario.checkUnreadEventPolicy(operator);
+    QueryResult firstPage = scenario.listSourceRuns(QueryResult.getDefaultInstance());
     scenario.checkUpgradedTasks();
+    scenario.checkRemainingPages(firstPage);
     operator.executeCommands(
         scenario.historiesByRunId.keySet().stream().map(RestoreScenario::createTermination));
   }
@@ -141,16 +160,68 @@ final class FormatSweepScenario {
             .setWait(WaitEntry.newBuilder().setTimeoutMs(Duration.ofDays(1).toMillis())));
   }
 
+  /** Reads the first of two pages of closeMailbox, whose events its policy discards. */
+  private void createDrainingRun() {
+    Command.Builder send = createSendWithStart().setRunId(DRAINING_RUN_ID);
+    for (int index = 0; index <= Limits.MAX_OUTCOME_EVENTS; index++) {
+      send.getSendBuilder().setReferenceId("scan-" + index);
+      applyToSource(send.build());
+    }
+    CommitTask.Builder commit = CommitTask.newBuilder();
+    commit.getUnreadEventPolicyBuilder().addDiscardedNames(EVENT_NAME);
+    commit.addEntriesBuilder().setCloseMailbox(CloseMailboxEntry.getDefaultInstance());
+    commitToSource(DRAINING_RUN_ID, commit);
+  }
+
+  private void checkUnreadEventPolicy(Operator operator) {
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination(DRAINING_RUN_ID)));
+    long letterCount = operator.describeRun(DRAINING_RUN_ID).getDeadLetterCount();
+    if (letterCount != 0) {
+      throw new Violation("DEAD-1", letterCount + " discarded events are dead letters");
+    }
+  }
+
+  private void createListedRuns() {
+    for (String runId : LISTED_RUN_IDS) {
+      var start = StartRun.newBuilder().setWorkflow("listed");
+      applyToSource(Command.newBuilder().setRunId(runId).setStart(start).build());
+      applyToSource(RestoreScenario.createTermination(runId));
+    }
+  }
+
+  private QueryResult listSourceRuns(QueryResult previousPage) {
+    Query.Builder query = Query.newBuilder();
+    query
+        .getListRunsBuilder()
+        .setWorkflow("listed")
+        .setLimit(1)
+        .setCursor(previousPage.getNextCursor());
+    return Listings.list(
+        sourceStore, SlotRange.ALL, query.build(), sourceEngine.getTimeAdjustment());
+  }
+
+  private void checkRemainingPages(QueryResult firstPage) {
+    List<String> runIds = new ArrayList<>(List.of(firstPage.getRuns(0).getRunId()));
+    for (QueryResult page = firstPage;
+        page.hasNextCursor() && runIds.size() <= LISTED_RUN_IDS.size(); ) {
+      page = listSourceRuns(page);
+      page.getRunsList().forEach(run -> runIds.add(run.getRunId()));
+    }
+    if (runIds.size() != LISTED_RUN_IDS.size() || !runIds.containsAll(LISTED_RUN_IDS)) {
+      throw new Violation("READ-2", "a listing across the upgrade has " + runIds);
+    }
+  }
+
   private void commitToSource(HistoryEntry.Builder entry) {
-    RunHandle run = sourceEngine.pinRun(SLEEPING_RUN_ID);
+    commitToSource(SLEEPING_RUN_ID, CommitTask.newBuilder().addEntries(entry));
+  }
+
+  private void commitToSource(String runId, CommitTask.Builder commit) {
+    RunHandle run = sourceEngine.pinRun(runId);
     Task.Builder task = requireNonNull(sourceEngine.buildTask(run, 0, 0));
     run.unpin();
-    var commit =
-        CommitTask.newBuilder()
-            .setInstanceId(task.getInstanceId())
-            .setPosition(task.getHistoryLength())
-            .addEntries(entry);
-    applyToSource(Command.newBuilder().setRunId(SLEEPING_RUN_ID).setCommit(commit).build());
+    commit.setInstanceId(task.getInstanceId()).setPosition(task.getHistoryLength());
+    applyToSource(Command.newBuilder().setRunId(runId).setCommit(commit).build());
   }
 
   /** The sweep stores the group that a leader computes before it. */
