@@ -2,7 +2,7 @@
 
 Found by a model. Promise: STEP-2.
 
-Status: fixed, unless an earlier SDK recorded the last step before the deploy
+Status: fixed, unless an earlier SDK recorded the last step before the deploy, or the builds alternate at the 65th name
 
 **How it shows.** A Java loop whose steps have over 64 different names is rewritten as `context.loop`. A step that is running or retrying during that deploy gets a second key.
 
@@ -21,8 +21,10 @@ the time of the deploy, so a restored run could give one step the key that its s
 **Unchanged code keeps its keys.** 300 random handlers of `AddedScopeKeysTest`, each without a change of code, had equal keys with
 this `StepKeys` and with that of ea95f00.
 
-**Limit.** From reading: if the new build records the step that adds the 65th name, and the old build then ends that iteration and
+**Limit.** If the new build records the step that adds the 65th name, and the old build then ends that iteration and
 loses the next step, the new build still restarts. The docs say that a rollback must keep the `loop`.
+`AddedScopeKeysTest.stepOfTheOldBuildKeepsItsKeyAfterTheNewBuildHasAddedThe65thName` is expected to fail. A context in every step entry
+would cover it; that was not built.
 
 **No fix exists for entries of an earlier SDK.** Take two runs on the second release that have recorded the steps `book-0` to `book-69`, and whose worker
 is lost in `book-70`. A has a Java loop, so that attempt had the index 0. B has a `context.loop` whose state of 100 KiB has not been

@@ -39,3 +39,4 @@ recorded the last step.
 ## Test
 
 `ScopeReplayTest.oldBuildRepeatsNoKeyAfterAScopeOfARewrittenLoop` failed without the fix, with the entries of either SDK.
+The script exits with 0.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deploy that adds loops and scopes interrupts a step of a handler with many step names. */
 final class AddedScopeKeysTest {
@@ -51,31 +52,66 @@ final class AddedScopeKeysTest {
   void oneStepAfterTheUpgradeOfTheSdkKeepsTheKeysOfAJavaLoop() {
     interruptedIndex = 140;
     harness.update(node -> node.dropsKeyContexts = true);
-    harness.run(
-        (context, unused) -> {
-          for (int index = 0; ; index++) {
-            runStep(context, index);
-            context.waitFor(AMOUNT);
-          }
-        });
-    while (keys.size() < interruptedIndex - 1) {
-      harness.send(AMOUNT, 1);
-    }
+    harness.run(this::runJavaLoop);
+    sendEventsUntil(interruptedIndex - 1);
     harness.update(node -> node.dropsKeyContexts = false);
     sendAwaitedEvents();
-    harness.deploy(
-        (context, unused) ->
-            context.loop(
-                "book",
-                Integer.class,
-                0,
-                index -> {
-                  runStep(context, index);
-                  context.waitFor(AMOUNT);
-                  return new Loop<>(index + 1, index == 150);
-                }));
+    harness.deploy(this::runRewrittenLoop);
 
     assertOnlyInterruptedKeyRepeats();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-k5-rewritten-loop-changes-keys.md")
+  void stepOfTheOldBuildKeepsItsKeyAfterTheNewBuildHasAddedThe65thName() {
+    assertAlternatingBuildsKeepKey(65);
+  }
+
+  @Test
+  void stepOfTheOldBuildKeepsItsKeyAfterTheNewBuildHasAddedALaterName() {
+    assertAlternatingBuildsKeepKey(66);
+  }
+
+  private void assertAlternatingBuildsKeepKey(int nameCount) {
+    interruptedIndex = nameCount;
+    harness.run(this::runJavaLoop);
+    sendEventsUntil(nameCount - 1);
+    // The old build ends the iteration, because it could not pass a record of the loop.
+    harness.send(AMOUNT, 1);
+    harness.deploy(this::runRewrittenLoop);
+    sendEventsUntil(nameCount);
+    harness.deploy(this::runJavaLoop);
+    sendAwaitedEvents();
+    harness.deploy(this::runRewrittenLoop);
+
+    assertOnlyInterruptedKeyRepeats();
+  }
+
+  private int runJavaLoop(WorkflowContext context, Integer unused) {
+    for (int index = 0; ; index++) {
+      context.waitFor(AMOUNT);
+      runStep(context, index);
+      context.waitFor(AMOUNT);
+    }
+  }
+
+  private int runRewrittenLoop(WorkflowContext context, Integer unused) {
+    return context.loop(
+        "book",
+        Integer.class,
+        0,
+        index -> {
+          context.waitFor(AMOUNT);
+          runStep(context, index);
+          context.waitFor(AMOUNT);
+          return new Loop<>(index + 1, index == 150);
+        });
+  }
+
+  private void sendEventsUntil(int stepCount) {
+    while (keys.size() < stepCount && harness.describe().hasOpenWait()) {
+      harness.send(AMOUNT, 1);
+    }
   }
 
   private void assertOnlyInterruptedKeyRepeats() {
