@@ -415,8 +415,13 @@ public final class ClusterMember {
     }
 
     @Override
-    public long getMapVersion() {
-      return store.getMap().getVersion();
+    public boolean mayHaveReusedNodeIds() {
+      return store.hasGrownUnverified();
+    }
+
+    @Override
+    public ClusterMap getMap() {
+      return store.getMap();
     }
 
     @Override

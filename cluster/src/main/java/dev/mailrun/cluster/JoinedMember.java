@@ -100,7 +100,7 @@ final class JoinedMember {
 
   void start(PeerProbe peerProbe) {
     LOG.info("Running as node {} of cluster {}", nodeId, context.store().getMap().getClusterId());
-    replicas.setPeerProbe(peerProbe::pollPeers);
+    replicas.setPeerProbe(() -> peerProbe.pollPeers() && !hasUnlistedOnlyVoter());
     clock.start();
     controlPlane.start();
     if (context.store().isBootstrapPending()) {
@@ -149,6 +149,14 @@ final class JoinedMember {
           clock.close();
           onStopped.run();
         });
+  }
+
+  /** No member of such a group contacts this node, and only its leader confirms the removal. */
+  private boolean hasUnlistedOnlyVoter() {
+    return replicas.listReplicas().stream()
+        .filter(replica -> replica.voters().equals(List.of(nodeId)))
+        .map(replica -> history.getTopology().findGroup(replica.groupId()))
+        .anyMatch(group -> group != null && !Topology.listInvolvedNodeIds(group).contains(nodeId));
   }
 
   private boolean isServed(PartitionInfo partition) {

@@ -47,6 +47,44 @@ class SplitTest {
 
   @Test
   void olderDormantReplicaDoesNotContinueTheLogOfARecoveredOne() {
+    createDormantReplicasOfDifferentAges();
+
+    leader.host.forceSingleVoter(CHILD_ID);
+    cluster.requestOnLeader(CHILD_ID, host -> host.addLearner(CHILD_ID, lagging.id));
+
+    cluster.runFor(500);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void olderDormantReplicaStoresNoCheckpointWhileItAwaitsASnapshot() {
+    ReplicationSettings tiny = cluster.settings;
+    var noSpace = new ReplicationSettings.Snapshots(4 << 10, 1 << 20, Long.MAX_VALUE);
+    cluster.settings =
+        new ReplicationSettings(
+            tiny.tickInterval(), tiny.raft(), tiny.log(), tiny.apply(), noSpace);
+    createDormantReplicasOfDifferentAges();
+    var keyCount = lagging.countKeys();
+
+    leader.host.forceSingleVoter(CHILD_ID);
+    cluster.requestOnLeader(CHILD_ID, host -> host.addLearner(CHILD_ID, lagging.id));
+    cluster.isolate(lagging.id);
+    for (int round = 0; round < 80; round++) {
+      if (round == 40) {
+        cluster.heal();
+      }
+      cluster.writeToSlot(SPLIT_SLOT, 2);
+      cluster.runFor(500);
+    }
+
+    assertThat(lagging.countKeys()).isEqualTo(keyCount);
+    cluster.settings = tiny;
+    lagging.kill();
+    lagging.start();
+    cluster.waitForConvergence();
+  }
+
+  private void createDormantReplicasOfDifferentAges() {
     lagging.kill();
     cluster.writeToSlot(SPLIT_SLOT, 5);
     follower.kill();
@@ -63,12 +101,6 @@ class SplitTest {
     lagging.host.destroyReplica(PARENT_ID, Long.MAX_VALUE);
     cluster.runFor(500);
     cluster.heal();
-
-    leader.host.forceSingleVoter(CHILD_ID);
-    cluster.requestOnLeader(CHILD_ID, host -> host.addLearner(CHILD_ID, lagging.id));
-
-    cluster.runFor(500);
-    cluster.waitForConvergence();
   }
 
   @Test

@@ -152,6 +152,7 @@ public final class ControlPlane implements PeerMessenger.Receiver {
     reconciler.checkUnlistedReplicas();
     if (!removed) {
       reporter.sendReport();
+      reporter.announceController();
       leaderPreference.tick();
     }
   }

@@ -5,6 +5,9 @@ import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.cluster.wire.ReportAck;
 import dev.mailrun.cluster.wire.ReportBatch;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -19,6 +22,7 @@ final class Reporter {
   private final ReportCollector collector;
   private final Map<Integer, NodeReport> relayedReportsByNodeId = new TreeMap<>();
   private final Map<String, Applicant> applicantsByName = new TreeMap<>();
+  private int announcementCount;
 
   Reporter(
       ControlContext context,
@@ -53,6 +57,29 @@ final class Reporter {
     applicantsByName.clear();
     route.recordSend(destination);
     channel.send(destination, ControlMessage.newBuilder().setReports(batch));
+  }
+
+  /**
+   * On the leading controller, tells one dead node per call where to report. The node may be
+   * running with a map that lists no current member.
+   */
+  void announceController() {
+    if (controllerHost.getController() == null) {
+      return;
+    }
+    List<NodeInfo> deadNodes =
+        context.getTopology().getMap().getNodesList().stream()
+            .filter(node -> node.getState() == NodeState.NODE_STATE_DEAD)
+            .toList();
+    if (!deadNodes.isEmpty()) {
+      ReportAck.Builder ack =
+          ReportAck.newBuilder()
+              .setMapVersion(context.history().getVersion())
+              .setControllerNodeId(context.getNodeId());
+      channel.send(
+          deadNodes.get(Math.floorMod(announcementCount++, deadNodes.size())).getId(),
+          ControlMessage.newBuilder().setReportAck(ack));
+    }
   }
 
   void onReports(int senderId, ReportBatch batch) {

@@ -158,8 +158,8 @@ public final class MembershipStore {
     if (map.getVersion() > getMap().getVersion()) {
       hasUrgentChange |= map.getPartitionsCount() > getMap().getPartitionsCount();
       MembershipRecord.Builder next = membership.toBuilder().setMap(map);
-      if (map.getNodesCount() > 1) {
-        next.clearUnverifiedMapVersion();
+      if (map.getNodesCount() > 1 && membership.getUnverifiedMapVersion() != 0) {
+        next.clearUnverifiedMapVersion().setHasGrownUnverified(true);
       }
       saveMembership(next.build());
     }
@@ -172,6 +172,11 @@ public final class MembershipStore {
   public boolean mayHaveDivergedMap() {
     long unverifiedVersion = membership.getUnverifiedMapVersion();
     return unverifiedVersion != 0 && getMap().getVersion() > unverifiedVersion;
+  }
+
+  /** Returns whether the map grew from one node on a disk that may predate an earlier growth. */
+  public boolean hasGrownUnverified() {
+    return membership.getHasGrownUnverified();
   }
 
   public boolean isBanned(int nodeId) {

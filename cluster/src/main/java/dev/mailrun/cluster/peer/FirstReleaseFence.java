@@ -14,9 +14,9 @@ import dev.mailrun.transport.peer.PeerChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a banned node of release 0.1.0, which ignores {@link Handshake#getFenced}. That release
- * exits when a peer announces a group without slots. It neither stores nor forwards that message,
- * as it would a map. Nothing that the node sends is delivered.
+ * Stops a banned or copied node of release 0.1.0, which ignores {@link Handshake#getFenced}. That
+ * release exits when a peer announces a group without slots. It neither stores nor forwards that
+ * message, as it would a map. Nothing that the node sends is delivered.
  */
 final class FirstReleaseFence implements ConnectionHandler {
   private static final GroupMessage GROUP_WITHOUT_SLOTS =

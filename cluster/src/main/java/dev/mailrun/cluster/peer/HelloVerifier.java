@@ -4,6 +4,7 @@ import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.Connection;
 import java.util.function.Consumer;
@@ -50,6 +51,9 @@ final class HelloVerifier {
     if (directory.isBanned(senderId)) {
       return createFence(FencedException.describeBan(senderId));
     }
+    if (mayHaveReusedSenderId()) {
+      return Handshakes.createRefusal("its map has another address for node " + senderId);
+    }
     return directory.mayBeAssigned(senderId)
         ? null
         : Handshakes.createRefusal("its map does not list node " + senderId + " yet");
@@ -57,14 +61,17 @@ final class HelloVerifier {
 
   /** Calls {@code onResult} once, with a refusal or null. */
   Connection dialBack(SeedClient seedClient, Consumer<@Nullable Handshake> onResult) {
-    return identifySender(seedClient, holder -> onResult.accept(checkHolder(holder)));
+    return seedClient.send(
+        getSenderAddress(),
+        SeedRequest.newBuilder().setIdentify(true).build(),
+        holder -> onResult.accept(checkHolder(holder)));
   }
 
   boolean mayBeSuperseded() {
     return identity.clusterId().equals(hello.getClusterId())
         && identity.nodeId() == hello.getReceiverNodeId()
         && !areConflictingTokens(identity.forkToken(), hello.getReceiverForkToken())
-        && directory.isLeadingAloneWithout(hello.getSenderNodeId());
+        && (directory.isLeadingAloneWithout(hello.getSenderNodeId()) || mayHaveReusedSenderId());
   }
 
   /**
@@ -72,23 +79,39 @@ final class HelloVerifier {
    * at this address. A node that an unforked copy has admitted holds none.
    */
   Connection checkSupersession(SeedClient seedClient, Runnable onDone) {
-    return identifySender(
-        seedClient,
+    return seedClient.send(
+        hello.getSenderPeerAddress(),
+        SeedRequest.newBuilder().setIdentify(true).setIncludeMap(true).build(),
         holder -> {
           if (holder != null
               && holder.getHasReplicas()
               && checkHolder(holder) == null
-              && mayBeSuperseded()) {
+              && mayBeSuperseded()
+              && !hasCommonPeer(holder.getMap())) {
             directory.stopSupersededNode(hello.getSenderNodeId());
           }
           onDone.run();
         });
   }
 
-  private Connection identifySender(
-      SeedClient seedClient, Consumer<@Nullable SeedResponse> onHolder) {
-    return seedClient.send(
-        getSenderAddress(), SeedRequest.newBuilder().setIdentify(true).build(), onHolder);
+  /** A copy states the listed address, unless it runs the first release. */
+  private boolean mayHaveReusedSenderId() {
+    return directory.mayHaveReusedNodeIds()
+        && hello.getSenderProcessId() != 0
+        && !getSenderAddress().equals(hello.getSenderPeerAddress());
+  }
+
+  /** Two maps that grew separately from this node alone have no other node in common. */
+  private boolean hasCommonPeer(ClusterMap senderMap) {
+    for (NodeInfo node : senderMap.getNodesList()) {
+      NodeInfo listed = directory.findNode(node.getId());
+      if (node.getId() != identity.nodeId()
+          && listed != null
+          && listed.getPeerAddress().equals(node.getPeerAddress())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A node that has just joined, or has been removed, is known only by its own statement. */

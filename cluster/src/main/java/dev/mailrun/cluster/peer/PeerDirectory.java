@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.peer;
 
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import java.util.Collection;
 import java.util.List;
@@ -24,7 +25,10 @@ public interface PeerDirectory {
 
   boolean hasReplicas();
 
-  long getMapVersion();
+  /** Returns whether this node has admitted nodes on a disk that may predate earlier ones. */
+  boolean mayHaveReusedNodeIds();
+
+  ClusterMap getMap();
 
   /** Stops this node for good, because {@code nodeId} shows that its volume was restored. */
   void stopSupersededNode(int nodeId);

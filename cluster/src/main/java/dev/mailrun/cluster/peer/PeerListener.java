@@ -5,6 +5,7 @@ import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
@@ -47,14 +48,18 @@ public final class PeerListener {
   private void handleSeedRequest(SeedRequest request, Consumer<SeedResponse> onResponse) {
     ConnectionMessenger.Identity identity = messenger.getIdentity();
     if (request.hasIdentify() && identity != null) {
-      onResponse.accept(
+      ClusterMap map = messenger.getDirectory().getMap();
+      SeedResponse.Builder response =
           SeedResponse.newBuilder()
               .setClusterId(identity.clusterId())
               .setNodeId(identity.nodeId())
               .setProcessId(identity.processId())
               .setHasReplicas(messenger.getDirectory().hasReplicas())
-              .setMapVersion(messenger.getDirectory().getMapVersion())
-              .build());
+              .setMapVersion(map.getVersion());
+      if (request.getIncludeMap()) {
+        response.setMap(map);
+      }
+      onResponse.accept(response.build());
     } else {
       seedHandler.onSeedRequest(request, onResponse);
     }
@@ -131,13 +136,11 @@ public final class PeerListener {
       }
       var verifier = new HelloVerifier(identity, messenger.getDirectory(), hello);
       Handshake refusal = verifier.checkHello();
-      if (refusal != null && refusal.getFenced() && hello.getSenderProcessId() == 0) {
-        link = FirstReleaseFence.acceptLink(connection);
-      } else if (refusal != null && verifier.mayBeSuperseded()) {
+      if (refusal != null && !refusal.getFenced() && verifier.mayBeSuperseded()) {
         dialBack =
             verifier.checkSupersession(seedClient, () -> answerHello(connection, hello, refusal));
       } else if (refusal != null) {
-        connection.send(refusal);
+        refuseHello(connection, hello, refusal);
       } else {
         dialBack = verifier.dialBack(seedClient, result -> answerHello(connection, hello, result));
       }
@@ -151,10 +154,18 @@ public final class PeerListener {
       if (messenger.getIdentity() == null) {
         connection.close();
       } else if (refusal != null) {
-        connection.send(refusal);
+        refuseHello(connection, hello, refusal);
       } else {
         cancelTimeout();
         link = messenger.acceptLink(hello.getSenderNodeId(), connection);
+      }
+    }
+
+    private void refuseHello(Connection connection, Hello hello, Handshake refusal) {
+      if (refusal.getFenced() && hello.getSenderProcessId() == 0) {
+        link = FirstReleaseFence.acceptLink(connection);
+      } else {
+        connection.send(refusal);
       }
     }
 

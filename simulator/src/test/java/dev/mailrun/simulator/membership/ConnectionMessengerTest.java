@@ -12,7 +12,9 @@ import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.simulator.runtime.Latency;
@@ -124,15 +126,26 @@ class ConnectionMessengerTest {
   @ValueSource(longs = {0, 7})
   void fencesACopyOfARunningNodeOfAnyRelease(long processId) {
     var copy = new Endpoint(network.addMachine("copy"), 1, processId);
+    List<GroupMessage> messages = new ArrayList<>();
+    copy.messenger.register(
+        PeerChannel.REPLICATION,
+        (_, batch) -> messages.addAll(PeerBatch.parseFrom(batch).getMessagesList()));
     first.send(2, "a");
     runMillis(100);
     copy.send(2, "forged");
+    copy.messenger.send(2, PeerChannel.REPLICATION, PeerBatch.getDefaultInstance());
     runMillis(100);
     first.send(2, "b");
     runMillis(100);
 
     assertThat(second.received).containsExactly("a", "b");
-    assertThat(copy.fenced).isTrue();
+    if (processId == 0) {
+      // The first release ignores Handshake.fenced, and exits on a group without slots.
+      assertThat(messages)
+          .anyMatch(message -> message.hasOutline() && !message.getOutline().hasSlots());
+    } else {
+      assertThat(copy.fenced).isTrue();
+    }
     assertThat(first.disconnectCount + second.disconnectCount).isZero();
   }
 
@@ -245,8 +258,13 @@ class ConnectionMessengerTest {
     }
 
     @Override
-    public long getMapVersion() {
-      return 0;
+    public boolean mayHaveReusedNodeIds() {
+      return false;
+    }
+
+    @Override
+    public ClusterMap getMap() {
+      return ClusterMap.getDefaultInstance();
     }
 
     @Override

@@ -7,7 +7,6 @@ import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.MemoryStateStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is restored from before all other nodes were replaced. */
 class ObsoleteMapTest {
@@ -19,8 +18,7 @@ class ObsoleteMapTest {
   }
 
   @Test
-  @ExpectedToFail("A member does not ask its seeds for the map")
-  void restoredNodeWithoutReplicasGetsTheMapFromItsSeeds() {
+  void restoredNodeWithoutReplicasGetsTheMapFromTheController() {
     verifyRestoredNodeGetsTheMap(NodeIntent.NODE_INTENT_DRAIN);
   }
 

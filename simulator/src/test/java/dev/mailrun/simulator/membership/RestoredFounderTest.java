@@ -10,6 +10,7 @@ import dev.mailrun.storage.DataDirectory;
 import dev.mailrun.storage.MemoryDisk;
 import dev.mailrun.storage.MemoryStateStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,7 +160,6 @@ class RestoredFounderTest {
   }
 
   @Test
-  @ExpectedToFail("the founder takes the member for a copy of the node that it admitted")
   void founderThatAdmittedANodeDoesNotFenceTheMemberWithItsId() {
     admitNodeToIsolatedFounder();
 
@@ -167,15 +167,86 @@ class RestoredFounderTest {
   }
 
   @Test
-  @ExpectedToFail("a founder detects its restore only while its map has one node")
   void founderThatAdmittedANodeStops() {
     admitNodeToIsolatedFounder();
 
     assertThat(founder.isUp()).isFalse();
   }
 
+  @Test
+  void emptiedFounderFencesTheNodeThatItAdmitted() {
+    admitNodeToIsolatedFounder();
+    founder.losePower();
+    founder.emptyDisk();
+    founder.seedAddresses = List.of(cluster.getNode(1).getPeerAddress());
+    founder.start();
+    cluster.runSeconds(20);
+
+    assertThat(cluster.listUpNodes()).isEqualTo(cluster.nodes.subList(0, 3));
+    assertThat(founder.member.getMap()).isEqualTo(cluster.getNode(1).member.getMap());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void founderDoesNotLeadIfItsPeersReachOnlyIt(boolean isDrained) {
+    cluster.addNodes(3);
+    cluster.waitUntil("the nodes are listed", () -> cluster.getMap().getNodesCount() == 4);
+    Runnable endIsolation = cluster.isolate(List.of(founder));
+    cluster.runSeconds(5);
+    MemoryDisk disk = founder.disk.copyBlocks();
+    MemoryStateStore store = founder.store.copyFlushed();
+    endIsolation.run();
+    cluster.waitUntilSettled();
+    if (isDrained) {
+      cluster.setIntent(founder.name, NodeIntent.NODE_INTENT_DRAIN);
+      cluster.waitUntil("the founder is drained", () -> founder.member.listReplicas().isEmpty());
+      cluster.runSeconds(5);
+    }
+    founder.losePower();
+    List<Runnable> endPartitions = new ArrayList<>();
+    for (int index = 1; index <= 3; index++) {
+      endPartitions.add(
+          cluster.network.partition(
+              List.of(cluster.getNode(index).machine),
+              List.of(cluster.getNode(index % 3 + 1).machine)));
+    }
+    cluster.runSeconds(5);
+
+    // The destinations of the first reports are random.
+    for (int restoreCount = 0; restoreCount < 10; restoreCount++) {
+      founder.seedAddresses = cluster.nodes.stream().map(MemberNode::getPeerAddress).toList();
+      restoreFounder(disk.copyBlocks(), store.copyFlushed());
+      founder.start();
+      assertThat(cluster.scheduler.runUntil(this::isFounderLeading, Duration.ofSeconds(60)))
+          .isFalse();
+    }
+    endPartitions.forEach(Runnable::run);
+    verifyConvergence();
+  }
+
+  @Test
+  @ExpectedToFail("no node ID has two addresses, so the founder's map looks merely obsolete")
+  void founderThatReusedTheIdOfARemovedNodeStops() {
+    MemoryDisk disk = founder.disk.copyBlocks();
+    MemoryStateStore store = founder.store.copyFlushed();
+    cluster.addNodes(3);
+    cluster.waitUntilSettled();
+    MemberNode removedNode = cluster.getNodeById(2);
+    cluster.setIntent(removedNode.name, NodeIntent.NODE_INTENT_REMOVE);
+    cluster.waitUntilSettled();
+    removedNode.shutDown();
+    restoreFounder(disk, store);
+    admitNodeToRestoredFounder();
+
+    assertThat(founder.isUp()).isFalse();
+  }
+
   private void admitNodeToIsolatedFounder() {
     growAndRestore(2);
+    admitNodeToRestoredFounder();
+  }
+
+  private void admitNodeToRestoredFounder() {
     MemberNode joiner = cluster.createNode();
     Runnable endPartition = cluster.isolate(List.of(founder, joiner));
     founder.start();
