@@ -15,3 +15,5 @@ Found by an independent tester, a model. Promises: STORE-4, STORE-1.
 **A leader with little space.** The sender's own rate limit and pauses made the transfer outlast the log. It now drops both once the entries after the snapshot take a quarter of their limit, at the expense of the traffic's latency. `RefillTest.nodeIsRefilledUnderTrafficAlthoughItsLeaderHasLittleSpace` failed before.
 
 **Still open** if even an unthrottled transfer is too slow. Stopping the sends until it ends would be worse than a missing replica. Spooling the entries on the receiver was not built: a replica keeps all unapplied entries in memory. Expected to fail: `RefillTest.nodeIsRefilledAlthoughAnUnthrottledSnapshotOutlastsTheLog`.
+
+One approach is left, and was not built: the receiver spools the leader's checkpoints to `CheckpointFiles` during the transfer, and fast-forwards through them. It needs snapshots that end at a checkpoint, and flow control that does not depend on the applied index.

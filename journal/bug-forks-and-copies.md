@@ -1,8 +1,8 @@
 # Forks and unforked copies
 
-Found by the models that wrote and reviewed `mailrun fork`; see [identity.md](identity.md). None was shown on real processes.
+Found by the models that wrote and reviewed `mailrun fork`; see [identity.md](identity.md). Only the last was shown on real processes.
 
-Status: open for unforked copies of all nodes.
+Status: open for unforked copies of all nodes, and for a copy that runs 0.1.0 until it is fenced.
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
@@ -15,3 +15,23 @@ Status: open for unforked copies of all nodes.
 | An unforked copy that runs 0.1.0 passes a client port | It sends no node hello. Its forwarded requests equal those of a client | From version 3, a delivery needs a node hello or a sender position. The requests of its own clients still pass, as any client's do | `ForkTest.deliveryWithoutANodeHello…` |
 
 **Cost.** A fork resumes one poll and one file write later. A discarded copy's newest changes are lost, like those after any copy.
+
+## A copy that runs 0.1.0 forwards its clients' requests
+
+```sh
+MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=7311692_CHECKOUT BASE_PORT=21000 journal/reproductions/first-release-copy-forwards.py
+```
+
+**How it showed.** The copy was still running after 20 s, and the cluster started all 4 runs that were sent to the copy.
+
+**Cause.** 0.1.0 ignores `Handshake.fenced`. `FirstReleaseFence` stopped only banned nodes. The test passed because its copy
+had the process ID of 0.1.0 and the current messenger.
+
+**Fix.** `FirstReleaseFence` also stops a copy of a running node. The script exits with 0, and the copy with 70.
+The first case of `ConnectionMessengerTest.fencesACopyOfARunningNodeOfAnyRelease` now demands that, and failed before.
+
+**What no rule can fix.** The copy forwards until it sends a replication message to an upgraded node that reaches the original. A silent
+address must not fence, since the sender may be the original behind a one-way fault. So `ORIGINAL_DOWN=1` still exits with 1. The client
+port cannot refuse those requests. In 7311692, `Node` and the SDK's `ClusterSession` use the same `ClusterClient`, whose hello has only
+the token and the cluster ID. Without tokens, an SDK of 0.1.0 on the copy's machine sends the same bytes from the same address, and must be served.
+Expected to fail: `ForkTest.requestForwardedWithoutANodeHelloIsRefused`.

@@ -25,3 +25,16 @@ fetch that map, and it destroys the replicas that have moved.
 **Test.** `RestoredFounderTest.drainedFounderWaitsForTheNewerMapOfItsPeers` failed before.
 
 **Cost.** One field in the answer. A peer of an earlier release does not send it, and passes as before.
+
+## Peers that reach only the founder
+
+A tester's lead, which a developer, a model, reproduced in the simulator and not on real processes. Only a group's leader confirms a
+removal. While the peers had none, the drained founder got their map, kept its replicas, passed the probe and led.
+
+**Fix.** The probe does not pass while the node is the only voter of a group in which the map does not involve it.
+
+**Test.** The drained case of `RestoredFounderTest.founderDoesNotLeadIfItsPeersReachOnlyIt` failed before. A founder that is not
+drained never led, because it gets the peers' vote requests.
+
+**Cost.** From reading, a survivor of `recover` that the map does not list yet needs `mailrun confirm-disk` if it reboots at that
+moment without a witness directory.

@@ -65,3 +65,9 @@ These failed with the first fix: `MissedSplitTest.childSurvivesIfItsLastReplicaI
 The report of `recover` names index 1 for a dormant replica, whatever it holds. From reading, it therefore cannot choose the
 newer of two dormant replicas, which needs replication factor 5 or a move. A catch-up across a split takes one more
 flush and snapshot offer.
+
+## Checkpoints
+
+A lead said that a dormant replica accepts its new leader's checkpoints. It receives them, and stores none. `Applier` needs their entries,
+which the replica refuses. `FastForwarder` needs its configuration version, 1, which no leader's checkpoint of that group has. Nothing was
+changed. `SplitTest.olderDormantReplicaStoresNoCheckpointWhileItAwaitsASnapshot` checks it.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed. The restored node goes on serving if no node ID has two addresses
 
 **Promise.** STORE-1, MEMBER-4, and "a node that already leads alone when such a member reaches it exits" (docs/replication.md).
 
@@ -20,7 +20,20 @@ It showed in 2 of 2 runs. Without the new node (`CONTROL=1`), the restored node 
 with that ID answers. The check for a superseded founder ends once its map has two nodes.
 
 **Failed attempt.** Only a sender that advertises the listed address was fenced. The script then passed, although the restored node
-still served. But `ConnectionMessengerTest.fencesACopyOfARunningNodeOfAnyRelease` failed, so the change was reverted. Nobody has
-checked whether that test's copy is realistic.
+still served. But `ConnectionMessengerTest.fencesACopyOfARunningNodeOfAnyRelease` failed, so the change was reverted.
+That test's copy states its own address, which only a copy that runs 0.1.0 can. But the fence is needed for another sender with an
+unlisted address: the node that the restored founder admitted, once the founder is emptied and back in the cluster.
 
-**Test.** Both `RestoredFounderTest.founderThatAdmittedANode*` are expected to fail.
+**Fix.** A node records in `membership` that its map grew from one node on a disk that may be restored. Such a node fences no sender
+that states another address than the map has. It dials the stated address and asks for the map. If the sender is there, holds
+replicas, and the two maps have no other node in common, the node exits like a founder that leads alone.
+
+**Test.** Both `RestoredFounderTest.founderThatAdmittedANode*` and `emptiedFounderFencesTheNodeThatItAdmitted` failed before.
+The script exits with 0, and the restored node with 70.
+
+**Cost.** One field each in `membership`, in `identify` and in its answer. The rule cannot tell which of the two histories the
+operator wants. From reading, the nodes that the founder admitted run until the emptied founder fences them, and two of them are a majority.
+
+**Still open.** If the cluster has removed its node 2, the founder's map equals an obsolete one, and it only refuses the members. Stopping
+for every unknown member without a common node was not built: it would also stop a node that was paused while the others were replaced.
+Expected to fail: `RestoredFounderTest.founderThatReusedTheIdOfARemovedNodeStops`.

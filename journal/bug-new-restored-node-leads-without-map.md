@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: fixed for a node that has replicas
+Status: fixed
 
 ## Promise
 
@@ -45,10 +45,11 @@ stays without the map as well. So does one that was merely down during the repla
 
 A node that finds no controller also reports to those voters of its replicas that are newer than its map, and they send it theirs.
 
-A node that no group contacts still stays `dead` until its directory is emptied. It leads nothing. Not built: asking the seeds,
-and handing over the leaderships of a node without cluster time.
+For a node that no group contacts, the leading controller tells one dead node per report interval where to report. That costs one
+connection attempt per interval while a node is dead. Asking the seeds was not built: they may be obsolete too, and a fork must not
+contact them. Nor was handing over the leaderships of a node without cluster time.
 
 ## Test
 
 `ObsoleteMapTest.restoredNodeGetsTheMapFromTheVotersOfItsReplicas` failed without the fix. The script exits with 0.
-Expected to fail: `ObsoleteMapTest.restoredNodeWithoutReplicasGetsTheMapFromItsSeeds`.
+`ObsoleteMapTest.restoredNodeWithoutReplicasGetsTheMapFromTheController` failed without the second part.

@@ -22,5 +22,14 @@ only the receiver has: its sender repeats it once the clients have repeated thei
 considered and not built. The nodes' marks of each other show that copies differ in age, but would refuse every drill of a running cluster,
 which the second release documents. A scan of all senders' histories against their receivers cannot tell a lost delivery from a purged receiver.
 
+No check can be exact for them. Take a receiver's partition that is copied first, and a sender's that is copied later. In history A, a
+run starts in between, sends to the receiver, completes and is purged, and the log is truncated. In history B, the run sends to a run of its own
+partition, which is purged too. The earlier releases have stored nothing of either run, so the copies do not tell A from B. A must be refused, and
+the second release documents that B resumes. Recording deliveries of version 2 now would pass the test below and change nothing, because
+those releases wrote the copies. Refusing only copies of running nodes is no way out either: a directory has no mark of a clean stop.
+
+What remains possible is partial, and was not built: a scan of the retained histories for a delivery that is later than the receiver's last log time.
+The fork would read all histories before it serves.
+
 **Test.** The scenario `fork-across-deliveries`. The tester's script: exit status 2, which its description gives for a refusal.
 Expected to fail: `DeliveryDependenciesTest.forkMustVerifyADeliveryOfVersion2`.
