@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: HANDLER-8, P7.
 
-Status: fixed
+Status: fixed, except for errors inside one step
 
 ## How it showed
 
@@ -28,5 +28,16 @@ exits with 0.
 
 None.
 
-**Still open**, without a test. On a busy machine the script once measured a timeout that was 1,139 ms late, against a limit of 1 s.
-A commit of 10,000 failures is still applied in one turn. Smaller commits have not been tried.
+## Second fix
+
+On a busy machine the script once measured a timeout that was 1,139 ms late, against a limit of 1 s, because a commit of 10,000
+failures is applied in one turn. `CommitBuffer` now starts another commit after 1,000 errors, or 4 MiB of their payloads, which costs a
+round trip each. If the worker dies in between, the replay finds the remaining errors.
+
+`DecodeErrorCommitTest.errorsOfAHandlerAreSplitOverCommits` failed without the fix. In one run of the script, beside three others on
+four cores, the latest timeout was 24 ms late.
+
+**Still open** for errors inside one step. Their markers follow the step's result, and a recorded step is not executed again. A worker
+that died between two smaller commits would thus leave events without their dead letters, which is worse than the delay.
+From reading, that is already possible if the markers of one step exceed the limits of a commit.
+`DecodeErrorCommitTest.errorsInsideAStepAreSplitOverCommits` is expected to fail.

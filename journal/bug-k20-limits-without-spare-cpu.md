@@ -31,3 +31,13 @@ alternating with the last three above.
 ## Test
 
 None. The delays depend on the speed of the machine, so no test fails every time.
+
+An attempt in the simulator did not show the bug. After an outage of 30 s, a new worker got 15,000 overdue runs, while it and all three
+nodes were paused after every 3 ms of running, as by a busy kernel scheduler:
+
+| Each pause, ms | None | 0 to 10 | 0 to 30 | 0 to 60 |
+|---|---|---|---|---|
+| Time until the last handler, ms (limit 5,000) | 274 | 863 | 987 | 996 |
+
+So in this one seed, the protocols did not amplify short stalls into a missed limit. The simulator charges no CPU time for work, and
+a test that assigned a cost to it would fail only by the choice of that number. None was added.

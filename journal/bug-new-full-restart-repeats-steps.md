@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c.
 
-Status: open for the runs with two workers, which have no test. The cause that was reproduced is fixed.
+Status: every known cause is fixed, but the runs with two workers were not reproduced. A delay that the fix causes is open.
 
 ## Promise
 
@@ -49,7 +49,30 @@ whose connections took about 7 s.
 `DispatcherTest.holdLastsWhileWorkersAttachToAStartedNode` failed without the fix. Two tests of the ordinary window now let that
 period end before their election.
 
+## Second fix, for the runs with two workers
+
+Those runs predate the first fix. Three more causes showed in `DispatcherTest`, each in a test that failed without its fix:
+
+| Fix | Test |
+|---|---|
+| `MIN_UPTIME_MILLIS` counts from the opening of the client port | `holdAfterALongReplayCountsFromTheOpeningOfTheClientPort` |
+| The window's timeouts omit the time in which the leader is isolated. They advance in ticks of 250 ms, so a pause counts as one | `holdDoesNotExpireWhileAnIsolatedLeaderRefusesReclaims` |
+| For 3.5 s after the port opens, any pending handshake keeps the window open | `holdLastsWhileTheFirstHandshakesArePending` |
+
+Which of them caused the tester's repeats is unknown. With two workers, no traffic and all processes on one core, 11 restarts before
+this fix and 6 after it repeated nothing. Six of each ran beside three busy loops. The load runs were not repeated.
+
 ## Cost
 
 If a worker has died meanwhile, a task from before the election can wait longer than the 5 s of WAIT-9. A repeated step counts as worse.
-`DispatcherTest.holdForADeadWorkerEndsWithinFiveSecondsWhileOthersAttach` is expected to fail.
+Two changes narrow that:
+
+- After 3.5 s, attaching workers extend the wait only while the node has pending handshakes. A worker that has not even connected by
+  then counts as cut off. Test: `holdForADeadWorkerEndsWithinFiveSecondsWhileOthersAttach`. `holdLastsWhileWorkersAttachToAStartedNode`
+  had the same inputs and the opposite expectation, and now has a pending handshake.
+- An extended window no longer holds the backlog's runs that became runnable in this term, such as timeouts that fell due during the
+  outage. Earlier runs are then loaded twice, and wait for one checkpoint more. Test: `extendedHoldDelaysNoTaskOfThisTerm`.
+
+**Still open.** A handshake names its worker only when it completes. While one is pending, a node observes the same whether the missing
+worker is dead or behind that connection, so it must break either WAIT-9 or STEP-3 after 5 s.
+`DispatcherTest.holdForADeadWorkerEndsWithinFiveSecondsWhileHandshakesArePending` is expected to fail.

@@ -41,7 +41,11 @@ A workflow's waiting runs count only while the node's unanswered commits are 25 
 that they take about 50 ms. `DispatcherTest.backlogOfASmallWorkerIsNotDelayedWhileCommitsAreFast` failed without
 the fix. The script exited with 1 before it and with 0 after it, on three cores.
 
-A node whose commits always take over 50 ms still counts such a backlog. The effect on goodput under a real
-overload was not measured.
+A node whose commits always take over 50 ms still counted such a backlog. Now the mean age must also exceed twice the
+latency of the node's fastest commit, which changes nothing once a commit has taken less than 12.5 ms.
+`DispatcherTest.backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow` failed without that. Two tests of an overload
+now begin with one fast commit. The effect of both fixes on goodput under a real overload was not measured.
 
-**Still open.** Expected to fail: `DispatcherTest.backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow`.
+**Still open** if commits become slow for good while the node runs. A minimum over recent commits would also rise during
+a lasting overload, and turn the count off when it is needed.
+Expected to fail: `DispatcherTest.backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow`.
