@@ -36,3 +36,9 @@ returns to its periodic retry, although the leader knows of a build that has not
 ## Proposed fix
 
 Keep a bounded list of the builds that still need a sweep, and give a new leader all attached builds.
+
+## With over 64 workers on a node
+
+No event is needed then. With `OLD_WORKER_COUNT=120 CONTROL=1`, 93 runs stayed parked in both of two runs, and none with 60 old workers.
+From reading: the fixed worker leaves a node that has over 64 others, and `WorkflowQueue.poll` then drops the sweep.
+It should request the build through `RemoteBuilds` instead.

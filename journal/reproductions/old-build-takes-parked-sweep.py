@@ -4,6 +4,7 @@
 RUN_COUNT runs are parked by a build that throws. A canary with the fixed build attaches, and works through them.
 Meanwhile the old build's worker restarts. CONTROL=1 omits that restart.
 With TRIGGER=leader, a second worker of the old build attaches instead, and one node stops with SIGTERM.
+OLD_WORKER_COUNT=120 needs no trigger, so use it with CONTROL=1.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
 import http.client
@@ -118,7 +119,16 @@ import java.time.Duration;
 
 public class TestWorker {
   public static void main(String[] arguments) throws Exception {
-    Worker worker = Worker.builder(ConnectionOptions.of(arguments[0])).buildId(arguments[1]).maxConcurrentTasks(16)
+    for (int index = 1; index < Integer.parseInt(arguments[2]); index++) {
+      startWorker(arguments);
+    }
+    Worker worker = startWorker(arguments);
+    System.out.println(worker.awaitAttached(Duration.ofSeconds(50)) ? "ATTACHED" : "");
+    worker.awaitTermination();
+  }
+
+  static Worker startWorker(String[] arguments) {
+    return Worker.builder(ConnectionOptions.of(arguments[0])).buildId(arguments[1]).maxConcurrentTasks(16)
         .register(WorkflowDefinition.of("order", Integer.class, (context, input) -> {
           if (arguments[1].equals("old")) {
             throw new IllegalStateException("A bug of the old build");
@@ -126,8 +136,6 @@ public class TestWorker {
           context.step("book", step -> { Thread.sleep(400); });
           return 0;
         })).start();
-    System.out.println(worker.awaitAttached(Duration.ofSeconds(50)) ? "ATTACHED" : "");
-    worker.awaitTermination();
   }
 }
 """
@@ -142,18 +150,18 @@ def count_parked_runs():
 def check_promise():
     compile_worker(SOURCE)
     nodes = start_cluster(3)
-    old_worker = start_worker("old", "old")
+    old_worker = start_worker("old", "old", os.environ.get("OLD_WORKER_COUNT", "1"), heap="2g")
     for index in range(RUN_COUNT):
         start_run(f"order-{index}", "order", index)
     wait_until(lambda: count_parked_runs() == RUN_COUNT, 30, "parked runs")
     # The third periodic retry is 70 to 105 s after the parking, and the fourth at least 150 s after it.
     time.sleep(108)
-    start_worker("fixed", "fixed")
+    start_worker("fixed", "fixed", "1")
     if not IS_CONTROL:
         if not CHANGES_LEADER:
             old_worker.kill()
             old_worker.wait()
-        start_worker("restarted", "old")
+        start_worker("restarted", "old", "1")
     if CHANGES_LEADER:
         os.kill(nodes[-1]["pid"], signal.SIGTERM)
     for _ in range(3):

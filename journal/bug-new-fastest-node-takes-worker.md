@@ -1,0 +1,36 @@
+# The nearest node gets every free handler of a busy worker
+
+Found by an independent tester, a model, at 6b4c81d0.
+
+Status: open
+
+## Promise
+
+HANDLER-10 and END-2: a runnable run reaches a running worker. `PROGRESS` does not assume spare capacity.
+
+## How it showed
+
+There is no fault. A proxy delays a worker's traffic with two of three nodes, as between zones. Each run repeats a step and a sleep of 100 ms.
+
+| Tasks, step, delay each way | Runs without any step in 140 s | Most steps of one run |
+|---|---|---|
+| 1, 1 s, 2 ms | 10 of 18 | 59 |
+| 1, 1 s, 5 ms | 11 of 18 | 60 |
+| 4, 10 s, 2 ms | 8 of 21 | 11 |
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/fastest-node-takes-worker.py
+```
+
+## Control run
+
+`CONTROL=1` delays all three nodes alike. Every run executes at least two steps.
+
+## Cause
+
+From reading: for one free handler, `NodeSession.computeShare` gives every node a credit. The first task to arrive starts.
+The others are released after 500 ms, and lose the same race next time. It matters if handlers become free less often than that.
+
+## Proposed fix
+
+When the free handlers are fewer than the nodes, grant credits first to the nodes whose tasks were released.
