@@ -1,0 +1,39 @@
+# A node restart or a deploy during a crash loop of workers parks a correct run
+
+Found by an independent tester, a model, at 37f325fb. It is a gap in [the fix](bug-new-crash-loop-parks-correct-run.md) of 4b6c6f76.
+
+Status: open
+
+## Promise
+
+HANDLER-4: only a failing handler parks its run. The README excepts irregular crash loops, and those whose workers live for over 30 s.
+
+## How it showed
+
+A supervisor kills the only worker 2 s after each attachment, and the run's step takes 5 s. After the loop, a worker stays up for 40 s.
+
+| After the eighth kill | Result |
+|---|---|
+| The node restarts gracefully (`TRIGGER=restart`), two runs | Parked with `WorkerCrash` by the 11th kill, and stays so |
+| The workers get another build ID (`TRIGGER=deploy`), two runs | The same by the 9th kill, which is that build's first |
+| Nothing (`CONTROL=1`), one run | Not parked after 15 kills, and completes |
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 TRIGGER=restart journal/reproductions/leader-change-parks-correct-run.py
+```
+
+## Cause
+
+`TaskRouter.createStabilityFilter` is all that withholds the last attempt, and it passes a new worker in both cases.
+
+- The failure count of 4 is in the log, but `stableAgeMicros` is in `RunHints`, which every new leadership starts empty.
+  It stays 0 until the third loss, and that is also the first loss that counts, so it parks the run.
+  From reading, so does a transfer of leadership, a split, or the eviction of the hint.
+- A build that is not in `crashedBuildIds` skips the check, but inherits the count and the survival time. One loss thus
+  parks the run for both builds. A deploy or rollback is the usual first reaction to a crash loop.
+
+## Proposed fix
+
+Let a loss park a run only if its worker had passed a check with a known stable age when it got the task. Otherwise revoke the task
+and only update the hint. For another build, also note in the hint that its workers need the check from now on.
+A run that does kill workers then kills one more for each leadership or build.
