@@ -1,0 +1,33 @@
+# An input silently loses a collection whose getter calls a method of an interface
+
+Found by an independent tester, a model, at 87530cf7. It is a regression of ad26115c. ea95f00 has it too.
+
+Status: open
+
+## Promise
+
+VALUE-1.
+
+## How it showed
+
+An order has a `@JsonCreator` for its ID, and `getParcels()` returns a copy of `parcelList`. An HTTP client sends two parcels. The handler gets none and
+the run completes, in 2 of 2 runs, if the getter sorts by a method of an interface, logs with SLF4J, or returns an `AbstractList`.
+docs/values.md calls elements for a copy or a read-only view an error.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/interface-call-hides-lost-elements.py
+```
+
+## Control run
+
+If the getter only calls `List.copyOf` (`CONTROL=1`), or before ad26115c, the run parks with an error that names the field.
+
+## Cause
+
+`GetterCode` takes each abstract method outside the JDK for a clock, and does not read the methods of an object that the getter creates.
+`findUnmappedMutator` then omits the check of the size too.
+
+## Proposed fix
+
+Count only known clocks and random numbers as nondeterministic for a container. Treat the analysis as incomplete if the getter calls an abstract
+method or creates an object of a class outside the JDK.
