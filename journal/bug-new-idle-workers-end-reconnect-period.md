@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. It is a regression of a233732c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,7 +32,15 @@ Since [the last fix](bug-new-attaching-workers-delay-timeouts.md), a worker with
 Its handshake still delays those of the workers with tasks. After 1 s in which only such workers attach, the period ends for good,
 and `ReclaimWindow` takes the queued holders for dead.
 
-## Proposed fix
+## Fix
 
-Extend the period while the client port's `HandshakeLimiter` has waiting handshakes, whoever attaches. The flag is then needless.
-A smaller change sets the flag only if the worker had no connection before this node's restart, but misses a fleet that starts during the outage.
+A worker that has had no task extends the period too if another handshake is pending when it attaches.
+4b6c6f76 alone had not fixed it: 5 of 6 steps were repeated after that commit.
+
+## Test
+
+`DispatcherTest.holdLastsWhileNewWorkersAttachAheadOfAPendingHandshake` failed without the fix.
+
+## Cost
+
+New workers that queue for handshakes can now cause [the known delay](bug-new-full-restart-repeats-steps.md) of a dead worker's tasks too.

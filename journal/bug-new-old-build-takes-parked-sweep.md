@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -33,12 +33,15 @@ From reading: `WorkflowQueue` has one `ParkedSweep`, and `retryParkedRuns` repla
 `Dispatcher.onLeadershipStart` starts it only for the build of the worker that attached last. When that build fails again, the run
 returns to its periodic retry, although the leader knows of a build that has not tried it.
 
-## Proposed fix
+## Fix
 
-Keep a bounded list of the builds that still need a sweep, and give a new leader all attached builds.
+Each build has its own sweep, and a new leader starts one for every attached build. They run at once, so a build without credits
+blocks no other. A sweep that finds a run assigned to another build takes it again when that task ends.
 
-## With over 64 workers on a node
+## Test
 
-No event is needed then. With `OLD_WORKER_COUNT=120 CONTROL=1`, 93 runs stayed parked in both of two runs, and none with 60 old workers.
-From reading: the fixed worker leaves a node that has over 64 others, and `WorkflowQueue.poll` then drops the sweep.
-It should request the build through `RemoteBuilds` instead.
+The three cases of `DispatcherTest.fixedBuildGetsAParkedRunAfterTheOldBuildRestarts` failed without the fix.
+
+## Cost
+
+A new leader retries each parked run once per attached build. A workflow has at most 8 sweeps per partition, and a ninth displaces the oldest.

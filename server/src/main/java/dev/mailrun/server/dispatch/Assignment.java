@@ -8,7 +8,6 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +46,8 @@ final class Assignment {
   /** Of a reclaimed task, until it commits more than markers. See {@link StaleChoices}. */
   @Nullable EarlierBuilds unreportedBuilds;
 
-  /** Of a task from a sweep over parked runs: gets {@link #wasAbandoned} at its end. */
-  @Nullable Consumer<Boolean> sweepListener;
+  /** Of a task that a sweep over parked runs awaits: runs at its end. */
+  @Nullable Runnable sweepListener;
 
   /** Whether the task was released or lost before its first command. */
   boolean wasAbandoned;

@@ -81,6 +81,10 @@ final class AssignmentTable {
     return assignmentsByRunId.containsKey(runId);
   }
 
+  @Nullable Assignment findAssignment(String runId) {
+    return assignmentsByRunId.get(runId);
+  }
+
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
   Assignment assign(RunHandle run, WorkerSession worker) {
     WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
@@ -369,7 +373,7 @@ final class AssignmentTable {
       if (leadership.isActive()) {
         onRunUnassigned.accept(assignment.run);
         if (assignment.sweepListener != null) {
-          assignment.sweepListener.accept(assignment.wasAbandoned);
+          assignment.sweepListener.run();
         }
         leadership.getContext().turns().requestTurn();
       }

@@ -168,10 +168,11 @@ public final class Dispatcher {
             () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
-      // The previous leader may not have finished its pass over the parked runs.
-      if (!pool.getSessions().isEmpty()) {
-        partition.retryParkedRuns(pool.workflow, pool.getSessions().getLast().hello.getBuildId());
-      }
+      // The previous leader may not have finished its passes over the parked runs.
+      pool.getSessions().stream()
+          .map(worker -> worker.hello.getBuildId())
+          .distinct()
+          .forEach(buildId -> partition.retryParkedRuns(pool.workflow, buildId));
     }
     sessions.forEach(partition.getReclaimWindow()::addWorker);
     partitionsById.put(partitionId, partition);
@@ -202,9 +203,7 @@ public final class Dispatcher {
       pool.add(session);
     }
     sessions.add(session);
-    if (!hello.getHasReceivedNoTask()) {
-      reconnectPeriod.onWorkerAttached();
-    }
+    reconnectPeriod.onWorkerAttached(!hello.getHasReceivedNoTask());
     lastFrameNanosBySession.put(session, loop.getNanoTime());
     partitionsById.values().forEach(p -> p.getReclaimWindow().addWorker(session));
     hasChangedPoolSizes = true;

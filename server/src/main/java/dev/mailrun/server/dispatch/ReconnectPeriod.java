@@ -51,7 +51,11 @@ final class ReconnectPeriod {
     pendingHandshakeCount += countDelta;
   }
 
-  void onWorkerAttached() {
+  /** A worker without tasks counts only if its handshake may have delayed a pending one. */
+  void onWorkerAttached(boolean mayHoldTasks) {
+    if (!mayHoldTasks && pendingHandshakeCount == 0) {
+      return;
+    }
     long nowNanos = loop.getNanoTime();
     if (!started) {
       started = true;

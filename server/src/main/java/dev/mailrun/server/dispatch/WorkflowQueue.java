@@ -9,7 +9,11 @@ import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.Scheduler.Flow;
 import dev.mailrun.server.partition.Scheduler.WorkClass;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +27,40 @@ final class WorkflowQueue {
 
   private static final long END_OF_TIME = Long.MAX_VALUE - 1;
 
+  /** Bounds the builds whose sweeps run at once. A further one displaces the oldest. */
+  private static final int MAX_SWEEPS = 8;
+
   /** One pass over all parked runs, whatever their retry time, for workers of a new build. */
-  private record ParkedSweep(DueQueue queue, Predicate<WorkerSession> filter) {}
+  private final class ParkedSweep {
+    final Predicate<WorkerSession> filter;
+    final DueQueue queue;
+
+    /** The runs that this sweep has yielded, and whose tasks have not ended. */
+    final Set<String> assignedRunIds = new HashSet<>();
+
+    /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
+    boolean isNew = true;
+
+    ParkedSweep(String buildId) {
+      filter = supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId));
+      queue = createQueue(Table.PARKED, WorkClass.MAINTENANCE, this);
+    }
+
+    boolean hasEnded() {
+      return (queue.isIdle() && loadingCount == 0 && assignedRunIds.isEmpty())
+          || !pool.hasWorker(filter);
+    }
+  }
 
   /**
    * A run that has left its queue and is being loaded.
    *
-   * @param sweepFilter the filter of the sweep that yielded the run, or null
+   * @param sweep the sweep that yielded the run, or null
    * @param requeue returns the run to its queue if the credits run out while it loads. A live run
    *     must stay in the live queue, which admission control counts.
    */
   private record Candidate(
-      String runId,
-      boolean isLive,
-      @Nullable Predicate<WorkerSession> sweepFilter,
-      Runnable requeue) {}
+      String runId, boolean isLive, @Nullable ParkedSweep sweep, Runnable requeue) {}
 
   private final Leadership leadership;
   private final TaskRouter router;
@@ -50,10 +73,7 @@ final class WorkflowQueue {
   private final DueQueue backlog;
   private final DueQueue parked;
   private final Flow liveFlow;
-  private @Nullable ParkedSweep sweep;
-
-  /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
-  private boolean isSweepNew;
+  private final SequencedMap<String, ParkedSweep> sweepsByBuildId = new LinkedHashMap<>();
 
   /** Whether a run has left {@link #backlog} until the reclaim window closes. */
   private boolean hasSkippedInheritedRun;
@@ -62,7 +82,6 @@ final class WorkflowQueue {
   private boolean hasSkippedParkedRun;
 
   private int loadingCount;
-  private int sweptTaskCount;
 
   WorkflowQueue(
       TaskRouter router,
@@ -81,8 +100,7 @@ final class WorkflowQueue {
     this.parked = createQueue(Table.PARKED, WorkClass.MAINTENANCE, null);
   }
 
-  private DueQueue createQueue(
-      Table index, WorkClass workClass, @Nullable Predicate<WorkerSession> sweepFilter) {
+  private DueQueue createQueue(Table index, WorkClass workClass, @Nullable ParkedSweep sweep) {
     return new DueQueue(
         leadership,
         index,
@@ -90,7 +108,7 @@ final class WorkflowQueue {
         _ -> true,
         workClass,
         pool.flowGroup,
-        queue -> startDueRun(queue, sweepFilter));
+        queue -> startDueRun(queue, sweep));
   }
 
   /** Returns the due index that has the handler work of {@code run}, if any. */
@@ -107,8 +125,10 @@ final class WorkflowQueue {
     long dueTime = run.getDueTime(index);
     if (index == Table.PARKED) {
       parked.addRun(createEntry(run, dueTime));
-      if (sweep != null && isSweepNew) {
-        sweep.queue().addRun(createEntry(run, 0));
+      for (ParkedSweep sweep : sweepsByBuildId.values()) {
+        if (sweep.isNew) {
+          sweep.queue.addRun(createEntry(run, 0));
+        }
       }
     } else if (dueTime > leadership.getTime()) {
       backlog.addRun(createEntry(run, dueTime));
@@ -150,9 +170,11 @@ final class WorkflowQueue {
 
   void retryParkedRuns(String buildId) {
     onBuildDiscovered();
-    isSweepNew = true;
-    var filter = supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId));
-    sweep = new ParkedSweep(createQueue(Table.PARKED, WorkClass.MAINTENANCE, filter), filter);
+    sweepsByBuildId.values().removeIf(sweep -> !pool.hasWorker(sweep.filter));
+    sweepsByBuildId.putLast(buildId, new ParkedSweep(buildId));
+    if (sweepsByBuildId.size() > MAX_SWEEPS) {
+      sweepsByBuildId.pollFirstEntry();
+    }
   }
 
   /**
@@ -160,7 +182,7 @@ final class WorkflowQueue {
    * saves loading the inherited runs twice. Once it is extended, it holds only those.
    */
   void poll() {
-    isSweepNew = false;
+    sweepsByBuildId.values().forEach(sweep -> sweep.isNew = false);
     if (!live.isEmpty()) {
       leadership.getScheduler().offerFlow(liveFlow);
     }
@@ -174,13 +196,8 @@ final class WorkflowQueue {
       hasSkippedInheritedRun = false;
       backlog.rescanIndex();
     }
-    if (sweep != null
-        && ((sweep.queue().isIdle() && loadingCount == 0 && sweptTaskCount == 0)
-            || !pool.hasWorker(sweep.filter()))) {
-      sweep = null;
-    } else if (sweep != null) {
-      sweep.queue().refill(END_OF_TIME);
-    }
+    sweepsByBuildId.values().removeIf(ParkedSweep::hasEnded);
+    sweepsByBuildId.values().forEach(sweep -> sweep.queue.refill(END_OF_TIME));
     backlog.refill(leadership.getTime());
     parked.refill(leadership.getTime());
   }
@@ -189,7 +206,7 @@ final class WorkflowQueue {
   boolean isIdle() {
     return live.isEmpty()
         && loadingCount == 0
-        && sweep == null
+        && sweepsByBuildId.isEmpty()
         && !hasSkippedInheritedRun
         && backlog.isIdle()
         && parked.isIdle();
@@ -209,14 +226,14 @@ final class WorkflowQueue {
     return true;
   }
 
-  private boolean startDueRun(DueQueue queue, @Nullable Predicate<WorkerSession> sweepFilter) {
-    long now = sweepFilter == null ? leadership.getTime() : END_OF_TIME;
-    if (!queue.hasDueRun(now) || !canLoad(sweepFilter == null ? supportedWorkers : sweepFilter)) {
+  private boolean startDueRun(DueQueue queue, @Nullable ParkedSweep sweep) {
+    long now = sweep == null ? leadership.getTime() : END_OF_TIME;
+    if (!queue.hasDueRun(now) || !canLoad(sweep == null ? supportedWorkers : sweep.filter)) {
       return false;
     }
     DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
-    DueRun retry = sweepFilter == null ? entry : entry.withReadyTime(0);
-    loadRun(new Candidate(entry.runId(), false, sweepFilter, () -> queue.addRun(retry)));
+    DueRun retry = sweep == null ? entry : entry.withReadyTime(0);
+    loadRun(new Candidate(entry.runId(), false, sweep, () -> queue.addRun(retry)));
     return true;
   }
 
@@ -233,7 +250,7 @@ final class WorkflowQueue {
   }
 
   private void loadRun(Candidate candidate) {
-    if (!assignments.isAssigned(candidate.runId())) {
+    if (!awaitAssignment(candidate)) {
       loadingCount++;
       leadership.loadRun(candidate.runId(), run -> loadItems(candidate, run));
     }
@@ -257,20 +274,36 @@ final class WorkflowQueue {
     if (worker == null) {
       run.unpin();
     } else {
-      Assignment assignment = assignments.assign(run, worker);
-      if (candidate.sweepFilter() != null) {
-        sweptTaskCount++;
-        assignment.sweepListener = wasAbandoned -> onSweptTaskEnded(run, wasAbandoned);
-      }
+      trackSweptTask(candidate, assignments.assign(run, worker));
       leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());
     }
   }
 
-  /** A busy worker releases tasks, whose runs it has not retried. */
-  private void onSweptTaskEnded(RunHandle run, boolean wasAbandoned) {
-    sweptTaskCount--;
-    if (wasAbandoned && sweep != null && getIndex(run) == Table.PARKED) {
-      sweep.queue().addRun(createEntry(run, 0));
+  /** Returns whether the run already has a task, whose end queues it again if necessary. */
+  private boolean awaitAssignment(Candidate candidate) {
+    Assignment assignment = assignments.findAssignment(candidate.runId());
+    if (assignment != null) {
+      trackSweptTask(candidate, assignment);
+    }
+    return assignment != null;
+  }
+
+  private void trackSweptTask(Candidate candidate, Assignment assignment) {
+    ParkedSweep sweep = candidate.sweep();
+    if (sweep != null) {
+      sweep.assignedRunIds.add(candidate.runId());
+      assignment.sweepListener = () -> onSweptTaskEnded(assignment);
+    }
+  }
+
+  /** A build has not retried a run if its worker released the task, or another build had it. */
+  private void onSweptTaskEnded(Assignment assignment) {
+    for (ParkedSweep sweep : sweepsByBuildId.values()) {
+      if (sweep.assignedRunIds.remove(assignment.run.getRunId())
+          && (assignment.wasAbandoned || !sweep.filter.test(assignment.worker))
+          && getIndex(assignment.run) == Table.PARKED) {
+        sweep.queue.addRun(createEntry(assignment.run, 0));
+      }
     }
   }
 
@@ -279,11 +312,12 @@ final class WorkflowQueue {
     if (!leadership.isActive()) {
       return null;
     }
-    Predicate<WorkerSession> sweepFilter = candidate.sweepFilter();
+    ParkedSweep sweep = candidate.sweep();
+    Predicate<WorkerSession> sweepFilter = sweep == null ? null : sweep.filter;
     Table index = getIndex(run);
     if (run.getDueTime(index) > (sweepFilter == null ? leadership.getTime() : END_OF_TIME)
         || !run.getWorkflow().equals(pool.workflow)
-        || assignments.isAssigned(run.getRunId())) {
+        || awaitAssignment(candidate)) {
       return null;
     }
     if (!candidate.isLive() && reclaimWindow.isOpen() && reclaimWindow.isInherited(run)) {

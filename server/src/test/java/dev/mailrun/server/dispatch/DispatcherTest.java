@@ -465,6 +465,19 @@ class DispatcherTest {
     assertThat(tasks).hasSize(1);
   }
 
+  @Test
+  void holdLastsWhileNewWorkersAttachAheadOfAPendingHandshake() {
+    harness.dispatcher.addPendingHandshakes(1);
+    TestWorker other = electLeaderWithoutTheHolderOfATask();
+
+    for (int count = 0; count < 12; count++) {
+      assertThat(other.takeTasksAfter(500)).isEmpty();
+      new TestWorker(harness, TestWorker.createHello("build").setHasReceivedNoTask(true), 0);
+    }
+
+    assertThat(other.takeTasksAfter(ReconnectPeriod.MAX_GAP_MILLIS + 50)).hasSize(1);
+  }
+
   /** Returns another worker, which has a credit. */
   private TestWorker electLeaderWithoutTheHolderOfATask() {
     harness.submit(createStart("run"));
@@ -631,6 +644,32 @@ class DispatcherTest {
     harness.advanceMillis(50);
 
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void fixedBuildGetsAParkedRunAfterTheOldBuildRestarts(
+      boolean changesLeader, boolean isAssignedDuringSweep) {
+    harness.submit(createStart("run"));
+    var defective = new TestWorker(harness, "defective", 10);
+    defective.commit(createParking(defective.takeTasksAfter(50).getFirst(), false));
+    harness.advanceMillis(50);
+    harness.dispatcher.detach(defective.session);
+    var fixed = new TestWorker(harness, "fixed", 0);
+    harness.advanceMillis(50);
+    var restarted = new TestWorker(harness, "defective", 10);
+    if (changesLeader) {
+      harness.reelect();
+    }
+    Task task = restarted.takeTasksAfter(3_000).getLast();
+
+    fixed.addCredits(isAssignedDuringSweep ? 1 : 0);
+    harness.advanceMillis(200);
+    restarted.commit(createParking(task, false));
+    fixed.addCredits(1);
+
+    assertThat(fixed.takeTasksAfter(500)).hasSize(1);
+    assertThat(restarted.takeTasksAfter(0)).isEmpty();
   }
 
   @Test
