@@ -8,8 +8,12 @@ import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production worker and replay code. */
@@ -21,6 +25,7 @@ public final class SimulatedWorker {
   private int maxConcurrentTasks = WorkerSettings.DEFAULT_MAX_CONCURRENT_TASKS;
   private List<WorkflowDefinition<?>> workflows;
   private @Nullable SimulatedProcess process;
+  private @Nullable BiConsumer<String, Runnable> handlerInterceptor;
   private int blockCount;
 
   SimulatedWorker(Machine machine, List<String> seeds, List<WorkflowDefinition<?>> workflows) {
@@ -67,7 +72,12 @@ public final class SimulatedWorker {
             maxConcurrentTasks,
             defaults.maxTaskBytes(),
             defaults.maxCachedHandlers());
-    var worker = new WorkerCore(loop, loop, environment, settings, workflows);
+    Iterator<WorkflowDefinition<?>> definitions = workflows.iterator();
+    Supplier<Executor> executors =
+        () -> createExecutor(definitions.next().name(), loop, environment.executor());
+    var worker =
+        new WorkerCore(
+            loop, loop, environment, executors, environment::executor, settings, workflows);
     loop.execute(() -> worker.start(() -> {}));
   }
 
@@ -81,6 +91,23 @@ public final class SimulatedWorker {
       blockCount--;
       blockedHandlers.forEach(Runnable::run);
       blockedHandlers.clear();
+    };
+  }
+
+  /**
+   * Passes each starting handler to {@code interceptor}: its workflow, and the action that ends it.
+   */
+  public void interceptHandlers(BiConsumer<String, Runnable> interceptor) {
+    handlerInterceptor = interceptor;
+  }
+
+  private Executor createExecutor(String workflow, SimulatedProcess loop, Executor executor) {
+    return handler -> {
+      if (handlerInterceptor == null) {
+        executor.execute(handler);
+      } else {
+        handlerInterceptor.accept(workflow, () -> loop.execute(handler));
+      }
     };
   }
 
