@@ -9,6 +9,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
@@ -231,6 +232,9 @@ public final class CommandValidator {
       case MARKER -> {
         checkText("The marker name", entry.getMarker().getName(), Limits.MAX_NAME_BYTES);
         checkFailure(entry.getMarker().getFailure());
+        check(
+            entry.getMarker().getCompletedSteps().getSerializedSize() <= EventReads.MAX_STEPS_BYTES,
+            "completedSteps exceeds " + EventReads.MAX_STEPS_BYTES + " bytes");
       }
       case START_CHILD -> checkChildStarts(entry.getStartChild());
       case SEND_EVENT -> {

@@ -87,7 +87,7 @@ final class DeadLetters {
   }
 
   /** Makes a dead letter of the event that {@code marker} reports, if it is a decoding failure. */
-  static void recordDecodeFailure(Run run, MarkerEntry marker) {
+  static void recordDecodeFailure(Run run, MarkerEntry marker, LogContext context) {
     long sequence = marker.getValue();
     if (marker.getKind() != MARKER_KIND_DECODE_FAILURE || !run.mailbox.hasEvent(sequence)) {
       return;
@@ -104,6 +104,12 @@ final class DeadLetters {
                 Identifiers.truncateText(
                     marker.getFailure().getMessage(), MAX_DECODE_ERROR_CODE_POINTS))
             .setGeneration(run.record.getGeneration());
+    if (marker.hasCompletedSteps()) {
+      failure.setCompletedSteps(marker.getCompletedSteps());
+    }
+    if (context.isVersionAtLeast(3)) {
+      failure.setStepsSequence(LastReads.findStepsSequence(run, sequence, event));
+    }
     run.mailbox.setEvent(
         sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER).setDecodeFailure(failure));
     LastReads.recordUndecodable(run, sequence, event);
@@ -150,7 +156,7 @@ final class DeadLetters {
     CompletedSteps steps =
         LastReads.containsEvent(read, sequence, letter)
             ? read.getCompletedSteps()
-            : letter.getDecodeFailure().getCompletedSteps();
+            : getStoredSteps(run, letter);
     if (steps.getCount() > 0) {
       detail.setCompletedSteps(steps);
     }
@@ -160,6 +166,13 @@ final class DeadLetters {
           .setResentSequence(letter.getResend().getAnswer().getSequence());
     }
     return detail.build();
+  }
+
+  private static CompletedSteps getStoredSteps(Run run, StoredEvent letter) {
+    long stepsSequence = letter.getDecodeFailure().getStepsSequence();
+    StoredEvent source =
+        run.mailbox.hasEvent(stepsSequence) ? run.mailbox.getEvent(stepsSequence) : letter;
+    return source.getDecodeFailure().getCompletedSteps();
   }
 
   static CommandResult acknowledgeDeadLetter(Run run, long sequence, LogContext context) {

@@ -6,7 +6,7 @@ import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.protocol.CompletedSteps;
+import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
@@ -24,14 +24,11 @@ import java.util.List;
  * {@link UnreadEvents} accounts for them instead.
  */
 final class LastReads {
-  /** Every dead letter of a listing repeats the step names. */
-  private static final int MAX_STEP_NAME_BYTES = 512;
-
   private LastReads() {}
 
   /** Ends the last read if {@code wait}, which the handler opens, is an event wait. */
   static void beginWait(Run run, WaitEntry wait) {
-    if (run.record.hasLastRead() && isEventWait(wait)) {
+    if (run.record.hasLastRead() && EventReads.isEventWait(wait)) {
       endRead(run);
     }
   }
@@ -41,7 +38,7 @@ final class LastReads {
     if (!context.isVersionAtLeast(2)) {
       return;
     }
-    boolean awaitsChild = countChildNames(wait) > 0;
+    boolean awaitsChild = EventReads.countChildNames(wait) > 0;
     for (long sequence : sequences) {
       if (!awaitsChild || !Mailbox.isChildOutcomeName(run.mailbox.getEvent(sequence).getName())) {
         LastRead.Builder read = run.record.getLastReadBuilder();
@@ -95,15 +92,9 @@ final class LastReads {
 
   static void recordStep(Run run, StepEntry step) {
     if (run.record.hasLastRead() && step.hasResult()) {
-      addStep(run.record.getLastReadBuilder().getCompletedStepsBuilder(), step.getName());
+      EventReads.addStep(
+          run.record.getLastReadBuilder().getCompletedStepsBuilder(), step.getName());
     }
-  }
-
-  static void addStep(CompletedSteps.Builder steps, String name) {
-    if (steps.getCount() == 0 || steps.build().getSerializedSize() < MAX_STEP_NAME_BYTES) {
-      steps.addNames(name);
-    }
-    steps.setCount(steps.getCount() + 1);
   }
 
   /** Records that an event in the state READ becomes a dead letter by itself. */
@@ -116,6 +107,18 @@ final class LastReads {
         read.addUndecodableSequences(sequence);
       }
     }
+  }
+
+  /**
+   * Returns the event to which {@link #endRead} copies the steps in place of the undecodable event
+   * with {@code sequence}, or 0 if it needs no other.
+   */
+  static long findStepsSequence(Run run, long sequence, StoredEvent event) {
+    LastReadOrBuilder read = getRead(run);
+    return read.getUndecodableSequencesCount() == Limits.MAX_OUTCOME_EVENTS
+            && containsEvent(read, sequence, event)
+        ? read.getUndecodableSequences(0)
+        : 0;
   }
 
   /** Ends the last read of a run that closes without a failure. Retention purges its payloads. */
@@ -208,17 +211,5 @@ final class LastReads {
         record.clearFirstObsoleteDrainedSequence().clearLastObsoleteDrainedSequence();
       }
     }
-  }
-
-  static boolean isEventWait(WaitEntry wait) {
-    return countChildNames(wait) < wait.getNamesCount();
-  }
-
-  private static int countChildNames(WaitEntry wait) {
-    int nameCount = 0;
-    for (int index = 0; index < wait.getNamesCount(); index++) {
-      nameCount += Mailbox.isChildOutcomeName(wait.getNames(index)) ? 1 : 0;
-    }
-    return nameCount;
   }
 }

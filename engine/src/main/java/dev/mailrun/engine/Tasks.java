@@ -237,7 +237,7 @@ final class Tasks {
       default -> {
         run.history.append(entry.toBuilder(), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());
-        DeadLetters.recordDecodeFailure(run, entry.getMarker());
+        DeadLetters.recordDecodeFailure(run, entry.getMarker(), context);
         Scopes.indexRecord(run, entry.getMarker());
       }
     }

@@ -6,6 +6,7 @@ import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.ReadSearch;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.protocol.CompletedSteps;
+import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MailboxEvent;
@@ -73,7 +74,7 @@ final class Version1Reads {
     long unnamedStepCount = steps.getCount() - stepNames.size();
     searchEntries(run, search, stepNames);
     steps.clear();
-    stepNames.forEach(name -> LastReads.addStep(steps, name));
+    stepNames.forEach(name -> EventReads.addStep(steps, name));
     steps.setCount(steps.getCount() + unnamedStepCount);
     boolean hasAllSteps = search.getEndPosition() == 0 || search.hasDrainIncomplete();
     if (run.record.hasLastRead() && hasAllSteps) {
@@ -126,7 +127,7 @@ final class Version1Reads {
     if (entry.hasCloseMailbox() && LastReads.isUndelivered(run)) {
       countRetainedEvents(run, entry);
     }
-    if (entry.hasCloseMailbox() || LastReads.isEventWait(entry.getWait())) {
+    if (entry.hasCloseMailbox() || EventReads.isEventWait(entry.getWait())) {
       addToLastRead(run, entry, search.getDrainIncomplete());
       return entry.hasCloseMailbox();
     }

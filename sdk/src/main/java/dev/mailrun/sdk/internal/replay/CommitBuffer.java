@@ -88,10 +88,10 @@ final class CommitBuffer {
   }
 
   /**
-   * Notes that the next entry is a decoding error that a replay would find again. One inside a step
-   * is not, and so stays in the commit of its step.
+   * Notes that the next entry is a decoding error that the next task would find again. One after a
+   * step's entry is not, and so stays in the commit of its step.
    */
-  void countHandlerError(int payloadBytes) {
+  void countDecodeError(int payloadBytes) {
     int costBytes = Math.max(payloadBytes, MIN_UNDECODABLE_EVENT_BYTES);
     undecodableBytes += costBytes;
     if (undecodableBytes > MAX_UNDECODABLE_BYTES_PER_COMMIT) {

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 
+import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
@@ -26,18 +27,27 @@ import org.jspecify.annotations.Nullable;
  * entries exist, but no marker, knows that the first execution got a value, and parks the run. It
  * also parks it at the end of the history if another build may have got a value and started a step.
  *
- * <p>A step is not replayed, so an error inside it needs no position. Its marker follows the
- * attempt, and only makes the event a dead letter.
+ * <p>A step is not replayed, so an error inside it needs no position. Its marker only makes the
+ * event a dead letter. From state machine version 3 it precedes the attempt's entry, so that the
+ * markers can span commits: if the last commit is lost, the next attempt finds the errors again.
  */
 final class EventDecoder implements ScopedState {
   private static final String KEY_TYPE_MARKER_NAME = "payload";
   private static final String STEP_MARKER_NAME = "in step";
+  private static final String NEXT_STEP_MARKER_NAME = "in next step";
   private static final int MAX_MARKER_NAME_CHARS = 128;
 
   private record Call(long sequence, String markerName) {}
 
-  /** A payload, and the {@link CodecVersion} of the entry that has received it. */
-  record Source(long sequence, Payload payload, int codecVersion) {}
+  /**
+   * A payload, and the {@link CodecVersion} of the entry that has received it.
+   *
+   * @param read null for the result of a child
+   */
+  record Source(
+      long sequence, Payload payload, int codecVersion, ReadTracker.@Nullable Read read) {}
+
+  private record StepError(Source source, Failure failure) {}
 
   private record RecordedError(Failure failure, int position) {}
 
@@ -46,7 +56,7 @@ final class EventDecoder implements ScopedState {
   private final HandlerGate gate;
   private final boolean canRecordErrors;
   private final Map<Call, RecordedError> recordedErrors = new ConcurrentHashMap<>();
-  private final Map<Long, Failure> stepErrorsBySequence = new ConcurrentHashMap<>();
+  private final Map<Long, StepError> stepErrorsBySequence = new ConcurrentHashMap<>();
 
   EventDecoder(ValueConverter values, HandlerGate gate, boolean canRecordErrors) {
     this.values = values;
@@ -85,7 +95,25 @@ final class EventDecoder implements ScopedState {
 
   /** Call it directly after the entry that has received the event. */
   Source createSource(long sequence, Payload payload) {
-    return new Source(sequence, payload, values.getCodecVersion());
+    return new Source(sequence, payload, values.getCodecVersion(), cursor.getLastRead());
+  }
+
+  Source createChildSource(long sequence, Payload result) {
+    return new Source(sequence, result, values.getCodecVersion(), null);
+  }
+
+  /** Returns whether {@code entry} records an error inside an attempt whose entry follows. */
+  static boolean precedesStep(HistoryEntry entry) {
+    return entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE
+        && entry.getMarker().getName().equals(NEXT_STEP_MARKER_NAME);
+  }
+
+  /** Like {@link #recordStepErrors}, before the entries of the attempts are appended. */
+  void recordErrorsBeforeSteps(Set<Long> recordedSequences) {
+    // Earlier SDKs cannot replay these markers. From version 3, a commit excludes them.
+    if (cursor.getTask().getStateMachineVersion() >= 3) {
+      appendStepErrors(NEXT_STEP_MARKER_NAME, recordedSequences);
+    }
   }
 
   /**
@@ -95,21 +123,28 @@ final class EventDecoder implements ScopedState {
    */
   void recordStepErrors(Set<Long> recordedSequences) {
     for (MarkerEntry marker = peekMarker();
-        marker != null && isStepMarker(marker);
+        marker != null && marker.getName().equals(STEP_MARKER_NAME);
         marker = peekMarker()) {
       recordedSequences.add(marker.getValue());
       cursor.advance();
     }
     if (!stepErrorsBySequence.isEmpty() && canRecordErrors && cursor.peek() == null) {
-      new TreeMap<>(stepErrorsBySequence)
-          .forEach(
-              (sequence, error) -> {
-                if (recordedSequences.add(sequence)) {
-                  appendMarker(new Call(sequence, STEP_MARKER_NAME), error);
-                }
-              });
-      stepErrorsBySequence.clear();
+      appendStepErrors(STEP_MARKER_NAME, recordedSequences);
     }
+  }
+
+  private void appendStepErrors(String markerName, Set<Long> recordedSequences) {
+    if (stepErrorsBySequence.isEmpty()) {
+      return;
+    }
+    new TreeMap<>(stepErrorsBySequence)
+        .forEach(
+            (sequence, error) -> {
+              stepErrorsBySequence.remove(sequence);
+              if (recordedSequences.add(sequence)) {
+                appendMarker(markerName, error.source(), error.failure());
+              }
+            });
   }
 
   private <T> T replayOrDecode(Call call, Source source, TypeToken<T> type, boolean allowsNull) {
@@ -128,7 +163,7 @@ final class EventDecoder implements ScopedState {
     try {
       return decode(source, type, allowsNull);
     } catch (PayloadDecodeException e) {
-      if (marker != null && marker.getValue() == call.sequence()) {
+      if (marker != null && marker.getValue() == call.sequence() && !isStepMarker(marker)) {
         // A deploy has renamed the type.
         cursor.advance();
         throw raiseError(call, marker.getFailure());
@@ -137,8 +172,7 @@ final class EventDecoder implements ScopedState {
           values.isUnrecordedError(source.codecVersion(), source.payload(), type);
       if (canRecordErrors && cursor.peek() == null) {
         Failure error = Failures.summarize(e);
-        cursor.countHandlerError(source.payload().getData().size());
-        appendMarker(call, error);
+        appendMarker(call.markerName(), source, error);
         if (!isUnrecordedError && mayFollowLostTask()) {
           // The failure drops the marker, and reports that this build cannot decode the event.
           throw values.parkRun(
@@ -167,7 +201,8 @@ final class EventDecoder implements ScopedState {
     try {
       return decode(source, type, allowsNull);
     } catch (PayloadDecodeException e) {
-      stepErrorsBySequence.putIfAbsent(source.sequence(), Failures.summarize(e));
+      stepErrorsBySequence.putIfAbsent(
+          source.sequence(), new StepError(source, Failures.summarize(e)));
       throw e;
     }
   }
@@ -197,16 +232,26 @@ final class EventDecoder implements ScopedState {
   }
 
   private static boolean isStepMarker(MarkerEntry marker) {
-    return marker.getName().equals(STEP_MARKER_NAME);
+    return marker.getName().equals(STEP_MARKER_NAME)
+        || marker.getName().equals(NEXT_STEP_MARKER_NAME);
   }
 
-  private void appendMarker(Call call, Failure error) {
+  private void appendMarker(String markerName, Source source, Failure error) {
     var marker =
         MarkerEntry.newBuilder()
             .setKind(MARKER_KIND_DECODE_FAILURE)
-            .setName(call.markerName())
-            .setValue(call.sequence())
+            .setName(markerName)
+            .setValue(source.sequence())
             .setFailure(error);
+    if (source.read() != null && cursor.getTask().getStateMachineVersion() >= 3) {
+      CompletedSteps steps = source.read().getSteps();
+      if (steps.getCount() > 0) {
+        marker.setCompletedSteps(steps);
+      }
+    }
+    if (!markerName.equals(STEP_MARKER_NAME)) {
+      cursor.countDecodeError(source.payload().getData().size());
+    }
     cursor.append(HistoryEntry.newBuilder().setMarker(marker).build());
   }
 

@@ -37,6 +37,7 @@ final class HistoryCursor implements ScopedState {
   private final CommitBuffer buffer;
   private final HandlerGate gate;
   private final SelectedVersions versions = new SelectedVersions();
+  private final ReadTracker reads = new ReadTracker();
   private List<HistoryEntry> page;
   private int pageIndex;
   private int position;
@@ -103,12 +104,20 @@ final class HistoryCursor implements ScopedState {
   public void saveState(ScopeRecord.Builder scope) {
     scope.setUnkeyedMarkerCount(unkeyedMarkerCount);
     versions.saveState(scope);
+    if (getTask().getStateMachineVersion() >= 3) {
+      reads.saveState(scope);
+    }
   }
 
   @Override
   public void restoreState(ScopeRecord scope) {
     unkeyedMarkerCount = scope.getUnkeyedMarkerCount() + 1;
     versions.restoreState(scope);
+    reads.restoreState(scope);
+  }
+
+  ReadTracker.@Nullable Read getLastRead() {
+    return reads.getLastRead();
   }
 
   SelectedVersions getVersions() {
@@ -163,13 +172,14 @@ final class HistoryCursor implements ScopedState {
     countEntry(entry);
   }
 
-  /** See {@link CommitBuffer#countHandlerError}. */
-  void countHandlerError(int payloadBytes) {
-    buffer.countHandlerError(payloadBytes);
+  /** See {@link CommitBuffer#countDecodeError}. */
+  void countDecodeError(int payloadBytes) {
+    buffer.countDecodeError(payloadBytes);
   }
 
   private void countEntry(HistoryEntry entry) {
     replayCost += estimateReplayCost(entry);
+    reads.addEntry(entry, position, scopeStartPosition);
     position++;
     trailingMarkerCount = entry.hasMarker() ? trailingMarkerCount + 1 : 0;
     passedBytes += scopeStartPosition == NO_SCOPE ? 0 : entry.getSerializedSize();

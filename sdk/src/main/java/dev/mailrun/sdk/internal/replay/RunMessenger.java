@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RunMessenger implements ScopedState {
   private static final int INITIAL_AWAITED_CHILD_COUNT = 32;
 
+  /** A record that skips from {@code position} or earlier must hold the event. */
   private record Claim(MailboxEvent event, int position) {}
 
   private final HistoryCursor cursor;
@@ -182,7 +183,7 @@ final class RunMessenger implements ScopedState {
         .headMap(scope.getStartPosition())
         .forEach(
             (childPosition, claim) -> {
-              if (claim.position() >= scope.getStartPosition()) {
+              if (claim.position() >= scope.getSkipFrom()) {
                 scope
                     .addClaimedOutcomesBuilder()
                     .setChildPosition(childPosition)
@@ -198,7 +199,7 @@ final class RunMessenger implements ScopedState {
     claimsByChildPosition.tailMap(scope.getStartPosition()).clear();
     for (ClaimedOutcome outcome : scope.getClaimedOutcomesList()) {
       claimsByChildPosition.put(
-          outcome.getChildPosition(), new Claim(outcome.getEvent(), scope.getStartPosition()));
+          outcome.getChildPosition(), new Claim(outcome.getEvent(), scope.getSkipFrom()));
     }
   }
 
@@ -257,14 +258,17 @@ final class RunMessenger implements ScopedState {
         return false;
       }
       if (claim == null && position < cursor.getScopeStartPosition()) {
-        claimsByChildPosition.put(position, new Claim(event, cursor.getPosition()));
+        int bodyStartPosition =
+            Math.max(cursor.getScopeStartPosition(), cursor.getLastScopeRecordPosition() + 1);
+        claimsByChildPosition.put(
+            position, new Claim(event, Math.max(cursor.getPosition() - 1, bodyStartPosition)));
       }
       try {
         outcome = ChildOutcome.parseFrom(event.getPayload().getData());
       } catch (InvalidProtocolBufferException e) {
         throw cursor.crash(e);
       }
-      result = decoder.createSource(event.getSequence(), outcome.getResult());
+      result = decoder.createChildSource(event.getSequence(), outcome.getResult());
       return true;
     }
 

@@ -1,10 +1,12 @@
 package dev.mailrun.sdk.internal.replay;
 
+import com.google.protobuf.CodedOutputStream;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.protocol.ScopeRecordOrBuilder;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.RunCancelledException;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * be replayed where its record is no substitute: if it threw, since only the body can recreate the
  * exception, and if it recorded a version, since that marker keeps code without the version away.
  *
+ * <p>A record holds the outcomes of earlier children that were claimed in the entries it replaces.
+ * Once they are large, the next record replaces only the entries after it, and need not copy them.
+ *
  * <p>A scope can end without an entry or a record, so the next record may belong to an enclosing or
  * a later scope with the same name. Their ordinals differ, and are equal in every execution.
  */
@@ -34,6 +39,9 @@ final class ScopeRunner {
 
   /** Keeps a record with a value of the maximum size within one commit. */
   private static final int MAX_SDK_STATE_BYTES = Limits.MAX_PAYLOAD_BYTES / 2;
+
+  /** Claimed outcomes up to this size are copied to the next record, however small the state. */
+  private static final int MIN_COPIED_CLAIM_BYTES = 1024;
 
   private final HistoryCursor cursor;
   private final ValueConverter values;
@@ -98,6 +106,22 @@ final class ScopeRunner {
     return cursor.peek() == null && cursor.getTask().getStateMachineVersion() >= 2;
   }
 
+  private static int computeClaimBytes(ScopeRecordOrBuilder scope) {
+    int claimBytes = 0;
+    for (int index = 0; index < scope.getClaimedOutcomesCount(); index++) {
+      claimBytes +=
+          CodedOutputStream.computeMessageSize(
+              ScopeRecord.CLAIMED_OUTCOMES_FIELD_NUMBER, scope.getClaimedOutcomes(index));
+    }
+    return claimBytes;
+  }
+
+  /** Returns whether tasks keep the record, which at most doubles the size of its outcomes. */
+  private static boolean isKeptForClaims(ScopeRecord scope) {
+    int valueBytes = scope.getValue().getData().size();
+    return computeClaimBytes(scope) > Math.max(valueBytes, MIN_COPIED_CLAIM_BYTES);
+  }
+
   private final class OpenScope<S> {
     private final MarkerKind kind;
     private final String name;
@@ -108,7 +132,7 @@ final class ScopeRunner {
     private long iterationCount;
     private long passedBytesAtRecord;
 
-    /** The size of the last record that was built, which saves encoding a state in vain. */
+    /** The size of the last built record without claims, which saves encoding a state in vain. */
     private int expectedRecordBytes;
 
     OpenScope(MarkerKind kind, String name, TypeToken<S> type) {
@@ -186,9 +210,16 @@ final class ScopeRunner {
       scopedStates.forEach(state -> state.saveState(scope));
       scope.setValue(values.encodeScopeValue(this::describeValue, outcome.state(), type));
       MarkerEntry marker = startMarker().setScope(scope).build();
-      expectedRecordBytes = marker.getSerializedSize();
-      if (expectedRecordBytes > maxBytes
-          || expectedRecordBytes - scope.getValue().getData().size() > MAX_SDK_STATE_BYTES) {
+      int maxRecordBytes = scope.getValue().getData().size() + MAX_SDK_STATE_BYTES;
+      if (marker.getSerializedSize() > maxRecordBytes
+          && newBytes > 0
+          && !cursor.hasOnlyMarkersFrom(skipFrom)) {
+        // This record replaces no entry, so a replay of the body claims the outcomes.
+        scope.clearClaimedOutcomes().setSkipFrom(cursor.getPosition());
+        marker = startMarker().setScope(scope).build();
+      }
+      expectedRecordBytes = marker.getSerializedSize() - computeClaimBytes(scope);
+      if (expectedRecordBytes > maxBytes || marker.getSerializedSize() > maxRecordBytes) {
         return null;
       }
       cursor.append(HistoryEntry.newBuilder().setMarker(marker).build());
@@ -211,7 +242,7 @@ final class ScopeRunner {
     private Loop<S> applyRecord(MarkerEntry marker) {
       ScopeRecord scope = marker.getScope();
       startPosition = scope.getStartPosition();
-      skipFrom = scope.getSkipFrom();
+      skipFrom = isKeptForClaims(scope) ? cursor.getPosition() : scope.getSkipFrom();
       iterationCount = marker.getValue();
       for (OpenScope<?> enclosing : openScopes) {
         // At its start, it has skipped version markers that were recorded inside this scope.

@@ -40,7 +40,7 @@ record StepRunner(
     var outcomes = new StepEntry[steps.size()];
     Set<Long> undecodableSequences = new HashSet<>(0);
     for (var branches = steps; !branches.isEmpty(); branches = awaitBackoff(branches, outcomes)) {
-      Throwable error = runRound(branches, outcomes);
+      Throwable error = runRound(branches, outcomes, undecodableSequences);
       decoder.recordStepErrors(undecodableSequences);
       if (error != null) {
         throw cursor.crash(error);
@@ -50,7 +50,8 @@ record StepRunner(
   }
 
   /** Returns the error of an attempt that fails the task, or null. */
-  private @Nullable Throwable runRound(List<StepBranch> branches, StepEntry[] outcomes) {
+  private @Nullable Throwable runRound(
+      List<StepBranch> branches, StepEntry[] outcomes, Set<Long> undecodableSequences) {
     var announcedIndexes = new BitSet();
     List<StepBranch> remaining = branches;
     while (!remaining.isEmpty()) {
@@ -61,8 +62,11 @@ record StepRunner(
         }
         // While this handler waits for a commit, another worker may record the steps.
         if (!cursor.commitBeforeStep(remaining.size() > 1)) {
-          return record(remaining, announcedIndexes, outcomes);
+          return record(remaining, announcedIndexes, outcomes, undecodableSequences);
         }
+      } else if (EventDecoder.precedesStep(recorded)) {
+        undecodableSequences.add(recorded.getMarker().getValue());
+        cursor.advance();
       } else if (announcesStep(recorded)) {
         announcedIndexes.set(replayAnnouncement(remaining, recorded));
       } else {
@@ -142,7 +146,10 @@ record StepRunner(
   }
 
   private @Nullable Throwable record(
-      List<StepBranch> branches, BitSet announcedIndexes, StepEntry[] outcomes) {
+      List<StepBranch> branches,
+      BitSet announcedIndexes,
+      StepEntry[] outcomes,
+      Set<Long> undecodableSequences) {
     boolean wasAnnouncedEarlier = !announcedIndexes.isEmpty() && !cursor.hasReachedStep();
     List<StepAttempt> attempts = new ArrayList<>(branches.size());
     for (StepBranch branch : branches) {
@@ -160,6 +167,7 @@ record StepRunner(
     if (signals.isAborted()) {
       throw gate.releaseTask();
     }
+    decoder.recordErrorsBeforeSteps(undecodableSequences);
     for (StepBranch branch : branches) {
       cursor.append(HistoryEntry.newBuilder().setStep(outcomes[branch.index()]).build());
     }

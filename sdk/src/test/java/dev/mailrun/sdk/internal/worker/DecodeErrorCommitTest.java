@@ -3,16 +3,19 @@ package dev.mailrun.sdk.internal.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the events that a node must copy to dead letters while it applies one commit. */
 final class DecodeErrorCommitTest {
@@ -28,10 +31,52 @@ final class DecodeErrorCommitTest {
   }
 
   @Test
-  @ExpectedToFail("No replay finds these errors again, so they stay in the commit of their step")
   void errorsInsideAStepAreSplitOverCommits() {
     assertThat(countErrorsPerCommit(false, 2_500, 10, true))
         .allMatch(errorCount -> errorCount <= 1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void errorsOfAStepSurviveTheLossOfItsTaskBetweenCommits(boolean threaded) {
+    int eventCount = Limits.MAX_COMMIT_ENTRIES + 500;
+    var attemptCount = new AtomicInteger();
+    try (var harness = new WorkerHarness(threaded)) {
+      harness.submitStart(WorkerHarness.RUN_ID, null);
+      for (int index = 0; index < eventCount; index++) {
+        harness.submitSend(WorkerHarness.RUN_ID, NUMBER, "x");
+      }
+      harness.update(node -> node.endsTaskAtNextMarkerCommit = true);
+      harness.deploy(
+          (context, unused) -> {
+            List<Received<Integer>> events = readEvents(context, eventCount);
+            return context.step(
+                "decode",
+                Integer.class,
+                step -> {
+                  attemptCount.incrementAndGet();
+                  return countErrors(events);
+                });
+          });
+      harness.waitUntilIdle();
+      assertThat(harness.getResultJson()).isEqualTo(Integer.toString(eventCount));
+      assertThat(harness.describe().getDeadLetterCount()).isEqualTo(eventCount);
+      assertThat(attemptCount).hasValue(2);
+      assertThat(
+              harness.getCommits().stream()
+                  .flatMap(commit -> commit.getEntriesList().stream())
+                  .filter(HistoryEntry::hasMarker)
+                  .count())
+          .isEqualTo(eventCount);
+    }
+  }
+
+  private static List<Received<Integer>> readEvents(WorkflowContext context, int eventCount) {
+    List<Received<Integer>> events = new ArrayList<>();
+    while (events.size() < eventCount) {
+      events.addAll(context.<Integer>waitForBatch(List.of(NUMBER), 1_000, WaitOptions.NO_TIMEOUT));
+    }
+    return events;
   }
 
   private static List<Long> countErrorsPerCommit(
@@ -43,11 +88,7 @@ final class DecodeErrorCommitTest {
       }
       harness.deploy(
           (context, unused) -> {
-            List<Received<Integer>> events = new ArrayList<>();
-            while (events.size() < eventCount) {
-              events.addAll(
-                  context.<Integer>waitForBatch(List.of(NUMBER), 1_000, WaitOptions.NO_TIMEOUT));
-            }
+            List<Received<Integer>> events = readEvents(context, eventCount);
             return decodesInStep
                 ? context.step("decode", Integer.class, step -> countErrors(events))
                 : countErrors(events);

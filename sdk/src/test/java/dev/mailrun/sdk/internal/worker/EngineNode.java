@@ -14,6 +14,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.ExpireWait;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -70,6 +71,9 @@ final class EngineNode implements Network, KeyValueReader {
 
   /** Makes the node record steps as an earlier SDK commits them. */
   boolean dropsKeyContexts;
+
+  /** Makes the node end the task after the next commit whose last entry is a marker. */
+  boolean endsTaskAtNextMarkerCommit;
 
   private boolean grantsReclaims;
 
@@ -291,6 +295,11 @@ final class EngineNode implements Network, KeyValueReader {
         return response.setQueryResult(query(request.getQuery())).build();
       }
       CommandResult result = apply(request.getCommand());
+      List<HistoryEntry> entries = request.getCommand().getCommit().getEntriesList();
+      if (endsTaskAtNextMarkerCommit && !entries.isEmpty() && entries.getLast().hasMarker()) {
+        endsTaskAtNextMarkerCommit = false;
+        result = result.toBuilder().setTaskContinues(false).build();
+      }
       if (!result.getTaskContinues()) {
         runIdsByToken.remove(request.getTaskToken());
         if (request.getHandlerCached()) {

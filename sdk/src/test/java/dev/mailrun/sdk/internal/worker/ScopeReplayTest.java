@@ -6,6 +6,7 @@ import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
@@ -25,10 +26,12 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -311,6 +314,58 @@ final class ScopeReplayTest {
     harness.waitUntilIdle();
     sendAmounts(1);
     assertThat(harness.getResultJson()).isEqualTo("17");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 3000, 1", "600, 1, 1", "3, 600000, 1", "12, 100000, 6"})
+  void loopThatAwaitsEarlierChildrenRecordsEachIteration(
+      int childCount, int resultChars, int childrenPerIteration) {
+    var bodyCallCount = new AtomicInteger();
+    int batchCount = childCount / childrenPerIteration;
+    Workflow<Integer, Integer> parent =
+        (context, unused) -> {
+          List<ChildRun<String>> children =
+              context.startChildren(
+                  IntStream.range(0, childCount)
+                      .mapToObj(index -> new ChildRequest("child-" + index, "repeat", resultChars))
+                      .toList(),
+                  String.class);
+          context.loop(
+              "collect",
+              Integer.class,
+              0,
+              index -> {
+                if (index >= batchCount) {
+                  bodyCallCount.addAndGet(index < batchCount + 2 ? 1 : 0);
+                  return context.waitFor(AMOUNT).payload() == 0
+                      ? Loop.exit(0)
+                      : Loop.next(index + 1);
+                }
+                for (int offset = 0; offset < childrenPerIteration; offset++) {
+                  ChildRun<String> child = children.get(index * childrenPerIteration + offset);
+                  context.scope("await", Integer.class, () -> child.awaitResult().length());
+                }
+                return Loop.next(index + 1);
+              });
+          context.waitFor(AMOUNT);
+          return children.stream().mapToInt(child -> child.awaitResult().length()).sum();
+        };
+    harness.setLimits(16, 1 << 24, 0);
+    harness.deployAll(
+        WorkflowDefinition.of(WorkerHarness.WORKFLOW, Integer.class, parent),
+        WorkflowDefinition.of("repeat", Integer.class, (context, input) -> "x".repeat(input)));
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntilIdle();
+    for (int index = batchCount; index < batchCount + 3; index++) {
+      assertThat(harness.describe().getLoopsList())
+          .extracting(LoopState::getIterationCount)
+          .containsExactly((long) index);
+      sendAmounts(1);
+    }
+    bodyCallCount.set(0);
+    sendAmounts(0, 0);
+    assertThat(bodyCallCount).hasValue(0);
+    assertThat(harness.getResultJson()).isEqualTo(Integer.toString(childCount * resultChars));
   }
 
   @Test

@@ -6,7 +6,9 @@ import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.GetEvent;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Query;
@@ -164,6 +166,17 @@ final class WorkerHarness implements AutoCloseable {
             .setRunId(RUN_ID)
             .setReadHistory(ReadHistory.newBuilder().setLimit(100).setIncludePayloads(true));
     return read(unused -> node.query(query.build())).getHistoryList();
+  }
+
+  CompletedSteps getCompletedSteps(long sequence) {
+    var query =
+        Query.newBuilder()
+            .setRunId(RUN_ID)
+            .setGetEvent(GetEvent.newBuilder().setSequence(sequence));
+    return read(unused -> node.query(query.build()))
+        .getEvents(0)
+        .getDeadLetter()
+        .getCompletedSteps();
   }
 
   Task getLastTask() {
