@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: HANDLER-8, P7.
 
-Status: fixed, except for errors inside one step
+Status: fixed
 
 ## How it showed
 
@@ -37,7 +37,15 @@ round trip each. If the worker dies in between, the replay finds the remaining e
 `DecodeErrorCommitTest.errorsOfAHandlerAreSplitOverCommits` failed without the fix. In one run of the script, beside three others on
 four cores, the latest timeout was 24 ms late.
 
-**Still open** for errors inside one step. Their markers follow the step's result, and a recorded step is not executed again. A worker
-that died between two smaller commits would thus leave events without their dead letters, which is worse than the delay.
-From reading, that is already possible if the markers of one step exceed the limits of a commit.
-`DecodeErrorCommitTest.errorsInsideAStepAreSplitOverCommits` is expected to fail.
+## Third fix
+
+The markers of errors inside a step followed the step's result, and a recorded step is not executed again. They thus had to stay in one
+commit. If they exceeded its limits and the task was lost in between, the remaining events never became dead letters.
+
+From state machine version 3, these markers precede the result, and are split like the others. If the task is lost in between, the step is
+executed again, and records only the missing ones. They are named `in next step`, so that a replay tells them from the
+`in step` markers of the step before, which earlier histories contain.
+
+`DecodeErrorCommitTest.errorsInsideAStepAreSplitOverCommits` and `errorsOfAStepSurviveTheLossOfItsTaskBetweenCommits` failed without the fix.
+
+The result of such a step is durable one round trip later for each 1,000 errors or 4 MiB of their payloads.

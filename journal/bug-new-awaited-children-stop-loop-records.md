@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promises: SCOPE-1 and SCOPE-3.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -19,7 +19,20 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/awaited-children-stop-lo
 `RunMessenger.saveState` copies every outcome that the loop has claimed, with its result, into each record. Records thus become
 rare after the first result above 2 KiB. Above `MAX_SDK_STATE_BYTES` (512 KiB), `ScopeRunner.recordOutcome` writes none.
 
-## Proposed fix
+## Fix
 
-Keep the entry that has read such an outcome out of the skipped range, as for a required version marker, or let a record
-hold only the new claims and keep the earlier records that have claims.
+A record holds only the outcomes that were claimed in the entries which it replaces, and they do not count toward its allowance.
+Once they exceed 1 KiB and the size of the state, tasks keep that record, and the next one replaces only the entries after it.
+If a record would still exceed 512 KiB of SDK state, it holds no claimed outcomes and replaces nothing. The format is unchanged.
+
+A replay thus still enters an iteration that has claimed over 512 KiB. Each kept record also takes one skipped range, so the
+limit in [recorded-scopes.md](recorded-scopes.md) applies: beyond 256 ranges, short iterations with a kept record are replayed.
+In both cases, `describe` shows the latest state, and later iterations are recorded.
+
+## Test
+
+All four cases of `ScopeReplayTest.loopThatAwaitsEarlierChildrenRecordsEachIteration` failed without the fix. The script exits with 0.
+
+## Cost
+
+A task holds several states of such a loop. Together they are no larger than the outcomes.
