@@ -17,8 +17,15 @@ The random schedule no longer damages a majority, since that now needs an operat
 
 The first check of `damaged-majority` failed 5 of 400 seeds wrongly: it expected some group to stop, although a move had replaced a damaged voter. It now names each group that must stop.
 
-**The three clock combinations stay out**, by reasoning and without a new run:
+## The three clock combinations
 
-- With half of the wall clocks wrong alike, exchanging the right and the wrong half gives the same readings at another true time.
-- After a restart of all nodes, two of three that disagree cannot tell which one the absent node supports. They must wait.
-- A suspension that a backward step cancels is [a stop of both clocks](bug-replication-08-early-after-suspension.md), and the simulator's workers restart too.
+Each was put back at 6b4c81d0, in `mixed` from seed 7,100,000, with a build that drew only clock faults, kills, suspensions and power losses.
+The control with all exclusions passed 250 seeds.
+
+| Combination | Result | Why no system passes | Now |
+|---|---|---|---|
+| Any number of wrong wall clocks | 3 of 250 break P6: 7100046, 7100048, 7100085 | In each, all three nodes lose power after two got a wrong wall clock. Exchanging right and wrong clocks gives the same readings at another true time | Two wrong clocks of five are injected, unless the seed may remove a node |
+| A wrong clock that persists after a restart of all nodes, with a node down | 2 of 250 make no progress: 7100108, 7100171. None is early | Two nodes that are 3 s or an hour apart cannot tell which is right. Any time that they choose is early or late by that much in one case | Errors of up to 0.45 s persist |
+| A backward step that cancels a suspension | 500 pass, but the coincidence is rare. If it is forced once per seed, 1 of 250 is 66 ms early: 7100085 | The only worker restarted and the third node was cut off, as in [the second pair of executions](bug-replication-08-early-after-suspension.md) that look alike | Left out |
+
+With the two narrower exclusions, 2,000 such seeds from 7,200,000 pass at 636db9f8.

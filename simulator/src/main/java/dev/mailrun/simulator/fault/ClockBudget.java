@@ -31,6 +31,7 @@ final class ClockBudget {
   private final Map<SimulatedNode, Suspension> unconfirmedSuspensions = new HashMap<>();
   private final List<Suspension> suspensionsWithWrongWall = new ArrayList<>();
   private boolean faultsOverlapped;
+  private boolean isRemovalPlanned;
   private int suspensionCount;
   private long suspensionStartNanos;
   private long suspendedNanos;
@@ -40,14 +41,18 @@ final class ClockBudget {
     this.cluster = cluster;
   }
 
+  void recordPlannedRemoval() {
+    isRemovalPlanned = true;
+  }
+
   /** Returns whether the wall clock of {@code node} may become wrong, and if so records that. */
   boolean tryBreakWallClock(SimulatedNode node) {
     long wrongCount =
         cluster.getNodes().stream()
             .filter(other -> other.equals(node) || !isWallCorrect(other))
             .count();
-    // One node may be removed.
-    if (wrongCount > 1 && 2 * wrongCount >= cluster.getShape().nodeCount() - 1) {
+    int minNodeCount = cluster.getShape().nodeCount() - (isRemovalPlanned ? 1 : 0);
+    if (wrongCount > 1 && 2 * wrongCount >= minNodeCount) {
       return false;
     }
     detectOverlap(node);

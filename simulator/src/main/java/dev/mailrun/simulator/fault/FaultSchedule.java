@@ -35,6 +35,10 @@ public final class FaultSchedule {
           FaultKind.POWER_LOSS,
           FaultKind.POWER_LOSS_DURING_IO,
           FaultKind.CLUSTER_POWER_LOSS);
+
+  /** Wall clocks with this error in opposite directions still agree at a start of all nodes. */
+  private static final Duration MAX_TOLERATED_WALL_ERROR = Duration.ofMillis(450);
+
   private static final Duration STAGE_POLL_INTERVAL = Duration.ofMillis(1);
   private static final List<Latency> DURATIONS =
       List.of(
@@ -105,6 +109,9 @@ public final class FaultSchedule {
     Stream.generate(() -> faults.draw(List.of(FaultKind.values())))
         .limit(random.nextInt(2, 8))
         .forEach(kinds::add);
+    if (kinds.contains(FaultKind.REMOVE_NODE)) {
+      faults.recordPlannedRemoval();
+    }
     Latency time = new Latency(0, period.toNanos());
     for (FaultKind kind :
         List.of(FaultKind.RESTORED_FILES, FaultKind.RESTORED_VOLUME, FaultKind.RESTORED_STORE)) {
@@ -303,7 +310,8 @@ public final class FaultSchedule {
             .toList();
     long correctClockCount =
         runningMembers.stream()
-            .filter(node -> node.getMachine().getClock().isWallCorrect())
+            .filter(
+                node -> node.getMachine().getClock().isWallErrorWithin(MAX_TOLERATED_WALL_ERROR))
             .count();
     if (2 * correctClockCount <= nodes.size()
         && runningMembers.stream().noneMatch(this::hasSynchronizedClock)) {

@@ -66,6 +66,10 @@ final class Faults {
     return dataLossBudget.isCharged(node);
   }
 
+  void recordPlannedRemoval() {
+    clockBudget.recordPlannedRemoval();
+  }
+
   Duration getMaxClockLag() {
     return clockBudget.getMaxLag();
   }

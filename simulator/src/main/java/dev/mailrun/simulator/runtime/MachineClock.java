@@ -108,7 +108,12 @@ public final class MachineClock {
     wallDriftStartNanos = scheduler.getNowNanos();
   }
 
+  /** Returns whether the wall clock stays within {@code maxError} of true time. */
+  public boolean isWallErrorWithin(Duration maxError) {
+    return Math.abs(wallErrorNanos) <= maxError.toNanos() && wallDrift == 0;
+  }
+
   public boolean isWallCorrect() {
-    return wallErrorNanos == 0 && wallDrift == 0;
+    return isWallErrorWithin(Duration.ZERO);
   }
 }
