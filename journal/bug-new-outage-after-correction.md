@@ -52,5 +52,8 @@ all machines lose power, and they boot with wall clocks at T + 60 s.
 2. The clocks were slow, the outage took 10 s, and they were set forward by 50 s. It is due in 30 s.
 
 Disks, clocks and messages are equal, so the second decides. `RewindTest.outageBeforeARebootOfAllMachinesDoesNotExtendANewTimeout` is
-expected to fail. Two related cases have a fix that was not tried: a worker that kept running could supply an uptime too, and with
-more than five nodes, two leaders can sample no machine in common.
+expected to fail. [Workers' uptimes](bug-new-suspension-extends-timeouts-after-correction.md) now measure a reboot too, if all
+reconnect before the first entry. That has an engine test, but no run with real reboots.
+
+With more than five nodes, two leaders can sample no machine in common: `WitnessTest.anyTwoOfManyNodesReportTheUptimeOfACommonMachine` is
+expected to fail. Sampling the previous leader was not tried.

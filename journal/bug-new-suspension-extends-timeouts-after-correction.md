@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed in part
 
 ## Promise
 
@@ -26,6 +26,23 @@ If the restart does not set time back (`CONTROL=1`), they were at most 57 ms lat
 The worker ends the lag at once, but no uptime spans the suspension. `CatchUpCounter` therefore takes the step for a forward
 correction, and moves the deadline of each wait that opened while a lag was possible.
 
-## Proposed fix
+## Fix
 
-Record in each entry how far witnesses have stepped the clock, and exclude that for waits that opened before the suspension.
+Entries that record uptimes now include the monotonic clocks of the leader's workers, if it has at most 16. The least time that any of them
+measured between two entries is no correction. One worker does not suffice: another may have stopped with the nodes and then opened a wait.
+
+**Test.** `RewindTest.suspensionOrRebootThatAllWorkersMeasuredDoesNotExtendANewTimeout`, `catchUpThatOneWorkerDidNotMeasureDoesNotShortenANewTimeout`
+and `WorkerUptimesTest`. In two runs of the script, 13 of 16 timeouts were at most 1.8 s late and three were 10.8 s late, so one run still exited with 1.
+
+**Cost.** About 25 bytes for each worker in those entries, and up to 12 in a worker's frame.
+
+## Failed attempt
+
+A prototype credited time that a worker had measured to later entries. Timeouts were at most 1.3 s late, but in the new case `rewound-stop`, 7 of 8 were
+15 s early, because they started between the suspension and the catch-up. The fix passes that case.
+
+## Still open
+
+Only the frames that the leader has read before time catches up count, and a node can catch up from a peer first. A later frame would have to move a
+shown deadline backward. Holding a leader's entries until its workers have reported was not tried.
+`RewindTest.suspensionOfAllMachinesDoesNotExtendANewTimeout` is expected to fail.

@@ -26,7 +26,16 @@ If the worker hears from the restarted nodes before the suspension (`CONTROL=1`)
 Since 910d99fe, only a bound of the current epoch confirms a step. The worker's first frame of that epoch already lags.
 From reading, the lag then lasts for the quarantine of 15 minutes.
 
-## Proposed fix
+## Failed attempt
 
-None is safe with these clocks alone. The nodes and the worker see the same if time was 15 s ahead, the restart corrected it, and the wall
-clocks then stepped wrongly by 15 s: [the bug that epochs fixed](bug-new-worker-keeps-corrected-time.md).
+If a bound of any epoch confirms a step, `WitnessTest.witnessThatMissedARestartEndsTheLag` passes, but cluster time is 20 s ahead in
+`boundOfAnEarlierEpochIsAPossibleLagButConfirmsNoStep`: [the bug that epochs fixed](bug-new-worker-keeps-corrected-time.md).
+
+## Why no node can end this lag
+
+1. Time is right. The nodes are down for 5 s, and run for 3 s. Their machines are then suspended for 15 s.
+2. Time is 15 s ahead. The nodes are down for 20 s, in 15 s of which both clocks of their machines stop, which corrects the wall clocks.
+   They run for 3 s. The wall clocks then step wrongly by 15 s.
+
+The worker measures 23 s in both. All wall clocks, uptimes, boot IDs and disks are equal too, so storing uptimes across the restart does not help.
+A step of 15 s is right in the first. In the second it makes deadlines 15 s early and breaks TIME-4. The test stays expected to fail.

@@ -32,3 +32,7 @@ with 1 for the third, whose worker starts only as the nodes are suspended. With 
    `DeliveryFence`. It was reverted.
 3. All machines are suspended for 10 s, or all wall clocks step by 10 s. A timeout of 20 s then starts at cluster time T. It is due at
    the true time T + 30 s in the first and T + 20 s in the second. A fixed deadline is 10 s early in one, or 10 s late in the other.
+   The script's third case is this pair: its worker attaches only after the suspension, so all clocks, disks and messages are equal when the deadline is
+   first shown. Showing T + 20 s breaks P6 in the first, and anything above T + 25 s breaks P7 in the second. No system keeps P6, P7 and a fixed deadline.
+
+At 6b4c81d0 the first two cases of the script pass, with 0 of 108 timeouts early, and in the third the deadline moves by 9,950 ms.

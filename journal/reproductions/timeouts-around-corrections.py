@@ -8,6 +8,8 @@ The argument selects the case:
                       corrects it. CONTROL=1 starts the timeouts before the step.
   rewound-suspension  Cluster time is set back by an hour, timeouts start, and all nodes are suspended for 15 s.
                       CONTROL=1 restarts without setting time back.
+  rewound-stop        Cluster time is set back by an hour, and both clocks of all nodes stop for 15 s. Timeouts start,
+                      and the wall clocks are then set. CONTROL=1 restarts without setting time back.
   restart-suspension  All nodes restart and are then suspended for 15 s, while the worker's process is paused and its
                       monotonic clock runs. CONTROL=1 does not pause the worker.
   namespace-outage    Each node process has a new time namespace whose uptime starts near 0. Cluster time is set back,
@@ -337,6 +339,13 @@ def find_violations():
         time.sleep(3)
         duration_millis = start_waits(nodes[0], "relative", 30_000)
         suspend_nodes(nodes, 15)
+    elif sys.argv[1] == "rewound-stop":
+        restart_nodes(nodes, 0 if IS_CONTROL else -3_600)
+        time.sleep(3)
+        suspend_nodes(nodes, 15, stops_wall_clock=True)
+        time.sleep(3)
+        duration_millis = start_waits(nodes[0], "relative", 30_000)
+        shift_clocks(15, 0)
     elif sys.argv[1] == "restart-suspension":
         duration_millis = start_waits(nodes[0], "relative", 55_000)
         worker = processes[-1]

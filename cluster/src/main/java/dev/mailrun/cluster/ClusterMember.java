@@ -173,6 +173,13 @@ public final class ClusterMember {
       }
 
       @Override
+      public void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis) {
+        if (joined != null) {
+          joined.getClock().onWorkerUptime(instanceId, uptimeNanos, maxAgeMillis);
+        }
+      }
+
+      @Override
       public void onWitnessedTime(WitnessedTime time) {
         if (joined != null) {
           joined.getClock().onWitnessedTime(time);

@@ -116,18 +116,32 @@ final class CatchUpCounter {
    * the interval is subtracted, because that much of a jump may reach log time only later.
    */
   private long measureElapsedMillis(CommandBatch batch) {
-    long elapsedMillis = 0;
+    // The least among the workers counts: one that was suspended too may have opened a wait since.
+    long elapsedMillis =
+        uptimes.stream()
+            .filter(previous -> previous.getWorkerInstanceId() != 0)
+            .mapToLong(previous -> measureMillisSince(previous, batch))
+            .min()
+            .orElse(0);
     for (MachineUptime previous : uptimes) {
-      for (MachineUptime current : batch.getUptimesList()) {
-        if (current.getNodeId() == previous.getNodeId()
-            && current.getBootId() == previous.getBootId()) {
-          elapsedMillis = Math.max(elapsedMillis, current.getMinMs() - previous.getMaxMs());
-        }
+      if (previous.getWorkerInstanceId() == 0) {
+        elapsedMillis = Math.max(elapsedMillis, measureMillisSince(previous, batch));
       }
     }
     long widthMillis = Math.max(batch.getLatest() - batch.getEarliest(), 0);
     return Math.max(
         batch.getElapsedMs(),
         elapsedMillis - Math.ceilDiv(elapsedMillis, DRIFT_DIVISOR) - widthMillis);
+  }
+
+  private static long measureMillisSince(MachineUptime previous, CommandBatch batch) {
+    for (MachineUptime current : batch.getUptimesList()) {
+      if (current.getNodeId() == previous.getNodeId()
+          && current.getBootId() == previous.getBootId()
+          && current.getWorkerInstanceId() == previous.getWorkerInstanceId()) {
+        return Math.max(current.getMinMs() - previous.getMaxMs(), 0);
+      }
+    }
+    return 0;
   }
 }

@@ -85,8 +85,45 @@ class RewindTest extends EngineTestBase {
     assertThat(remainingMillis).isEqualTo(2 * stepMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void suspensionOrRebootThatAllWorkersMeasuredDoesNotExtendANewTimeout(long bootIdChange) {
+    openWaitBeforeOutage();
+    endOutage(0, addWorkers(createBatch(NODE_ID, BOOT_ID, 0), 0, 0));
+    endOutage(
+        OUTAGE_MILLIS,
+        addWorkers(createBatch(NODE_ID, BOOT_ID + bootIdChange, 0), OUTAGE_MILLIS, OUTAGE_MILLIS));
+
+    moveTime(MAX_DRIFT_MILLIS);
+    assertTimeoutAfter(TIMEOUT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void catchUpThatOneWorkerDidNotMeasureDoesNotShortenANewTimeout(boolean isListed) {
+    openWaitBeforeOutage();
+    endOutage(0, addWorkers(createBatch(NODE_ID, BOOT_ID, 0), 0, 0));
+    long[] uptimesMillis = isListed ? new long[] {OUTAGE_MILLIS, 0} : new long[] {OUTAGE_MILLIS};
+    endOutage(OUTAGE_MILLIS, addWorkers(createBatch(NODE_ID, BOOT_ID, 0), uptimesMillis));
+
+    assertThat(run.describe().getOpenWait().getDeadline())
+        .isEqualTo(partition.now + OUTAGE_MILLIS + TIMEOUT_MILLIS);
+  }
+
+  private static CommandBatch.Builder addWorkers(
+      CommandBatch.Builder batch, long... uptimesMillis) {
+    for (int index = 0; index < uptimesMillis.length; index++) {
+      batch
+          .addUptimesBuilder()
+          .setWorkerInstanceId(index + 1L)
+          .setMinMs(uptimesMillis[index])
+          .setMaxMs(uptimesMillis[index]);
+    }
+    return batch;
+  }
+
   @Test
-  @ExpectedToFail("An entry does not state that a worker witnessed the suspension")
+  @ExpectedToFail("Without the uptimes of all workers, no clock measures the suspension")
   void suspensionOfAllMachinesDoesNotExtendANewTimeout() {
     openWaitBeforeOutage();
     endOutage(OUTAGE_MILLIS, createBatch(NODE_ID, BOOT_ID, 0));

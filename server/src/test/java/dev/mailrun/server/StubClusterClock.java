@@ -13,6 +13,9 @@ public record StubClusterClock(Supplier<ClusterClock.Interval> intervals) implem
   }
 
   @Override
+  public void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis) {}
+
+  @Override
   public long getEpoch() {
     return 0;
   }

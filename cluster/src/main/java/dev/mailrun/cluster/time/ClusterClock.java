@@ -21,7 +21,7 @@ public interface ClusterClock {
   long getEpoch();
 
   /**
-   * Returns bounds on the uptimes of this machine and those of the sampled peers, at an instant
+   * Returns bounds on the uptimes of this machine, the sampled peers and the workers, at an instant
    * between two readings of {@link MachineClocks#monotonicNanos}.
    */
   List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos);
@@ -31,6 +31,12 @@ public interface ClusterClock {
    * again, or support this node's wall clock.
    */
   default void onWitnessedTime(WitnessedTime time) {}
+
+  /**
+   * Takes a reading of a worker's monotonic clock, for each of its frames. An {@code instanceId} of
+   * 0 stands for a frame without a reading.
+   */
+  void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis);
 
   /**
    * Lower bounds on true time that a worker has carried forward on its monotonic clock.

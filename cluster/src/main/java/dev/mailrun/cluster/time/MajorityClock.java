@@ -60,6 +60,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private final PeerSamples samples;
   private final ClockPoller poller;
   private final PeerUptimes uptimes = new PeerUptimes();
+  private final WorkerUptimes workerUptimes = new WorkerUptimes();
   private EventLoop.@Nullable ScheduledTask nextRound;
   private long roundDelayNanos = RETRY_DELAY_NANOS;
   private long roundTime;
@@ -162,7 +163,14 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
           }
         });
     bounds.removeIf(uptime -> uptime.getBootId() == MachineClocks.UNKNOWN_BOOT_ID);
+    bounds.addAll(workerUptimes.listUptimes(notBefore, notAfter));
     return bounds;
+  }
+
+  @Override
+  public void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis) {
+    workerUptimes.recordReading(
+        instanceId, uptimeNanos, maxAgeMillis, steadyClock.getMonotonicTime());
   }
 
   @Override

@@ -47,6 +47,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private @Nullable Connection connection;
   private @Nullable Connection dialBack;
   private @Nullable WorkerSession worker;
+  private long workerInstanceId;
   private @Nullable RequestRelay relay;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
   private Set<Right> rights = Set.of();
@@ -179,6 +180,16 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private void handleFrame(ClientFrame frame) {
     lastFrameMillis = service.getExpiryClock().readMillis(service.getNanoTime());
     service.onProbeFields(frame);
+    if (worker != null) {
+      service
+          .getClock()
+          .onWorkerUptime(
+              frame.hasSentNanos() ? workerInstanceId : 0,
+              frame.getSentNanos(),
+              frame.hasAcknowledgedNodeMillis()
+                  ? lastFrameMillis - frame.getAcknowledgedNodeMillis()
+                  : Integer.MAX_VALUE);
+    }
     if (worker != null && frame.getEarliestMillis() != 0) {
       service
           .getClock()
@@ -272,6 +283,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
         && hello.getWorkflowsList().asByteStringList().stream()
             .allMatch(ClientSession::isWithinNameLimit)) {
       worker = dispatcher.attach(this, hello);
+      workerInstanceId = hello.getInstanceId();
     }
     if (worker == null) {
       reject(

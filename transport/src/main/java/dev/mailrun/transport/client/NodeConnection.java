@@ -209,6 +209,7 @@ public final class NodeConnection {
       if (heartbeatsEnabled) {
         long nowNanos = context.loop().getNanoTime();
         frame.setSentNanos(nowNanos);
+        nodeMillis.ifPresent(frame::setAcknowledgedNodeMillis);
         frame.setEarliestMillis(context.timeWitness().getEarliestMillis(nowNanos));
         frame.setReceivedEarliestMillis(context.timeWitness().getReceivedEarliestMillis());
         frame.setTimeEpoch(context.timeWitness().getEpoch());
