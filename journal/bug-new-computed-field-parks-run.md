@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. ea95f00 does not have it. Two of its four cases are regressions of ad26115c.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -34,6 +34,11 @@ With `@JsonIgnore` on the getters (`CONTROL=1`), or with ea95f00, all runs compl
 not first check whether the collection already writes that JSON. `checkState` writes the state without the getter's annotations, and
 compares a decoded `null`, which is ignored for a collection.
 
-## Proposed fix
+## Fix
 
-Accept JSON that the property's own writer produces from the present state, before decoding it. Ignore `null` in `checkState`.
+Before it refuses a value, `SetterlessProperties` lets the property's own writer write the present state, and accepts that JSON.
+`null` is ignored for the getter of a final field. For any other field it remains an error, since the sender may have cleared it.
+
+## Test
+
+All five cases of `DecodingCheckTest.getterOfAComputedFieldAcceptsOnlyItsJson` failed without the fix. The script exits with 0.

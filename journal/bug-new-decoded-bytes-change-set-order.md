@@ -31,10 +31,11 @@ bug-new-encoded-value-changes-set-order.md names this limit.
 
 On a handler's thread and outside steps, every `JacksonCodec` and every mapper from `createMapperBuilder` decodes by the rules of the SDK
 that first executed the code at that position. A step is not replayed, so it has the current rules, as have the SDK's checks of new values.
+bug-new-handler-decoding-switches-rules.md later replaced the position with the generation.
 
 ## Test
 
-In `CodecVersionTest`, `bytesThatAHandlerDecodesKeepTheRulesOfTheirEntry`, `mapperThatAHandlerCallsHasTheRulesOfItsPosition` and
+In `CodecVersionTest`, `bytesThatAHandlerDecodesKeepTheRulesOfTheirEntry`, `mapperThatAHandlerCallsHasTheRulesOfItsGeneration` and
 `rulesAreCommittedBeforeAStepThatFollowsADecodingByTheHandler` failed without the fix. The script exits with 0.
 
 ## Cost and limits

@@ -32,7 +32,7 @@ An `EncodedValue` from an entry of an earlier SDK decodes by the rules of the se
 
 ## Test
 
-`CodecVersionTest.encodedValueKeepsTheRulesOfItsEntry` failed without the fix. The script exits with 0.
+`CodecVersionTest.encodedValueKeepsTheRulesOfItsGeneration` failed without the fix. The script exits with 0.
 
 ## Cost and limits
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. It takes an upgrade from ea95f00, and remains from before aaf94c5f.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,15 @@ If both workers are of ea95f00 (`CONTROL=1`), each parcel ships once.
 In the second case, the lost worker had not committed the two scope records. The second one lies after the first position, so the
 decoding counts as new although that worker has acted on it.
 
-## Proposed fix
+## Fix
 
-Keep the earlier rules for a handler's own decoding throughout a generation whose codec record has an earlier version.
+A handler's own decoding keeps the earlier rules throughout a generation that an earlier SDK began.
+
+## Test
+
+`encodedValueKeepsTheRulesOfItsGeneration` and `mapperThatAHandlerCallsHasTheRulesOfItsGeneration` in `CodecVersionTest` failed without
+the fix. They replace two tests that expected the switch. The script exits with 0.
+
+## Cost
+
+Until such a run ends or continues as new, its own decodings lack the new checks, also for new events.

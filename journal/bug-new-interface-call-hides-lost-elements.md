@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. It is a regression of ad26115c. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,7 +27,12 @@ If the getter only calls `List.copyOf` (`CONTROL=1`), or before ad26115c, the ru
 `GetterCode` takes each abstract method outside the JDK for a clock, and does not read the methods of an object that the getter creates.
 `findUnmappedMutator` then omits the check of the size too.
 
-## Proposed fix
+## Fix
 
-Count only known clocks and random numbers as nondeterministic for a container. Treat the analysis as incomplete if the getter calls an abstract
-method or creates an object of a class outside the JDK.
+An abstract method without a result is no clock. If a container's getter calls another abstract method, its JSON is ignored only if
+the fields that it reads hold at least as many elements, so that a filter can have produced it. Other elements within that count still
+go unnoticed. A getter that creates a container class of the application may read any field.
+
+## Test
+
+Both cases of `DecodingCheckTest.elementsForAGetterWithUnknownCodeAreRefused` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. Both cases are regressions of 44b45425.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,6 +28,11 @@ Without a format in the mapper (`CONTROL=1`), or before 44b45425, the first run 
 `MappedFields.isSameTime` writes both times with the mapper's format, also if the property has its own. `ExactDates.checkText` checks a
 `java.sql.Time` against the mapper's pattern, but Jackson uses `toString` and `valueOf` for it.
 
-## Proposed fix
+## Fix
 
-Use the mapper's precision only for a property without a format. Leave `java.sql.Time` out of `ExactDates.needsCheck`.
+The mapper's precision applies only to a property that declares none. No pattern is checked against a `java.sql.Time`.
+
+## Test
+
+`precisionOfAMapperDoesNotApplyToAPropertyWithAPattern` and `patternOfAMapperDoesNotApplyToASqlTime` in `DecodingCheckTest` failed without
+the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. It is a regression of aaf94c5f, and takes an upgrade from ea95f00.
 
-Status: open
+Status: fixed for class initializers
 
 ## Promise
 
@@ -28,7 +28,19 @@ The class is initialized on a handler's thread, so `VersionedCodec.runHandler` s
 the process, and two workers of one build disagree. From reading, a cache has the same effect, and the earlier rules also empty a
 collection without a setter.
 
-## Proposed fix
+## Fix
 
-Do not let a run select the rules inside a class initializer. Runs of both SDKs can only agree on a shared value if every decoding that the
-application starts itself has one set of rules, which for a set is the order of ea95f00.
+Inside a class initializer, no run selects the rules. The stack is inspected only if the earlier rules would apply.
+
+## Test
+
+`CodecVersionTest.staticValueIgnoresTheRulesOfTheRunThatInitializesItsClass` failed without the fix. The script exits with 0.
+
+## Still open
+
+A set that the application decodes outside a handler, or in a class initializer, has another order than under ea95f00, also for
+that release's open runs. One shared object cannot have an order for each run. The remaining fix is hash order for every decoding that the
+application starts, also in clients and steps. It was not built, because those sets would lose their order again in all new runs.
+`CodecVersionTest.setThatIsDecodedOutsideAHandlerKeepsItsOrderInAnEarlierRun` is expected to fail.
+
+From reading, a cache that handlers fill still gets the rules of the first run.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -24,9 +25,11 @@ import java.text.SimpleDateFormat;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
@@ -229,6 +232,118 @@ final class DecodingCheckTest {
         .hasMessageContaining("field /" + name);
   }
 
+  interface Identified {
+    String id();
+  }
+
+  record Parcel(String id) implements Identified {}
+
+  static final class Shipment {
+    private final List<Parcel> parcelList = new ArrayList<>();
+    private final List<Long> deadlineList = List.of(5L);
+
+    @JsonCreator
+    Shipment(@JsonProperty("id") String unused) {}
+
+    public List<Parcel> getSorted() {
+      return parcelList.stream().sorted(Comparator.comparing(Identified::id)).toList();
+    }
+
+    public List<Parcel> getView() {
+      return new AbstractList<>() {
+        @Override
+        public int size() {
+          return parcelList.size();
+        }
+
+        @Override
+        public Parcel get(int index) {
+          return parcelList.get(index);
+        }
+      };
+    }
+
+    public List<Long> getPending() {
+      return deadlineList.stream().filter(time -> time > Wallet.TIME_SOURCE.getMillis()).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sorted", "view"})
+  void elementsForAGetterWithUnknownCodeAreRefused(String name) {
+    String json = "{\"id\": \"17\", \"" + name + "\": [{\"id\": \"a\"}]}";
+
+    assertThatThrownBy(() -> decodeJson(json, Shipment.class))
+        .hasMessageContaining("field /" + name);
+  }
+
+  @Test
+  void elementsThatAnAbstractClockFiltersAreIgnored() throws IOException {
+    assertThat(decodeJson("{\"id\": \"17\", \"pending\": [5]}", Shipment.class).getPending())
+        .isEmpty();
+  }
+
+  record Address(String domain, Optional<String> user) {}
+
+  static final class Contact {
+    public final String user;
+    private final List<Fee> feeList = List.of(new Fee());
+    private final List<Identified> itemList = List.of(new Parcel("a"));
+    private final Map<String, Object> attributeMap = Map.of("cents", 5L);
+    private final Address parsedAddress;
+    private final String upperCaseUser;
+
+    @JsonCreator
+    Contact(@JsonProperty("user") String user) {
+      this.user = user;
+      this.parsedAddress = new Address("example.org", Optional.of(user));
+      this.upperCaseUser = user.toUpperCase(Locale.ROOT);
+    }
+
+    public List<Fee> getFees() {
+      return feeList;
+    }
+
+    public List<Identified> getItems() {
+      return itemList;
+    }
+
+    public Map<String, Object> getAttributes() {
+      return attributeMap;
+    }
+
+    @JsonIgnoreProperties("user")
+    public Address getAddress() {
+      return parsedAddress;
+    }
+
+    public String getLabel() {
+      return upperCaseUser;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          fees       | [{"cents": 5}]            | [{"cents": 6}]
+          items      | [{"id": "a"}]             | [{"id": "b"}]
+          attributes | {"cents": 5}              | {"cents": 6}
+          address    | {"domain": "example.org"} | {"domain": "example.com"}
+          label      | null                      | "B"
+          """)
+  void getterOfAComputedFieldAcceptsOnlyItsJson(String name, String exact, String changed)
+      throws IOException {
+    String prefix = "{\"user\": \"a\", \"" + name + "\": ";
+
+    assertThat(decodeJson(prefix + exact + "}", Contact.class))
+        .usingRecursiveComparison()
+        .isEqualTo(new Contact("a"));
+    assertThatThrownBy(() -> decodeJson(prefix + changed + "}", Contact.class))
+        .hasMessageContaining("field /" + name);
+  }
+
   static final class Tariff {
     private long priceInCents = 100;
 
@@ -374,6 +489,22 @@ final class DecodingCheckTest {
 
     assertThat(ValueComparison.findTransferDifference(JacksonCodec.DEFAULT, shift))
         .contains(".day");
+  }
+
+  record Pickup(@JsonFormat(pattern = "yyyy-MM-dd hh:mm") Date time) {}
+
+  @Test
+  void precisionOfAMapperDoesNotApplyToAPropertyWithAPattern() {
+    var pickup = new Pickup(Date.from(Instant.parse("2027-01-01T15:30:00Z")));
+
+    assertThat(ValueComparison.findTransferDifference(createCodec("yyyy-MM-dd"), pickup))
+        .contains(".time");
+  }
+
+  @Test
+  void patternOfAMapperDoesNotApplyToASqlTime() throws IOException {
+    assertThat(createCodec("HH:mm").decode(encodeText("\"10:11:00\""), Time.class))
+        .isEqualTo(Time.valueOf("10:11:00"));
   }
 
   private static JacksonCodec createCodec(String pattern) {

@@ -74,6 +74,7 @@ final class ExactDates extends BeanDeserializerModifier {
     return (type.isTypeOrSubTypeOf(Date.class)
             || type.isTypeOrSubTypeOf(Calendar.class)
             || isXmlCalendar(type.getRawClass()))
+        && !FormatPrecision.isSqlTime(type.getRawClass())
         && StrictJson.isBuiltIn(deserializer)
         && !CodecVersion.isFirstStrict(config);
   }

@@ -77,7 +77,7 @@ final class FormatPrecision {
       return false;
     }
     // The date of a java.sql.Time has no meaning.
-    if (actual.getClass().getName().equals("java.sql.Time")) {
+    if (isSqlTime(actual.getClass())) {
       loss = Duration.ZERO;
     }
     if (loss.abs().compareTo(getMaxUnitLength("M")) >= 0) {
@@ -90,6 +90,11 @@ final class FormatPrecision {
     JsonNode json = writer.apply(expected);
     return json.equals(writer.apply(actual))
         && json.equals(writer.apply(addDuration(actual, loss.dividedBy(2))));
+  }
+
+  /** Jackson ignores every format for this class. A runtime may lack its module. */
+  static boolean isSqlTime(Class<?> type) {
+    return type.getName().equals("java.sql.Time");
   }
 
   /** Returns {@code time} itself if it is no point in time. */

@@ -57,6 +57,7 @@ final class GetterCode {
   private final Set<FieldRead> fieldReads = new HashSet<>();
   private boolean isComplete = true;
   private boolean isNondeterministic;
+  private boolean callsAbstractMethod;
 
   /** Whether the getter does more than wrap or copy a field. */
   private boolean computesResult;
@@ -84,10 +85,12 @@ final class GetterCode {
     return code;
   }
 
-  /**
-   * Returns whether the getter reads a clock or a random number, or calls an abstract method that
-   * may.
-   */
+  /** Returns whether the getter gets a result from an abstract method, which may read a clock. */
+  boolean callsAbstractMethod() {
+    return callsAbstractMethod;
+  }
+
+  /** Returns whether the getter reads a clock or a random number. */
   boolean isNondeterministic() {
     return isNondeterministic;
   }
@@ -119,7 +122,12 @@ final class GetterCode {
         readMethod(type, call, visitor);
       }
     }
-    isNondeterministic |= visitor.isDeclared && !visitor.hasCode;
+    callsAbstractMethod |=
+        visitor.isDeclared && !visitor.hasCode && !call.descriptor().endsWith(")V");
+    // The methods of a view are called only after the getter has returned.
+    if (call.name().equals("<init>") && SetterlessProperties.isContainer(owner)) {
+      isComplete = false;
+    }
   }
 
   /** Returns {@code type} and its superclasses, and then their interfaces. */

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
@@ -21,6 +22,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
+import com.fasterxml.jackson.databind.ser.PropertyWriter;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.mailrun.sdk.EncodedValue;
@@ -101,7 +103,7 @@ final class SetterlessProperties {
     if (!unmappedFields.isEmpty()) {
       // Jackson passes the message of an exception to its constructor only if it is no property.
       return isContainer(type) || (checksScalars && !description.getType().isThrowable())
-          ? findUnmappedMutator(description, definition.getGetter(), unmappedFields)
+          ? acceptOwnJson(findUnmappedMutator(description, definition.getGetter(), unmappedFields))
           : null;
     }
     return isContainer(type)
@@ -112,6 +114,53 @@ final class SetterlessProperties {
                         InstanceFields.isExcluded(other) && type.isAssignableFrom(other.getType()))
         ? SetterlessProperties::fillExcludedCollection
         : null;
+  }
+
+  /** Returns a mutator that does not refuse the JSON which the property already writes. */
+  private static @Nullable Mutator acceptOwnJson(@Nullable Mutator mutator) {
+    if (mutator == null) {
+      return null;
+    }
+    return (context, property, bean, json) -> {
+      try {
+        mutator.assignValue(context, property, bean, json);
+      } catch (JsonMappingException e) {
+        if (!writesJson(context, property, bean, json)) {
+          throw e;
+        }
+      }
+    };
+  }
+
+  /**
+   * Uses the writer of {@code property}, which applies its annotations and calls no other getter.
+   */
+  private static boolean writesJson(
+      DeserializationContext context,
+      SettableBeanProperty property,
+      Object bean,
+      TokenBuffer json) {
+    if (!(context.getParser().getCodec() instanceof ObjectMapper mapper)) {
+      return false;
+    }
+    SerializerProvider provider = mapper.getSerializerProviderInstance();
+    try (var written = new TokenBuffer(mapper, false)) {
+      written.writeStartObject();
+      for (var writers = provider.findValueSerializer(bean.getClass()).properties();
+          writers.hasNext(); ) {
+        PropertyWriter writer = writers.next();
+        if (writer.getName().equals(property.getName())) {
+          writer.serializeAsField(bean, written, provider);
+        }
+      }
+      written.writeEndObject();
+      boolean isOrdered = !(property.getMember().getValue(bean) instanceof Set);
+      return normalizeJson(writeTree(context, written).path(property.getName()), isOrdered)
+          .equals(normalizeJson(writeTree(context, json), isOrdered));
+    } catch (Exception e) {
+      // The caller reports the error of the decoding.
+      return false;
+    }
   }
 
   /** Compares the JSON with the result of {@code getter} only if that shows an unmapped field. */
@@ -137,13 +186,17 @@ final class SetterlessProperties {
             .findFirst()
             .orElse(null);
     if (!isContainer(getter.getRawType())) {
-      return returnedField != null
-          ? SetterlessProperties::checkState
+      if (returnedField != null) {
+        return createStateCheck(returnedField);
+      }
+      return code.callsAbstractMethod()
+          ? null
           : createScalarCheck(getter.getRawType(), readFields, unmappedAccessors);
     }
     Mutator viewCheck =
         (context, property, bean, json) -> {
           if (!readFields.isEmpty()
+              && !(code.callsAbstractMethod() && mayBeFiltered(context, bean, readFields, json))
               && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
             checkView(context, property, bean, json, returnedField);
           }
@@ -162,14 +215,29 @@ final class SetterlessProperties {
                         .returnsField(field));
   }
 
-  private static void checkState(
-      DeserializationContext context, SettableBeanProperty property, Object bean, TokenBuffer json)
+  /** Returns whether {@code fields} hold at least as many elements as {@code json}. */
+  private static boolean mayBeFiltered(
+      DeserializationContext context, Object bean, List<Field> fields, TokenBuffer json)
       throws IOException {
-    for (Object state : readAccessors(bean, List.of(property.getMember()))) {
-      if (hasOtherState(context, property, state, json, false)) {
-        throw createNoSetterError(context, property);
+    return writeTree(context, json).size()
+        <= fields.stream()
+            .mapToInt(field -> countElements(InstanceFields.getValue(field, bean)))
+            .sum();
+  }
+
+  private static Mutator createStateCheck(Field returnedField) {
+    // A sender writes null for a final field whose value it leaves to the creator.
+    boolean ignoresNull = Modifier.isFinal(returnedField.getModifiers());
+    return (context, property, bean, json) -> {
+      if (ignoresNull && json.firstToken() == JsonToken.VALUE_NULL) {
+        return;
       }
-    }
+      for (Object state : readAccessors(bean, List.of(property.getMember()))) {
+        if (hasOtherState(context, property, state, json, false)) {
+          throw createNoSetterError(context, property);
+        }
+      }
+    };
   }
 
   /** Returns whether {@code json} is neither what {@code state} writes nor a copy of it. */
@@ -529,7 +597,7 @@ final class SetterlessProperties {
     return false;
   }
 
-  private static boolean isContainer(Class<?> type) {
+  static boolean isContainer(Class<?> type) {
     return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
   }
 

@@ -198,6 +198,7 @@ public final class ValueComparison {
     if ((mode == Mode.STATE && isOpaque(expected))
         || (mode == Mode.TRANSFERRED
             && mappedFields != null
+            && (precision.isZero() || FormatPrecision.isSqlTime(expected.getClass()))
             && mappedFields.isSameTime(expected, actual))) {
       return null;
     }

@@ -73,7 +73,13 @@ public abstract class VersionedCodec implements PayloadCodec {
   /** Returns whether a decoding that the calling thread starts now needs the earlier rules. */
   static boolean needsFirstStrict() {
     BooleanSupplier selector = RULE_SELECTOR.get();
-    return selector != null && selector.getAsBoolean();
+    return selector != null && selector.getAsBoolean() && !isInitializingClass();
+  }
+
+  /** A static value serves all runs, so the run that initializes its class must not affect it. */
+  private static boolean isInitializingClass() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 
   /** Returns this codec, or its copy with the rules that the calling thread needs. */

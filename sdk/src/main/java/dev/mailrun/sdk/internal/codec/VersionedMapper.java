@@ -50,7 +50,7 @@ final class VersionedMapper extends JsonMapper {
   }
 
   private static boolean needsEarlierRules(DeserializationConfig config) {
-    return VersionedCodec.needsFirstStrict() && !CodecVersion.isFirstStrict(config);
+    return !CodecVersion.isFirstStrict(config) && VersionedCodec.needsFirstStrict();
   }
 
   private static final class Context extends DefaultDeserializationContext {

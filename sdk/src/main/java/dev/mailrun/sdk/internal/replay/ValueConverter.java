@@ -208,14 +208,12 @@ record ValueConverter(
   }
 
   /**
-   * Returns whether a worker of an earlier SDK first executed the code at the handler's position,
-   * which is about to decode a value itself.
+   * Returns whether an earlier SDK began the generation of the handler, which is about to decode a
+   * value itself. The position cannot decide, because the bytes may be from any earlier entry.
    */
   boolean selectEarlierRulesForHandler() {
     cursor.markVersionDependentValue();
-    // A replay may skip the entries of a scope, so they must all be earlier.
-    return getCodecVersion() != CodecVersion.CURRENT
-        && cursor.getLastScopeRecordPosition() <= versions.getFirstPosition();
+    return versions.getEarlierVersion() != 0;
   }
 
   /** Decodes an event or the result of a child, on any thread. */

@@ -113,7 +113,7 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  void encodedValueKeepsTheRulesOfItsEntry() {
+  void encodedValueKeepsTheRulesOfItsGeneration() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addEvent(ROUTE_JSON);
     addStep();
@@ -122,7 +122,7 @@ final class CodecVersionTest implements TaskOwner {
         (context, input) -> runStep(context, decodeRawRoute(context)) + decodeRawRoute(context);
 
     assertThat(getResult(Void.class, handler))
-        .isEqualTo(new Route(new HashSet<>(PORTS)) + "Route[ports=" + PORTS + "]");
+        .isEqualTo(new Route(new HashSet<>(PORTS)).toString().repeat(2));
   }
 
   @Test
@@ -142,7 +142,7 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  void mapperThatAHandlerCallsHasTheRulesOfItsPosition() {
+  void mapperThatAHandlerCallsHasTheRulesOfItsGeneration() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addStep();
     var mapper = JacksonCodec.createMapperBuilder().build();
@@ -152,7 +152,7 @@ final class CodecVersionTest implements TaskOwner {
                 + mapper.readValue(ROUTE_JSON, Route.class);
 
     assertThat(getResult(Void.class, handler))
-        .isEqualTo(new Route(new HashSet<>(PORTS)) + "Route[ports=" + PORTS + "]");
+        .isEqualTo(new Route(new HashSet<>(PORTS)).toString().repeat(2));
     assertThat(decodeRouteBytes().ports()).containsExactlyElementsOf(PORTS);
   }
 
@@ -178,6 +178,30 @@ final class CodecVersionTest implements TaskOwner {
   void rulesAreCommittedBeforeAStepThatFollowsADecodingByTheHandler() {
     assertRulesAreCommittedFirst(
         Void.class, (context, input) -> failInStep(context, decodeRouteBytes()));
+  }
+
+  private static final class SharedRoute {
+    static final Route VALUE = decodeRouteBytes();
+  }
+
+  @Test
+  void staticValueIgnoresTheRulesOfTheRunThatInitializesItsClass() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addStep();
+
+    assertThat(getResult(Void.class, (context, input) -> runStep(context, SharedRoute.VALUE)))
+        .isEqualTo(decodeRouteBytes().toString());
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-static-value-gets-earlier-rules.md")
+  void setThatIsDecodedOutsideAHandlerKeepsItsOrderInAnEarlierRun() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    addStep();
+    Route route = decodeRouteBytes();
+
+    assertThat(getResult(Void.class, (context, input) -> runStep(context, route)))
+        .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
   }
 
   private static Route decodeRouteBytes() {
