@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promise: END-7.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -19,6 +19,10 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/cancelled-step-delays-ca
 `StepBranch.countsAsAttempt` is true for the failure type `Cancelled`, so `StepRunner.awaitBackoff` includes the backoff of a step
 that never runs again. From reading: it also doubles in each later round, in which the step is only skipped.
 
-## Proposed fix
+## Fix
 
-Let a cancelled attempt count as no attempt. A recorded wait keeps its deadline, so old histories replay unchanged.
+A cancelled attempt counts as no attempt, and so has no backoff. A recorded wait keeps its deadline.
+
+## Test
+
+`StepReplayTest.backoffOfACancelledStepDoesNotDelayTheRetryOfAnother` failed without the fix.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: open
+Status: fixed
 
 **Promise.** UPGRADE-1, HANDLER-2 and HANDLER-8: a run that keeps failing backs off and parks, also during a rolling upgrade.
 
@@ -23,4 +23,14 @@ MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=... BASE_PORT=21000 journal/reproductions/mix
 `Proposer.enqueue` refuses the leader's own command with `UPGRADE_IN_PROGRESS`. `AssignmentTable.fail` ignores that result.
 It lasts as long as one node, also a dead one, holds the version back.
 
-**Proposed fix.** Set both fields only from version 3. Test each command that a leader builds at versions 1 and 2.
+## Fix
+
+Below version 3, `Proposer` removes those details from a task failure before it checks the command's version.
+
+## Test
+
+`FailedBuildsTest.decodingFailureIsRecordedAtEarlierVersions` and `workerCrashIsRecordedAtEarlierVersions` failed without the fix.
+
+## Cost
+
+None. Until the upgrade ends, such runs park as in the earlier release.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promises: LIMIT-4, STEP-8 and STEP-3.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -24,7 +24,18 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/quota-parking-drops-step
 the next task finds an announcement without an outcome. If `CommitBuffer.drain` has split a round into several commits,
 `TaskManager.onCommandApplied` drops the remaining ones.
 
-## Proposed fix
+## Fix
 
-From state machine version 3, do not park after a commit that ends with an announcement, or that its worker marks as followed by
-another part of the same decision. The commit with the last result then parks the run.
+From state machine version 3, a commit that parks the run omits its trailing announcements, whose steps have not started.
+A commit of announcements alone does not park, so each resumption still makes progress. Neither does one that its worker marks as
+`partial`.
+
+Never parking at an announcement was rejected: in a loop of at-most-once steps, every commit ends with one.
+
+## Test
+
+Both tests of `QuotaParkingTest` failed without the fix.
+
+## Cost
+
+A history can exceed the quota by one round of parallel steps. Workers of earlier SDKs mark no commit as partial.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promise: CLIENT-2.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -19,6 +19,14 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/quota-reorders-sends.py
 `SendGroup` lets each following send reserve the size of the largest one before it. That reservation refuses the third send,
 although it fits, but not the smaller fourth. `SendSequencer` then repeats the third as the first of a request, where it is accepted.
 
-## Proposed fix
+## Fix
 
-Reserve the sum of the preceding sizes in `SendGroup.submitSends`. A send that the quota refuses then has no accepted successor.
+Each send reserves the sum of the preceding sizes, so one that the quota refuses has no accepted successor.
+
+## Test
+
+`SendGroupTest.quotaAcceptsNoSendBehindOneThatItRefused` failed without the fix.
+
+## Cost
+
+Within 256 KiB of the quota, more pipelined sends need a second request.

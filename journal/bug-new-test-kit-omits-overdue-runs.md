@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promise: KIT-1.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -17,6 +17,10 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/test-kit-omits-overdue-r
 
 `QueryExecution.readListing` sets `overdue_at`, and `LocalPartition.query` does not.
 
-## Proposed fix
+## Fix
 
-Set it to the time of the partition.
+Both call `Listings.addTime`.
+
+## Test
+
+`TestEnvironmentTest.heldRunIsListedAsOverdue` failed without the fix.

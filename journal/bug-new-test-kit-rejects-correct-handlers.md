@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promises: KIT-1 and KIT-6.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -22,6 +22,11 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/test-kit-rejects-correct
 `HistoryReplayer.addFullBatch` creates `maxEvents` events, although the engine returns at most 1,000.
 `CallTrace.UNRECORDED_CALLS` lacks `awaitResults`, which has no entry once all outcomes are known.
 
-## Proposed fix
+## Fix
 
-Limit the batch to `Limits.MAX_OUTCOME_EVENTS`, and add `awaitResults` to `UNRECORDED_CALLS`.
+The placeholder batch has at most 1,000 events, and `awaitResults` counts as a call that may have no entry.
+
+## Test
+
+`HistoryReplayerTest.openWaitForABatchOfAnySizeReplays` and `TestEnvironmentTest.scopeThatAwaitsKnownResultsIsDeterministic`
+failed without the fix.

@@ -35,6 +35,20 @@ public final class CommandVersions {
         || version >= getRequiredVersion(command);
   }
 
+  /** Returns {@code command} without the details of a task failure that {@code version} lacks. */
+  public static Command removeUnsupportedDetails(Command command, int version) {
+    if (version >= 3 || !command.hasFailTask()) {
+      return command;
+    }
+    Command.Builder reduced = command.toBuilder();
+    reduced
+        .getFailTaskBuilder()
+        .clearDecodingFailed()
+        .clearDecodeFailureBuild()
+        .clearCrashedBuildId();
+    return reduced.build();
+  }
+
   private static int getRequiredVersion(Command command) {
     SendEvent send = command.getSend();
     boolean isStampedForward = send.getRemainingForwardCount() > 0 && send.getDeliveryStamp() != 0;

@@ -25,6 +25,13 @@ public final class Listings {
 
   private Listings() {}
 
+  /** Returns {@code query} with {@code now} as the time at which waits are overdue. */
+  public static Query addTime(Query query, long now) {
+    return query.hasListRuns()
+        ? query.toBuilder().setListRuns(query.getListRuns().toBuilder().setOverdueAt(now)).build()
+        : query;
+  }
+
   /**
    * Answers a valid {@link ListRuns} or {@link ListDeadLetters} query. It blocks, and may run on
    * any thread. {@code store} must be a snapshot, because a listing reads an index and then

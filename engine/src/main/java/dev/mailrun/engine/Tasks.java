@@ -1,5 +1,6 @@
 package dev.mailrun.engine;
 
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
@@ -169,8 +170,17 @@ final class Tasks {
     updateAttributes(run, commit);
     DeadLetters.preloadUndecodablePayloads(run, commit);
     boolean lastEntryResolved = false;
-    for (int index = 0; index < commit.getEntriesCount(); index++) {
+    int announcementIndex = findTrailingAnnouncements(commit, context);
+    for (int index = 0; index < announcementIndex; index++) {
       lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
+    }
+    // Parking would lose the entries that the worker holds, or a step that only it may start.
+    boolean defersParking = commit.getPartial() && context.isVersionAtLeast(3);
+    if (defersParking || announcementIndex == 0 || !isOverQuota(run, context)) {
+      for (int index = announcementIndex; index < commit.getEntriesCount(); index++) {
+        appendEntry(run, commit.getEntries(index), context);
+        defersParking = true;
+      }
     }
     run.mailbox.clearPreloadedPayloads();
     endGeneration(run, commit, context);
@@ -180,7 +190,7 @@ final class Tasks {
     HistoryEntry resolved =
         lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;
     boolean parked =
-        parkIfOverQuota(run, context)
+        (!defersParking && parkIfOverQuota(run, context))
             || (resolved != null && Cancellations.parkIfIgnored(run, resolved.getWait(), context));
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
@@ -190,6 +200,21 @@ final class Tasks {
       result.setResolvedEntry(resolved);
     }
     return result.build();
+  }
+
+  /** Returns the index from which the entries of {@code commit} announce at-most-once steps. */
+  private static int findTrailingAnnouncements(CommitTask commit, LogContext context) {
+    int index = commit.getEntriesCount();
+    while (context.isVersionAtLeast(3)
+        && index > 0
+        && commit.getEntries(index - 1).getMarker().getKind() == MARKER_KIND_STEP_START) {
+      index--;
+    }
+    return index;
+  }
+
+  private static boolean isOverQuota(Run run, LogContext context) {
+    return run.record.getHistoryBytes() > context.policy().getRunQuotaBytes();
   }
 
   private static boolean isCurrent(Run run, long instanceId, int generation, int position) {
@@ -259,7 +284,7 @@ final class Tasks {
   private static boolean parkIfOverQuota(Run run, LogContext context) {
     long historyBytes = run.record.getHistoryBytes();
     long quotaBytes = context.policy().getRunQuotaBytes();
-    if (historyBytes <= quotaBytes || run.isClosed()) {
+    if (!isOverQuota(run, context) || run.isClosed()) {
       return false;
     }
     String message =

@@ -43,7 +43,14 @@ final class CallTrace {
 
   /** The calls that may have no history entry. A replay always skips a body with only these. */
   private static final Set<String> UNRECORDED_CALLS =
-      Set.of("scope", "loop", "shield", "setStatusValue", "getVersion", "retireVersion");
+      Set.of(
+          "scope",
+          "loop",
+          "shield",
+          "setStatusValue",
+          "getVersion",
+          "retireVersion",
+          "awaitResults");
 
   private final BitSet indexesInFinishedBodies = new BitSet();
   private final List<Call> calls = new ArrayList<>();

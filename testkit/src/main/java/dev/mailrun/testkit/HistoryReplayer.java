@@ -9,6 +9,7 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.RunDescription;
@@ -141,7 +142,9 @@ public final class HistoryReplayer {
         .setWait(
             wait.toBuilder()
                 .setResolution(WAIT_RESOLUTION_EVENTS)
-                .addAllEvents(Collections.nCopies(wait.getMaxEvents(), event)))
+                .addAllEvents(
+                    Collections.nCopies(
+                        Math.min(wait.getMaxEvents(), Limits.MAX_OUTCOME_EVENTS), event)))
         .build();
   }
 

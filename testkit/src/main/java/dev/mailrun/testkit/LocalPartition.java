@@ -102,7 +102,8 @@ final class LocalPartition {
     engine.drainWrites(batch);
     store.write(batch);
     engine.onWritesStored();
-    return Listings.list(store, SlotRange.ALL, query, engine.getTimeAdjustment());
+    return Listings.list(
+        store, SlotRange.ALL, Listings.addTime(query, time), engine.getTimeAdjustment());
   }
 
   String getWorkflow(String runId) {

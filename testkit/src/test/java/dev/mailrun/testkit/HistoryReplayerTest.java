@@ -106,6 +106,24 @@ class HistoryReplayerTest {
   }
 
   @Test
+  void openWaitForABatchOfAnySizeReplays() {
+    var workflow =
+        WorkflowDefinition.of(
+            "batch",
+            Void.class,
+            (context, unused) ->
+                context
+                    .waitForBatch(List.of(PAYMENT), Integer.MAX_VALUE, WaitOptions.NO_TIMEOUT)
+                    .size());
+    environment.register(workflow);
+    environment.getClient().start("batch", "batch", null);
+
+    assertThatCode(
+            () -> new HistoryReplayer(workflow).replayJson(environment.exportHistory("batch")))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void newStepNeedsAVersionMarker() {
     Consumer<WorkflowContext> insure = context -> context.step("insure", step -> {});
     Consumer<WorkflowContext> insureNewRuns =

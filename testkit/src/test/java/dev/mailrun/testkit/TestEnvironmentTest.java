@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.RunFilter;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.SendResult;
+import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.RunCancelledException;
@@ -48,6 +50,37 @@ class TestEnvironmentTest {
 
     assertThat(client.send("run", PAYMENT, "5 EUR")).isEqualTo(new SendResult.Accepted(1));
     assertThat(getResult("run")).isEqualTo("paid 5 EUR");
+  }
+
+  @Test
+  void heldRunIsListedAsOverdue() throws Exception {
+    client.start("run", "order", null);
+    client.holdTimeouts("run");
+    assertThat(client.listRuns(RunFilter.ALL.withOverdueWait())).isEmpty();
+    environment.advanceTime(Duration.ofHours(25));
+
+    assertThat(client.listRuns(RunFilter.ALL.withOverdueWait())).hasSize(1);
+  }
+
+  @Test
+  void scopeThatAwaitsKnownResultsIsDeterministic() throws Exception {
+    environment.register(defineWorkflow("leg", (context, input) -> "done"));
+    environment.register(
+        defineWorkflow(
+            "journey",
+            (context, input) -> {
+              var children =
+                  context.startChildren(
+                      List.of(new ChildRequest("leg", "leg", null)), String.class);
+              context.awaitResults(children);
+              String result =
+                  context.scope(
+                      "collect", String.class, () -> context.awaitResults(children).getFirst());
+              return context.step("book", String.class, step -> result);
+            }));
+    client.start("run", "journey", null);
+
+    assertThat(getResult("run")).isEqualTo("done");
   }
 
   @Test

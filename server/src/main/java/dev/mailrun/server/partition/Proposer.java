@@ -95,8 +95,10 @@ final class Proposer {
     this.batchTimer = batchTimer;
   }
 
-  void enqueue(Command command, Consumer<CommandResult> callback) {
-    if (!CommandVersions.isSupported(command, getNextPolicy().getStateMachineVersion())) {
+  void enqueue(Command submitted, Consumer<CommandResult> callback) {
+    int version = getNextPolicy().getStateMachineVersion();
+    Command command = CommandVersions.removeUnsupportedDetails(submitted, version);
+    if (!CommandVersions.isSupported(command, version)) {
       callback.accept(UPGRADE_IN_PROGRESS);
       return;
     }

@@ -112,12 +112,7 @@ public final class QueryExecution {
   private void readListing() {
     SlotRange slots = leadership.getReplica().getSlots();
     TimeAdjustment times = leadership.getEngine().getTimeAdjustment();
-    Query listing =
-        query.hasListRuns()
-            ? query.toBuilder()
-                .setListRuns(query.getListRuns().toBuilder().setOverdueAt(leadership.getTime()))
-                .build()
-            : query;
+    Query listing = Listings.addTime(query, leadership.getTime());
     leadership
         .getContext()
         .scanStore(

@@ -51,7 +51,7 @@ final class SendGroup {
       group.submit(
           first.toBuilder().setSend(send.toBuilder().setPrecedingBytes(precedingBytes)).build(),
           submitter);
-      precedingBytes = Math.max(precedingBytes, send.getSerializedSize());
+      precedingBytes += send.getSerializedSize();
     }
     group.submitting = false;
     group.respondIfComplete();

@@ -6,11 +6,13 @@ import static dev.mailrun.server.partition.TestCommands.createStart;
 import static dev.mailrun.server.partition.TestCommands.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the failed task of one build means for the later tasks of its run. */
 class FailedBuildsTest {
@@ -48,6 +51,46 @@ class FailedBuildsTest {
 
     assertThat(task.hasEarlierBuilds()).isTrue();
     assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void decodingFailureIsRecordedAtEarlierVersions(int version) {
+    var earlier = new LeaderHarness();
+    earlier.setStateMachineVersion(version);
+    earlier.submit(createStart("run"));
+    var worker =
+        new TestWorker(earlier, TestWorker.createHello("old").setProtocolVersion(version), 1);
+    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+    Task task = worker.takeTasksAfter(50).getFirst();
+    var request = Request.newBuilder().setTaskToken(task.getToken());
+    FailTask.Builder failure = request.getCommandBuilder().setRunId("run").getFailTaskBuilder();
+    failure.setInstanceId(task.getInstanceId()).setDecodingFailed(true);
+    failure.getCauseBuilder().setType("dev.mailrun.sdk.PayloadDecodeException");
+    worker.commit(request.build());
+    earlier.advanceMillis(50);
+
+    assertThat(earlier.appliedCommands).filteredOn(Command::hasFailTask).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void workerCrashIsRecordedAtEarlierVersions(int version) {
+    var earlier = new LeaderHarness();
+    earlier.setStateMachineVersion(version);
+    earlier.submit(createStart("run"));
+    for (int count = 0; count < 10; count++) {
+      var worker =
+          new TestWorker(earlier, TestWorker.createHello("old").setProtocolVersion(version), 1);
+      worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+      for (Task task : worker.takeTasksAfter(5_000)) {
+        var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
+        worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+      }
+      earlier.dispatcher.detach(worker.session);
+    }
+
+    assertThat(earlier.appliedCommands).anyMatch(Command::hasFailTask);
   }
 
   @Test

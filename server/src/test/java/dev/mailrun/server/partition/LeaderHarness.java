@@ -128,6 +128,10 @@ public final class LeaderHarness implements Replica {
     policy = policy.toBuilder().setStateMachineVersion(version).build();
   }
 
+  public void setRunQuotaBytes(long quotaBytes) {
+    policy = policy.toBuilder().setRunQuotaBytes(quotaBytes).build();
+  }
+
   /** Returns the rows of a backup, which must fit into one chunk. */
   public List<RunRow> exportRows() {
     advanceMillis(2 * NANOSECONDS.toMillis(CHECKPOINT_PERIOD_NANOS));

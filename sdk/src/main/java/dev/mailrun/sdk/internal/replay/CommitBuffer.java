@@ -47,6 +47,7 @@ final class CommitBuffer {
   /** The indexes of the entries that begin a commit because of earlier decoding errors. */
   private final BitSet splitIndexes = new BitSet(0);
 
+  private final boolean marksPartialCommits;
   private int undecodableBytes;
   private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
@@ -54,6 +55,7 @@ final class CommitBuffer {
 
   CommitBuffer(Task task, UnreadEventPolicy policy, CodecRecord codec) {
     this.unrecordedCodec = task.hasCodec() || task.getStateMachineVersion() < 3 ? null : codec;
+    this.marksPartialCommits = task.getStateMachineVersion() >= 3;
     this.runId = task.getRunId();
     this.instanceId = task.getInstanceId();
     this.generation = task.getGeneration();
@@ -68,6 +70,7 @@ final class CommitBuffer {
   }
 
   private CommitBuffer(CommitBuffer previous) {
+    this.marksPartialCommits = previous.marksPartialCommits;
     this.runId = previous.runId;
     this.instanceId = previous.instanceId;
     this.generation = previous.generation;
@@ -129,7 +132,7 @@ final class CommitBuffer {
       if (commitBytes > MAX_ENTRY_BYTES_PER_COMMIT
           || splitIndexes.get(index)
           || commit.getEntriesCount() == Limits.MAX_COMMIT_ENTRIES) {
-        commands.add(toCommand(commit));
+        commands.add(toCommand(commit.setPartial(marksPartialCommits)));
         commit = startCommit(firstPosition + index);
         commitBytes = entry.getSerializedSize();
       }

@@ -25,6 +25,7 @@ record StepBranch(
     @Nullable KeyContext keyContext,
     int attempt) {
   private static final String INTERRUPTION_TYPE = "WorkerShutdown";
+  private static final String CANCELLATION_TYPE = "Cancelled";
   private static final String CRASH_TYPE = "StepCrash";
   private static final String WITHDRAWAL_TYPE = "StepNotStarted";
 
@@ -69,7 +70,7 @@ record StepBranch(
   }
 
   StepEntry createCancellation(String message) {
-    return startRetriedEntry().setFailure(Failures.create("Cancelled", message)).build();
+    return startRetriedEntry().setFailure(Failures.create(CANCELLATION_TYPE, message)).build();
   }
 
   /** Returns the outcome of an attempt that outlasted its worker. It counts as no attempt. */
@@ -101,6 +102,7 @@ record StepBranch(
   static boolean countsAsAttempt(StepEntry entry) {
     String type = entry.getFailure().getType();
     return !type.equals(INTERRUPTION_TYPE)
+        && !type.equals(CANCELLATION_TYPE)
         && !type.equals(CRASH_TYPE)
         && !type.equals(WITHDRAWAL_TYPE);
   }

@@ -75,6 +75,8 @@ final class EngineNode implements Network, KeyValueReader {
   /** Makes the node end the task after the next commit whose last entry is a marker. */
   boolean endsTaskAtNextMarkerCommit;
 
+  long runQuotaBytes = PartitionEngine.DEFAULT_POLICY.getRunQuotaBytes();
+
   private boolean grantsReclaims;
 
   /**
@@ -96,7 +98,7 @@ final class EngineNode implements Network, KeyValueReader {
         CommandBatch.newBuilder()
             .setEarliest(millis)
             .setLatest(millis)
-            .setPolicy(PartitionEngine.DEFAULT_POLICY)
+            .setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(runQuotaBytes))
             .build());
   }
 

@@ -317,6 +317,24 @@ final class StepReplayTest {
   }
 
   @Test
+  void backoffOfACancelledStepDoesNotDelayTheRetryOfAnother() {
+    StepOptions slowRetry =
+        StepOptions.DEFAULT.withBackoff(Duration.ofHours(1), Duration.ofHours(1)).cancellable();
+    Step<Integer> track = new Step<>("track", Integer.class, slowRetry, step -> 0);
+    Step<Integer> refund = Step.of("refund", Integer.class, step -> 1 / (step.attempt() - 1));
+    harness.run(
+        (context, unused) -> {
+          context.shield(() -> context.sleep(Duration.ofSeconds(1)));
+          return context.parallel(List.of(track, refund));
+        });
+    harness.cancel();
+    harness.advanceTime(Duration.ofSeconds(1));
+    harness.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_CANCELLED);
+  }
+
+  @Test
   void divergenceParksTheRunUntilTheCodeIsFixed() {
     harness.run((context, unused) -> context.waitFor(FIRST).payload());
     harness.deploy((context, unused) -> context.step("ship", String.class, step -> "shipped"));
