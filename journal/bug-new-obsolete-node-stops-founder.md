@@ -1,0 +1,31 @@
+# One obsolete node stops the founder of a healthy cluster, and then the cluster
+
+Found by an independent tester, a model, at 8bd70fb2. It is a regression of b647f834.
+
+Status: open
+
+**Promise.** STORE-1, MEMBER-4, MEMBER-9.
+
+**How it showed.** A one-node cluster has a volume snapshot, and grows to three nodes. All three fail. The operator restores the
+snapshot and adds two new nodes, and that cluster is healthy. One old node, which is no majority of anything, then starts again.
+
+1. The founder exits with status 70, and refuses every later start on its intact directory. The obsolete node keeps running.
+2. The operator starts the founder with an empty directory, as its message demands, and with its unchanged seeds (itself). In 2 of 3
+   runs the obsolete node admitted it. The founder then fenced a healthy member, and both remaining nodes answered 503.
+   With the new nodes among its seeds it rejoined the right nodes in 3 of 3 runs.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/obsolete-node-stops-founder.py
+```
+
+Step 1 showed in 5 of 5 runs. With `CONTROL=1` the script passes. So it does before b647f834, where only the obsolete node exits.
+
+`SCENARIO=undo` stops a directory that was never restored (1 of 1; it passes before b647f834). The founder merely rebooted before it grew. A
+mistaken restore admits one node, and the operator puts the intact volume back. That node then stops the intact founder for good.
+
+**Cause.** `has_grown_unverified` is set by any reboot before the growth, and is never cleared. `HelloVerifier.checkSupersession` then
+yields to any one sender with a replica, even if this node has a live majority without its own vote, and the sender has none.
+In step 2, `Joiner.addMemberAddress` takes whichever history contacts it first.
+
+**Proposed fix.** Let `identify` state whether the sender's map is current, which needs a leading controller. Yield only to such a
+sender, and merely refuse the others. The two intact nodes of `restored-founder-fences-member.py` elect a controller, so that case stays fixed.
