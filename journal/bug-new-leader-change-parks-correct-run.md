@@ -18,19 +18,23 @@ A supervisor kills the only worker 2 s after each attachment, and the run's step
 | The workers get another build ID (`TRIGGER=deploy`), two runs | The same by the 9th kill, which is that build's first |
 | Nothing (`CONTROL=1`), one run | Not parked after 15 kills, and completes |
 
+With `TRIGGER=parked`, a build that throws has parked the run, and the loop hits the fixed build. In two runs, three kills barred
+that build from the run. After two kills the run completed.
+
 ```sh
 MAILRUN_HOME=$PWD BASE_PORT=21000 TRIGGER=restart journal/reproductions/leader-change-parks-correct-run.py
 ```
 
 ## Cause
 
-`TaskRouter.createStabilityFilter` is all that withholds the last attempt, and it passes a new worker in both cases.
+`TaskRouter.createStabilityFilter` is all that withholds the last attempt, and it passes a new worker in each case.
 
 - The failure count of 4 is in the log, but `stableAgeMicros` is in `RunHints`, which every new leadership starts empty.
   It stays 0 until the third loss, and that is also the first loss that counts, so it parks the run.
   From reading, so does a transfer of leadership, a split, or the eviction of the hint.
 - A build that is not in `crashedBuildIds` skips the check, but inherits the count and the survival time. One loss thus
   parks the run for both builds. A deploy or rollback is the usual first reaction to a crash loop.
+- `isAtLastAttempt` is false for a parked run, although one counted loss then adds the build to `crashedBuildIds`.
 
 ## Proposed fix
 

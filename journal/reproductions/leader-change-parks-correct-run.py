@@ -3,6 +3,7 @@
 
 A supervisor kills the only worker 2 s after each attachment, until the run parks or 15 times. The run's step takes 5 s.
 After the eighth kill the node restarts (TRIGGER=restart), or the workers get another build ID (TRIGGER=deploy).
+With TRIGGER=parked, a build that throws has parked the run before the loop, which then hits the fixed build.
 Then a worker stays up for 40 s. CONTROL=1 omits the trigger.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
@@ -122,6 +123,9 @@ public class TestWorker {
     Worker worker = Worker.builder(ConnectionOptions.of(arguments[0]))
         .buildId(arguments[1])
         .register(WorkflowDefinition.of("order", Void.class, (context, input) -> {
+          if (arguments[1].equals("throwing")) {
+            throw new IllegalStateException("This build always throws");
+          }
           context.step("book", step -> Thread.sleep(5_000));
           return "done";
         }))
@@ -140,6 +144,11 @@ def is_serving():
         return False
 
 
+def is_parked_for_crashes():
+    run = describe_run("order")
+    return run["status"] == "parked" and run["failure"]["type"] == "WorkerCrash"
+
+
 def restart_node(node):
     os.kill(node["pid"], signal.SIGTERM)
     wait_until(lambda: not Path(f"/proc/{node['pid']}").exists(), 60, "exit of the node")
@@ -151,9 +160,13 @@ def check_promise():
     compile_worker(SOURCE)
     node = start_cluster(1)[0]
     start_run("order", "order")
+    if os.environ.get("TRIGGER") == "parked":
+        worker = start_worker("throwing", "throwing")
+        wait_until(lambda: describe_run("order")["status"] == "parked", 30, "parking")
+        worker.kill()
     build_id = "first"
     kill_count = 0
-    while kill_count < 15 and describe_run("order")["status"] != "parked":
+    while kill_count < 15 and not is_parked_for_crashes():
         worker = start_worker(f"worker{kill_count}", build_id)
         time.sleep(2)
         worker.kill()
