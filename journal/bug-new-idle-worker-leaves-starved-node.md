@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,6 +32,15 @@ From reading: `NodeSelector.adjustSubset` leaves a node that reports over 64 wor
 The starved node asks for one worker each 500 ms, and `WorkerDiscovery.referWorker` picks any at random, so nearly always a busy one.
 A cluster of over 16 nodes uses the same referral. That was not run.
 
-## Proposed fix
+## Fix
 
-In `referWorker`, prefer workers for which `canTakeTask` holds.
+If the worker that `referWorker` picks cannot take a task, it also refers one that can. The first referral remains, because the workers
+with credits may be unable to reach the starved node, or to execute its runs.
+
+## Test
+
+`WorkerDiscoveryTest.refersTheOnlyWorkerWithCreditsToAStarvedNode` failed without the fix.
+
+## Cost
+
+A request refers up to two workers. From reading, a starved node among more than 16 may still ask several nodes before one has the idle worker.

@@ -29,7 +29,7 @@ import java.util.random.RandomGenerator;
 /**
  * Finds a worker for a node whose runs wait for one. In a large cluster each worker attaches to
  * only a few nodes. Nodes gossip where they last saw workers of each workflow; a starved node asks
- * those nodes, which each tell one of their workers to attach. No controller takes part.
+ * those nodes, which each tell up to two workers to attach. No controller takes part.
  *
  * <p>Gossip goes to the nodes at power-of-four distances in the map's node list, so a node has at
  * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds. A node prefers
@@ -272,7 +272,18 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     if (pool == null || !pool.hasWorker(filter)) {
       return;
     }
-    WorkerSession worker = pickRandom(pool.getSessions().stream().filter(filter).toList());
+    List<WorkerSession> workers = pool.getSessions().stream().filter(filter).toList();
+    List<WorkerSession> available =
+        workers.stream().filter(worker -> worker.canTakeTask(workflow)).toList();
+    // A busy worker is referred too, since the available ones may not reach the starved node.
+    WorkerSession selected = pickRandom(workers);
+    sendReferral(selected, starvedNodeId);
+    if (!available.isEmpty() && !available.contains(selected)) {
+      sendReferral(pickRandom(available), starvedNodeId);
+    }
+  }
+
+  private void sendReferral(WorkerSession worker, int starvedNodeId) {
     nodes.stream()
         .filter(node -> node.getId() == starvedNodeId)
         .forEach(node -> worker.link.sendAttachAddress(node.getClientAddress()));

@@ -216,6 +216,22 @@ class WorkerDiscoveryTest {
   }
 
   @Test
+  void refersTheOnlyWorkerWithCreditsToAStarvedNode() {
+    startNodes(SUBSET_SIZE);
+    IntStream.range(0, 120).forEach(index -> new FakeWorker("busy-" + index));
+    var idle = new FakeWorker("idle");
+    FakeNode starved = nodes.getFirst();
+    starved.dispatcher.detach(idle.sessions.remove(starved));
+    idle.sessions.values().forEach(session -> session.addCredits(1, 1));
+    loop.advance(SECONDS.toNanos(5));
+
+    starved.pool.markStarved();
+    loop.advance(SECONDS.toNanos(1));
+
+    assertThat(idle.sessions).containsKey(starved);
+  }
+
+  @Test
   void nodesForgetAWorkflowAfterItsLastWorkerHasLeft() {
     startNodes(5);
     Dispatcher dispatcher = nodes.getFirst().dispatcher;
