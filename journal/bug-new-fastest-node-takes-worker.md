@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -31,6 +31,14 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/fastest-node-takes-worke
 From reading: for one free handler, `NodeSession.computeShare` gives every node a credit. The first task to arrive starts.
 The others are released after 500 ms, and lose the same race next time. It matters if handlers become free less often than that.
 
-## Proposed fix
+## Fix
 
-When the free handlers are fewer than the nodes, grant credits first to the nodes whose tasks were released.
+`CreditAllocator` queues each node and workflow whose task was released for lack of a handler, and reserves the next handler for the first of them.
+
+## Test
+
+In `CreditTest.nodesAlternateOnTheOnlyHandlerOfAWorker`, three nodes got 12, 0 and 0 handlers without the fix, and 4 each with it.
+
+## Cost
+
+If another worker has taken the released task, the reserved handler is idle for up to 250 ms, and other nodes send this worker no task of that workflow meanwhile.

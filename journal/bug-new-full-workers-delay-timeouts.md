@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -36,7 +36,14 @@ and `WorkerPool` has meanwhile advanced by time, so the task can pass over the i
 
 With one workflow, a full worker leaves one credit on each node (`CreditBalance.negligibleBalance`). Each of these delays one task.
 
-## Proposed fix
+## Fix
 
-Let a worker tell its nodes which workflows are at their limit, and revoke the last credit too. Without a change of the protocol:
-after a release, prefer other workers for that workflow until the releasing worker commits or some seconds have passed.
+A worker [reports the workflows at their limit](bug-new-one-long-step-blocks-node.md), and a full worker revokes its last credit too.
+
+## Test
+
+`WorkerShareTest` checks that no run waits while a worker has room. 19 of its 40 seeds failed before this fix and the linked one.
+
+## Cost
+
+A worker that becomes full sends one more frame to each node. Nodes still compete for its last handler, and a task that loses waits up to 750 ms.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 37f325fb. It is a gap in [the fix](bug-new-crash-loop-parks-correct-run.md) of 4b6c6f76.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -36,8 +36,15 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 TRIGGER=restart journal/reproductions/leader-c
   parks the run for both builds. A deploy or rollback is the usual first reaction to a crash loop.
 - `isAtLastAttempt` is false for a parked run, although one counted loss then adds the build to `crashedBuildIds`.
 
-## Proposed fix
+## Fix
 
-Let a loss park a run only if its worker had passed a check with a known stable age when it got the task. Otherwise revoke the task
-and only update the hint. For another build, also note in the hint that its workers need the check from now on.
-A run that does kill workers then kills one more for each leadership or build.
+A loss at the last attempt counts only if the leader had an estimate of the stable age, and the worker had reached it when the task started.
+After a worker of a build without a recorded crash is lost at that attempt, the workers of all builds need that age.
+
+## Test
+
+Both cases of `DispatcherTest.crashLoopParksNoRunAfterALeaderChangeOrADeploy` failed without the fix. They also check that the loss of a stable worker still parks the run.
+
+## Cost
+
+A run that does kill workers kills one more per leadership. After it has killed two builds, a third may wait up to 30 s for its last attempt.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -36,7 +36,20 @@ From reading: if a workflow has a task from this node on the worker, `WorkerSess
 These credits are only the node's share of the free handlers. That share is often 1. If it rises to 2, `CreditBalance.adjustTo`
 sends nothing until the next request to that node, and none comes before the step ends.
 
-## Proposed fix
+## Fix
 
-Only the worker knows whether a workflow is at its limit (`HandlerScheduler.isAtLimit`). Let it tell its nodes, and drop their guess.
-That also fixes [the opposite error](bug-new-full-workers-delay-timeouts.md). Removing `credits > 1` alone would make that one more frequent.
+The invariant: no run waits while an attached worker has room for its workflow, and no workflow fills a shared worker of two or more tasks.
+
+The worker now computes how many more tasks each workflow may get, and reports those near their limit in `ClientFrame.workflow_limits`.
+A node obeys these reports, and estimates only for an SDK that sends none. The limit also covers tasks that wait for a pacer or for memory,
+which the estimate used to bound. A shared worker grants credits for three quarters of its free handlers, so that one burst fits the limit.
+
+## Test
+
+`WorkerShareTest` checks the invariant on simulated clusters with up to 12 small workers, three workflows and long handlers.
+19 of its 40 seeds failed without the fix, and 150 seeds passed with it.
+
+## Cost
+
+The protocol has one more field, and a worker sends a frame to each node whenever a workflow reaches or leaves its limit.
+Workers of earlier releases keep the bug. The share of credits in bytes is still each node's estimate.

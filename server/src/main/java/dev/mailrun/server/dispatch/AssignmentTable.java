@@ -100,7 +100,7 @@ final class AssignmentTable {
     if (task.getWorkerLossCount() == 0) {
       assignment.markStarted(getNanoTime(), false);
     }
-    worker.addCredits(-1, -HistoryBlocks.computeExpandedSize(task));
+    worker.chargeTasks(assignment.workflow, 1, HistoryBlocks.computeExpandedSize(task));
     build.runWhenActive(() -> sendTask(assignment, task));
     return assignment;
   }
@@ -108,7 +108,8 @@ final class AssignmentTable {
   /** The run may have been cancelled or terminated while the task waited for its build's record. */
   private void sendTask(Assignment assignment, Task task) {
     if (!assignment.isHeld()) {
-      assignment.worker.addCredits(1, HistoryBlocks.computeExpandedSize(task));
+      assignment.worker.chargeTasks(
+          assignment.workflow, -1, -HistoryBlocks.computeExpandedSize(task));
       return;
     }
     boolean isOutdated =
@@ -280,20 +281,36 @@ final class AssignmentTable {
             .toList();
     for (Assignment assignment : lost) {
       leadership.getContext().metrics().countLostTask();
-      OptionalLong startNanos = assignment.getStartNanos();
-      boolean isRepeatedLoss =
-          startNanos.isPresent()
-              && hints.addWorkerLoss(
-                  assignment.run.getRunId(),
-                  NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()),
-                  NANOSECONDS.toMicros(lossNanos - worker.attachNanos));
-      if (isRepeatedLoss && assignment.isExecutingAlone()) {
+      if (recordLoss(assignment, lossNanos) && assignment.isExecutingAlone()) {
         fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run, worker.hello)));
       } else {
         revoke(assignment);
       }
     }
     return lost.size();
+  }
+
+  /**
+   * Returns whether the loss may count as a failure. The last one needs a worker that was stable.
+   */
+  private boolean recordLoss(Assignment assignment, long lossNanos) {
+    OptionalLong startNanos = assignment.getStartNanos();
+    if (startNanos.isEmpty()) {
+      return false;
+    }
+    RunHandle run = assignment.run;
+    WorkerSession worker = assignment.worker;
+    boolean wasStable =
+        hints
+            .getWorkerLosses(run.getRunId())
+            .isStableAge(NANOSECONDS.toMicros(startNanos.getAsLong() - worker.attachNanos));
+    boolean isRepeatedLoss =
+        hints.addWorkerLoss(
+            run.getRunId(),
+            NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()),
+            NANOSECONDS.toMicros(lossNanos - worker.attachNanos),
+            run.isAtLastAttempt() && !run.getCrashedBuildIds().contains(worker.hello.getBuildId()));
+    return isRepeatedLoss && (wasStable || !run.isAtLastAttempt());
   }
 
   /** Tells the worker of a run that a cancellation or a termination has been applied. */

@@ -283,6 +283,10 @@ public final class Dispatcher {
         partition.getReclaimWindow().onReport(session, report.getToken());
       }
     }
+    if (frame.hasWorkflowLimits()) {
+      session.setWorkflowLimits(frame.getWorkflowLimits().getTaskCountsMap());
+      turns.requestTurn();
+    }
     if (frame.getCredits() != 0 || frame.getCreditBytes() != 0) {
       session.addCredits(frame.getCredits(), frame.getCreditBytes());
       turns.requestTurn();

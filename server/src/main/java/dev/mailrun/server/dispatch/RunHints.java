@@ -30,10 +30,17 @@ final class RunHints {
    *
    * @param stableAgeMicros the time since its attachment from which a worker is unlikely to be in a
    *     crash loop that explains these losses
+   * @param affectsAllBuilds whether builds without a recorded crash need that age too
    */
-  record WorkerLosses(int count, long survivalMicros, long stableAgeMicros) {
-    static final WorkerLosses NONE = new WorkerLosses(0, 0, 0);
+  record WorkerLosses(
+      int count, long survivalMicros, long stableAgeMicros, boolean affectsAllBuilds) {
+    static final WorkerLosses NONE = new WorkerLosses(0, 0, 0, false);
     private static final long JITTER_MICROS = 20_000;
+
+    /** Returns false if there were too few losses to estimate {@link #stableAgeMicros}. */
+    boolean isStableAge(long ageMicros) {
+      return count > TaskRouter.SUSPECT_LOSS_COUNT && ageMicros >= stableAgeMicros;
+    }
 
     /** Returns whether the last worker survived about as long, within a factor of two. */
     boolean matchesSurvival(long micros) {
@@ -99,7 +106,8 @@ final class RunHints {
    * Returns whether the loss resembles the previous one. A run that kills workers tends to take the
    * same time for it, while other causes strike at any time.
    */
-  boolean addWorkerLoss(String runId, long survivalMicros, long workerAgeMicros) {
+  boolean addWorkerLoss(
+      String runId, long survivalMicros, long workerAgeMicros, boolean isExemptBuild) {
     WorkerLosses previous = getWorkerLosses(runId);
     // It never falls, or a run that kills old workers faster would alternate between old and new.
     long stableAgeMicros =
@@ -112,7 +120,11 @@ final class RunHints {
     putBounded(
         workerLosses,
         runId,
-        new WorkerLosses(previous.count() + 1, survivalMicros, stableAgeMicros));
+        new WorkerLosses(
+            previous.count() + 1,
+            survivalMicros,
+            stableAgeMicros,
+            previous.affectsAllBuilds() || isExemptBuild));
     return previous.matchesSurvival(survivalMicros);
   }
 

@@ -109,12 +109,12 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
    * longer than the lost ones did with it. A crash loop with another cause thus does not park it.
    */
   private Predicate<WorkerSession> createStabilityFilter(RunHandle run) {
-    long stableAgeMicros = hints.getWorkerLosses(run.getRunId()).stableAgeMicros();
+    RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
     long nowNanos = leadership.getContext().loop().getNanoTime();
     Set<String> crashedBuildIds = run.getCrashedBuildIds();
     return worker ->
-        !crashedBuildIds.contains(worker.hello.getBuildId())
-            || NANOSECONDS.toMicros(nowNanos - worker.attachNanos) >= stableAgeMicros;
+        (!losses.affectsAllBuilds() && !crashedBuildIds.contains(worker.hello.getBuildId()))
+            || NANOSECONDS.toMicros(nowNanos - worker.attachNanos) >= losses.stableAgeMicros();
   }
 
   @Nullable ItemPrefetch createTaskPrefetch(RunHandle run, WorkerSession worker) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attached worker and its credits, in tasks and in bytes.
  *
- * <p>One workflow of several gets a credit only while it uses less than three times what is left.
- * Alone it thus takes three quarters, and however many workflows are stuck in long steps, the next
- * one finds credits.
+ * <p>One workflow of several may use less than three times what is left. Alone it thus takes three
+ * quarters, and however many workflows are stuck in long steps, the next one finds credits. For
+ * tasks the worker computes that limit, since a node sees only its own part of them.
  */
 public final class WorkerSession {
   private static final int MAX_CREDITS = 1 << 16;
@@ -52,6 +53,10 @@ public final class WorkerSession {
 
   private final Map<String, Usage> usageByWorkflow = new LinkedHashMap<>();
   private final Usage totalUsage = new Usage();
+
+  /** The rest of the last {@code WorkflowLimits}. It is null for an SDK that reports none. */
+  private @Nullable Map<String, Integer> workflowLimits;
+
   private boolean attached = true;
   private int credits;
   private long creditBytes;
@@ -97,6 +102,19 @@ public final class WorkerSession {
     creditBytes = Math.clamp(creditBytes + bytes, -MAX_CREDIT_BYTES, MAX_CREDIT_BYTES);
   }
 
+  void setWorkflowLimits(Map<String, Integer> taskCounts) {
+    workflowLimits = new HashMap<>(taskCounts);
+    workflowLimits.keySet().retainAll(getWorkflows());
+  }
+
+  /** Uses credits for tasks of {@code workflow}. Negative amounts refund an unsent task. */
+  void chargeTasks(String workflow, int count, long bytes) {
+    addCredits(-count, -bytes);
+    if (workflowLimits != null) {
+      workflowLimits.computeIfPresent(workflow, (_, limit) -> limit - count);
+    }
+  }
+
   void addUsage(String workflow, int executingDelta, long bytesDelta) {
     Usage usage = requireNonNull(usageByWorkflow.get(workflow));
     usage.executingCount += executingDelta;
@@ -107,7 +125,7 @@ public final class WorkerSession {
 
   boolean canTakeTask(String workflow) {
     return attached
-        && credits > 0
+        && getTaskCredits(workflow) > 0
         && getCreditBytes() > 0
         && totalUsage.executingCount < MAX_CREDITS
         && isWithinShare(usageByWorkflow.get(workflow))
@@ -121,17 +139,27 @@ public final class WorkerSession {
   }
 
   /** Returns how many tasks of {@code taskBytes} each the credits cover. */
-  long countAffordableTasks(int taskBytes) {
-    return Math.min(credits, Math.ceilDiv(getCreditBytes(), Math.max(1, taskBytes)));
+  long countAffordableTasks(String workflow, int taskBytes) {
+    return Math.min(
+        getTaskCredits(workflow), Math.ceilDiv(getCreditBytes(), Math.max(1, taskBytes)));
+  }
+
+  private int getTaskCredits(String workflow) {
+    return workflowLimits == null
+        ? credits
+        : Math.min(credits, workflowLimits.getOrDefault(workflow, credits));
   }
 
   private boolean isWithinShare(@Nullable Usage usage) {
     return usage != null
         && (usageByWorkflow.size() == 1
             || usage.executingCount == 0
-            || (credits > 1
-                && usage.executingCount < MAX_USED_PER_UNUSED_CREDIT * credits
+            || ((workflowLimits != null || isWithinEstimatedTaskShare(usage))
                 && usage.heldBytes < MAX_USED_PER_UNUSED_CREDIT * getCreditBytes()));
+  }
+
+  private boolean isWithinEstimatedTaskShare(Usage usage) {
+    return credits > 1 && usage.executingCount < MAX_USED_PER_UNUSED_CREDIT * credits;
   }
 
   private long getCreditBytes() {

@@ -244,7 +244,7 @@ final class WorkflowQueue {
       pool.markStarved();
       return false;
     }
-    long affordableCount = worker.countAffordableTasks(pool.getRecentTaskBytes());
+    long affordableCount = worker.countAffordableTasks(pool.workflow, pool.getRecentTaskBytes());
     return loadingCount < Math.clamp(affordableCount, MIN_LOADING, MAX_LOADING)
         && leadership.canLoadTask();
   }

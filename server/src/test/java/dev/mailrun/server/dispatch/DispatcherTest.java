@@ -129,6 +129,23 @@ class DispatcherTest {
   }
 
   @Test
+  void taskThatWaitedForTheLogRestoresItsWorkflowLimitWhenTheTermEnds() {
+    harness.submit(createStart("first"));
+    harness.submit(createStart("second"));
+    harness.advanceMillis(50);
+    harness.setCommitDelayMillis(500);
+    var worker = new TestWorker(harness, "build", 0);
+    var frame = ClientFrame.newBuilder().setCredits(10);
+    frame.getWorkflowLimitsBuilder().putTaskCounts(worker.session.hello.getWorkflows(0), 1);
+    worker.sendFrame(frame);
+    assertThat(worker.takeTasksAfter(100)).isEmpty();
+
+    harness.reelect();
+
+    assertThat(worker.takeTasksAfter(1_000)).hasSize(1);
+  }
+
+  @Test
   void taskOfAnEarlierTermCannotCommit() {
     harness.submit(createStart("run"));
     var worker = new TestWorker(harness, "build", 10);
@@ -730,6 +747,30 @@ class DispatcherTest {
     }
 
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, build", "false, next"})
+  void crashLoopParksNoRunAfterALeaderChangeOrADeploy(boolean changesLeader, String buildId) {
+    verifyCrashLoopParksNoRun();
+    if (changesLeader) {
+      harness.reelect();
+      harness.advanceMillis(3_000);
+    }
+
+    for (int crash = 0; crash < 10; crash++) {
+      crashWorker(buildId, true, 2_000);
+    }
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+    var stable = new TestWorker(harness, buildId, 10);
+    Task task = stable.takeTasksAfter(8_200).getFirst();
+    var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
+    stable.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+    harness.advanceMillis(2_000);
+    harness.dispatcher.detach(stable.session);
+    harness.advanceMillis(50);
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
   }
 
   @Test

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when queued tasks start, within the worker's limits on handlers and memory. Credits bound
- * its queues, and the nodes share those among workflows.
+ * its queues, and {@link #computeWorkflowLimits} shares those among workflows.
  */
 final class HandlerScheduler {
   /**
@@ -41,6 +41,7 @@ final class HandlerScheduler {
   private final boolean hasSeveralWorkflows;
   private final long maxBytes;
   private final Map<HostedWorkflow, Integer> runningCountByWorkflow = new HashMap<>();
+  private final Map<HostedWorkflow, Integer> taskCountByWorkflow = new LinkedHashMap<>();
   private final Map<HostedWorkflow, Long> reservedBytesByWorkflow = new HashMap<>();
 
   /** Maps each task to the time at which it was queued. */
@@ -76,8 +77,6 @@ final class HandlerScheduler {
 
   /** Tasks, and the reservations for their results, may each take {@code maxBytes}. */
   HandlerScheduler(int maxRunningCount, long maxBytes, int workflowCount) {
-    // Each node shares only its own credits, so together they can fill the worker with one
-    // workflow.
     this.maxRunningCountPerWorkflow =
         workflowCount == 1
             ? maxRunningCount
@@ -87,16 +86,68 @@ final class HandlerScheduler {
     this.maxBytes = maxBytes;
   }
 
-  int countFreeTasks() {
+  private int countFreeHandlers() {
     int queuedCount = ready.size();
     for (SequencedMap<ActiveTask, Long> tasks : awaitingMemory.values()) {
       queuedCount += tasks.size();
     }
+    return maxRunningCount - runningCount - queuedCount;
+  }
+
+  int countFreeTasks() {
     long freeCount =
-        Math.min(
-            maxRunningCount - runningCount - queuedCount,
-            (long) maxRunningCount * MAX_TASKS_PER_HANDLER - taskCount);
+        Math.min(countFreeHandlers(), (long) maxRunningCount * MAX_TASKS_PER_HANDLER - taskCount);
     return Math.clamp(freeCount, 0, MAX_FREE_TASK_COUNT);
+  }
+
+  /** Returns the credits for all nodes together: what a workflow without tasks may use. */
+  int countCredits() {
+    return countAcceptableTasks(0, 0, countFreeTasks());
+  }
+
+  boolean canAcceptTask(HostedWorkflow workflow) {
+    return countAcceptableTasks(workflow, countFreeTasks()) > 0;
+  }
+
+  /**
+   * Returns how many more tasks each workflow may get, if that is at most half of the free ones.
+   */
+  Map<String, Integer> computeWorkflowLimits() {
+    Map<String, Integer> limits = new LinkedHashMap<>();
+    int freeCount = countFreeTasks();
+    for (HostedWorkflow workflow : taskCountByWorkflow.keySet()) {
+      int count = countAcceptableTasks(workflow, freeCount);
+      if (2 * count <= freeCount) {
+        limits.put(workflow.definition.name(), count);
+      }
+    }
+    return limits;
+  }
+
+  private int countAcceptableTasks(HostedWorkflow workflow, int freeCount) {
+    Map<ActiveTask, Long> queued = awaitingMemory.get(workflow);
+    return countAcceptableTasks(
+        runningCountByWorkflow.getOrDefault(workflow, 0) + (queued == null ? 0 : queued.size()),
+        taskCountByWorkflow.getOrDefault(workflow, 0),
+        freeCount);
+  }
+
+  /** Applies a workflow's share both to handlers and to all tasks, which include paced ones. */
+  private int countAcceptableTasks(int handlerCount, int heldTaskCount, int freeCount) {
+    if (!hasSeveralWorkflows) {
+      return freeCount;
+    }
+    long unusedTaskCount = (long) maxRunningCount * MAX_TASKS_PER_HANDLER - taskCount;
+    long count =
+        Math.min(
+            computeRemainingShare(handlerCount, countFreeHandlers()),
+            computeRemainingShare(heldTaskCount, unusedTaskCount));
+    return Math.clamp(Math.min(count, maxRunningCountPerWorkflow - handlerCount), 0, freeCount);
+  }
+
+  private static long computeRemainingShare(int usedCount, long freeCount) {
+    return Math.ceilDiv(
+        MAX_HANDLERS_PER_FREE_HANDLER * freeCount - usedCount, MAX_HANDLERS_PER_FREE_HANDLER + 1);
   }
 
   long getMaxBytes() {
@@ -118,6 +169,7 @@ final class HandlerScheduler {
 
   void onTaskAdded(ActiveTask task) {
     taskCount++;
+    taskCountByWorkflow.merge(task.workflow, 1, Integer::sum);
     taskBytes += HistoryBlocks.computeExpandedSize(task.getTask());
   }
 
@@ -128,6 +180,8 @@ final class HandlerScheduler {
     }
     task.finishSteps(List.of());
     taskCount--;
+    taskCountByWorkflow.computeIfPresent(
+        task.workflow, (unused, count) -> count == 1 ? null : count - 1);
     taskBytes -= HistoryBlocks.computeExpandedSize(task.getTask());
     addReservedBytes(task.workflow, -task.getReservedBytes());
   }
@@ -329,7 +383,7 @@ final class HandlerScheduler {
     int count = runningCountByWorkflow.getOrDefault(workflow, 0);
     return count >= maxRunningCountPerWorkflow
         || (hasSeveralWorkflows
-            && count >= MAX_HANDLERS_PER_FREE_HANDLER * (maxRunningCount - runningCount));
+            && computeRemainingShare(count, maxRunningCount - runningCount) <= 0);
   }
 
   /** Returns false if {@code task} needs a reservation that does not fit. */

@@ -15,6 +15,8 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.NodeConnection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,7 @@ final class NodeSession implements NodeConnection.Listener {
   private final EventLoop loop;
   private final Listener listener;
   private final NodeConnection connection;
-  private final CreditBalance taskCredits = new CreditBalance(1);
+  private final CreditBalance taskCredits = new CreditBalance(0);
   private final CreditBalance byteCredits = new CreditBalance(NEGLIGIBLE_CREDIT_BYTES);
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private volatile long leaseEndNanos;
@@ -63,6 +65,8 @@ final class NodeSession implements NodeConnection.Listener {
   private int workerCount;
   private double demand;
   private long lastTaskNanos;
+  private @Nullable Map<String, Integer> reportedLimits;
+  private boolean hasNewTasks;
   private boolean hasNewRequests;
   private boolean accepted;
   private boolean retiring;
@@ -163,12 +167,15 @@ final class NodeSession implements NodeConnection.Listener {
   void countDelivery(Task task) {
     lastTaskNanos = loop.getNanoTime();
     demand++;
+    hasNewTasks = true;
     taskCredits.subtract(1);
     byteCredits.subtract(HistoryBlocks.computeExpandedSize(task));
   }
 
   boolean isLowOnCredits() {
-    return taskCredits.isLow() || byteCredits.isLow();
+    return taskCredits.isLow()
+        || byteCredits.isLow()
+        || (reportedLimits != null && !reportedLimits.isEmpty());
   }
 
   void addTaskCount(int change) {
@@ -212,8 +219,10 @@ final class NodeSession implements NodeConnection.Listener {
   }
 
   /** Runs in every turn. Credits travel with commits, and alone only when they run low. */
-  void prepareFrame(boolean takesTasks, int freeTaskCount, long freeBytes) {
+  void prepareFrame(
+      boolean takesTasks, int freeTaskCount, long freeBytes, Map<String, Integer> workflowLimits) {
     if (connection.isReady()) {
+      reportLimits(workflowLimits);
       long taskChange =
           takesTasks && !retiring
               ? taskCredits.adjustTo(computeShare(freeTaskCount), hasNewRequests)
@@ -229,6 +238,31 @@ final class NodeSession implements NodeConnection.Listener {
     if (retiring && taskCount == 0 && openRequestCount == 0) {
       close();
     }
+  }
+
+  /** Limits travel alone only if tasks have used them, or if one has reached or left 0. */
+  private void reportLimits(Map<String, Integer> workflowLimits) {
+    Map<String, Integer> previous = reportedLimits;
+    if (previous == null
+        || ((hasNewTasks || hasNewRequests) && !(previous.isEmpty() && workflowLimits.isEmpty()))
+        || blocksMoreWorkflows(workflowLimits, previous)
+        || blocksMoreWorkflows(previous, workflowLimits)) {
+      Map<String, Integer> shares = new LinkedHashMap<>(workflowLimits);
+      shares.replaceAll((workflow, count) -> Math.toIntExact(computeShare(count)));
+      connection.editNextFrame().getWorkflowLimitsBuilder().clear().putAllTaskCounts(shares);
+      reportedLimits = shares;
+    }
+    hasNewTasks = false;
+  }
+
+  private static boolean blocksMoreWorkflows(
+      Map<String, Integer> limits, Map<String, Integer> otherLimits) {
+    for (Map.Entry<String, Integer> limit : limits.entrySet()) {
+      if (limit.getValue() == 0 && otherLimits.getOrDefault(limit.getKey(), 1) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Sends pending releases first, so that the node does not count the close as a lost worker. */

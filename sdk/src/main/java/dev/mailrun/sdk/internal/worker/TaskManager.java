@@ -61,6 +61,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final TurnScheduler turns;
   private final Map<String, HostedWorkflow> workflowsByName = new HashMap<>();
   private final HandlerScheduler scheduler;
+  private final CreditAllocator creditAllocator;
   private final HandlerCache cache;
   private final TaskReclaimer reclaimer;
   private final LongSupplier commitIds;
@@ -88,14 +89,15 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     long halfBudgetBytes = Math.ceilDiv(settings.maxTaskBytes(), 2);
     this.scheduler =
         new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
+    this.creditAllocator = new CreditAllocator(scheduler);
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
     this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, sessionOpener, this);
     workflows.forEach(workflow -> workflowsByName.put(workflow.definition.name(), workflow));
     turns.addStage(TurnScheduler.Phase.APPLY, this::runTurn);
   }
 
-  HandlerScheduler getScheduler() {
-    return scheduler;
+  CreditAllocator getCreditAllocator() {
+    return creditAllocator;
   }
 
   TaskReclaimer getReclaimer() {
@@ -143,7 +145,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   void onTick() {
     reclaimer.onTick();
-    scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
+    creditAllocator.onTick();
+    List<ActiveTask> overdueTasks = scheduler.listOverdueTasks(loop.getNanoTime());
+    overdueTasks.forEach(creditAllocator::onTaskOverdue);
+    overdueTasks.forEach(this::release);
     scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
@@ -185,6 +190,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   void onSessionClosed(NodeSession session) {
+    creditAllocator.onSessionClosed(session);
     listTasksByToken(session).values().forEach(this::beginReclaim);
   }
 
@@ -201,6 +207,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     }
     reclaimer.sendReports();
     startHandlers();
+    if (frame.getTasksCount() > 0 && creditAllocator.hasLimits()) {
+      turns.requestTurn();
+    }
   }
 
   private void addTask(NodeSession session, Task delivered) {
@@ -222,6 +231,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     unfinishedTasks.add(task);
     hasReceivedTask = true;
     scheduler.onTaskAdded(task);
+    creditAllocator.onTaskAdded(session, workflow);
     scheduler.enqueue(task, loop.getNanoTime());
     reclaimer.onTaskAdded(task);
     if (session.isLowOnCredits()) {

@@ -173,11 +173,7 @@ public final class WorkerCore {
 
   private void prepareFrames() {
     boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= MIN_STATE_MACHINE_VERSION;
-    int freeTaskCount = tasks.getScheduler().countFreeTasks();
-    long freeBytes = tasks.getScheduler().countFreeBytes();
-    for (NodeSession session : List.copyOf(sessions.values())) {
-      session.prepareFrame(takesTasks, freeTaskCount, freeBytes);
-    }
+    tasks.getCreditAllocator().prepareFrames(List.copyOf(sessions.values()), takesTasks);
     if (hasStopped() && !stopListeners.isEmpty()) {
       closeAllSessions();
       stopListeners.forEach(Runnable::run);

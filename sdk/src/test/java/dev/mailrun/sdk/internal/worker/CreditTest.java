@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
@@ -79,6 +81,33 @@ class CreditTest {
 
     assertThat(nodes.getLast().waitingTaskCount).isZero();
     assertThat(nodes.getLast().credits).isPositive();
+  }
+
+  @Test
+  void nodesAlternateOnTheOnlyHandlerOfAWorker() {
+    List<Runnable> executions = new ArrayList<>();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(executions::add, false, () -> 0, () -> 0, random),
+        new WorkerSettings(List.of("host-0:1"), "", "worker", "build", 1, 1 << 28, 0),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    nodes
+        .getFirst()
+        .deliver(
+            NodeFrame.newBuilder().addAttachAddresses("host-1:1").addAttachAddresses("host-2:1"));
+    loop.advance(MILLISECONDS.toNanos(1_000));
+    for (FakeNode node : nodes) {
+      node.endsTasks = true;
+      node.addTasks(100);
+    }
+
+    for (int count = 0; count < 12; count++) {
+      loop.advance(MILLISECONDS.toNanos(2_000));
+      executions.removeFirst().run();
+    }
+    loop.advance(MILLISECONDS.toNanos(100));
+
+    assertThat(nodes).map(node -> node.completedTaskCount).containsExactly(4, 4, 4);
   }
 
   @Test
@@ -222,6 +251,8 @@ class CreditTest {
   private final class FakeNode extends ManualConnection {
     int credits;
     int waitingTaskCount;
+    int completedTaskCount;
+    boolean endsTasks;
 
     FakeNode(ConnectionHandler handler) {
       super(loop, handler);
@@ -241,7 +272,18 @@ class CreditTest {
     @Override
     public void send(MessageLite frame) {
       credits += ((ClientFrame) frame).getCredits();
-      deliver(NodeFrame.newBuilder().setAcknowledgedNanos(loop.getNanoTime()));
+      var answer = NodeFrame.newBuilder().setAcknowledgedNanos(loop.getNanoTime());
+      if (endsTasks) {
+        for (Request request : ((ClientFrame) frame).getRequestsList()) {
+          completedTaskCount++;
+          answer
+              .addResponsesBuilder()
+              .setId(request.getId())
+              .getResultBuilder()
+              .setCode(ResultCode.RESULT_CODE_OK);
+        }
+      }
+      deliver(answer);
       addTasks(0);
     }
   }

@@ -1,0 +1,128 @@
+package dev.mailrun.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.workload.Operator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Small workers share several workflows whose handlers last for a random number of rounds. After
+ * each round, no run waits while a worker has room for it, and no workflow fills a shared worker.
+ */
+class WorkerShareTest {
+  private static final List<String> WORKFLOWS = List.of("first", "second", "third");
+
+  /** Nodes compete for a worker's last handler, and a task that loses moves on after 750 ms. */
+  private static final Duration ROUND_DURATION = Duration.ofSeconds(4);
+
+  private record Handler(String workflow, Runnable completion) {}
+
+  private record WorkerState(int maxHandlerCount, List<String> workflows, List<Handler> handlers) {
+    long countHandlers(String workflow) {
+      return handlers.stream().filter(handler -> handler.workflow().equals(workflow)).count();
+    }
+
+    int getWorkflowLimit() {
+      return workflows.size() == 1 ? maxHandlerCount : Math.max(1, 3 * maxHandlerCount / 4);
+    }
+
+    boolean hasRoom(String workflow) {
+      long freeCount = (long) maxHandlerCount - handlers.size();
+      long count = countHandlers(workflow);
+      return count < getWorkflowLimit() && (workflows.size() == 1 || count < 3 * freeCount);
+    }
+  }
+
+  private final List<WorkerState> workers = new ArrayList<>();
+  private final Map<String, Integer> waitingCounts = new HashMap<>();
+  private int runCount;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("workerShareSeedCount", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void runsWaitOnlyWhileNoWorkerHasRoom(long seed) {
+    Simulation simulation = Simulation.start(Scenario.PARKED_RETRY, seed, null);
+    SplittableRandom random = simulation.random.split();
+    var operator = new Operator(simulation.scheduler, simulation.cluster, random.split());
+    for (int count = random.nextInt(1, 13); count > 0; count--) {
+      int maxHandlerCount = random.nextInt(1, random.nextInt(4) == 0 ? 33 : 5);
+      addWorker(simulation, maxHandlerCount, WORKFLOWS.subList(0, random.nextInt(1, 4)));
+    }
+
+    for (int round = 0; round < 12; round++) {
+      double completionProbability = random.nextBoolean() ? 0 : random.nextDouble();
+      for (WorkerState worker : workers) {
+        for (Handler handler : List.copyOf(worker.handlers())) {
+          if (random.nextDouble() < completionProbability) {
+            worker.handlers().remove(handler);
+            handler.completion().run();
+          }
+        }
+      }
+      String workflow = WORKFLOWS.get(random.nextInt(WORKFLOWS.size()));
+      int startCount = random.nextInt(1, random.nextBoolean() ? 4 : 25);
+      waitingCounts.merge(workflow, startCount, Integer::sum);
+      operator.executeCommands(Stream.generate(() -> createStart(workflow)).limit(startCount));
+      simulation.scheduler.runFor(ROUND_DURATION);
+
+      workers.forEach(this::verifyShares);
+    }
+  }
+
+  private void verifyShares(WorkerState worker) {
+    for (String workflow : worker.workflows()) {
+      long count = worker.countHandlers(workflow);
+      assertThat(count).isLessThanOrEqualTo(worker.getWorkflowLimit());
+      if (worker.hasRoom(workflow)) {
+        assertThat(waitingCounts.getOrDefault(workflow, 0))
+            .as(
+                "waiting runs of %s, which has %d of %d handlers",
+                workflow, count, worker.maxHandlerCount())
+            .isZero();
+      }
+    }
+  }
+
+  private Command createStart(String workflow) {
+    return Command.newBuilder()
+        .setRunId("run-" + runCount++)
+        .setStart(StartRun.newBuilder().setWorkflow(workflow))
+        .build();
+  }
+
+  private void addWorker(Simulation simulation, int maxHandlerCount, List<String> workflows) {
+    Workflow<Void, Boolean> handler = (_, _) -> true;
+    List<WorkflowDefinition<?>> definitions =
+        workflows.stream()
+            .<WorkflowDefinition<?>>map(name -> WorkflowDefinition.of(name, Void.class, handler))
+            .toList();
+    var state = new WorkerState(maxHandlerCount, workflows, new ArrayList<>());
+    workers.add(state);
+    simulation.cluster.addWorker(definitions);
+    SimulatedWorker worker = simulation.cluster.getWorkers().getLast();
+    worker.setMaxConcurrentTasks(maxHandlerCount);
+    worker.interceptHandlers(
+        (workflow, completion) -> {
+          state.handlers().add(new Handler(workflow, completion));
+          waitingCounts.merge(workflow, -1, Integer::sum);
+        });
+    worker.deploy("build", definitions);
+  }
+}
