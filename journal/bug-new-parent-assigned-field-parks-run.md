@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. It is a regression of ad26115c. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,15 @@ With `@JsonIgnore` on the getter (`CONTROL=1`), before ad26115c, or with ea95f00
 
 `SetterlessProperties.checkState` compares the getter as soon as the line is decoded, before the order's constructor has run.
 
-## Proposed fix
+## Fix
 
-Keep each failed check, and repeat it once the root value is complete.
+If such a check fails, `JacksonCodec` decodes the value again, and repeats the failed checks once the root value is complete.
+A mapper that the application calls directly still checks at once.
+
+## Test
+
+`DecodingCheckTest.getterOfAFieldThatTheEnclosingObjectAssignsAcceptsOnlyThatValue` failed without the fix. The script exits with 0.
+
+## Cost
+
+Such a value is decoded twice. If it is refused, the error names the first getter that differed before the root was complete.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.mailrun.sdk.internal.codec.DeferredChecks;
 import dev.mailrun.sdk.internal.codec.StrictJson;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
@@ -101,7 +102,7 @@ public final class JacksonCodec extends VersionedCodec {
       throws IOException {
     byte[] json = value.getSharedBytes();
     try {
-      return reader.readValue(json.length == 0 ? JSON_NULL : json);
+      return DeferredChecks.readValue(reader, json.length == 0 ? JSON_NULL : json);
     } catch (JsonProcessingException e) {
       throw new IOException(describeError(e), e);
     }

@@ -344,6 +344,36 @@ final class DecodingCheckTest {
         .hasMessageContaining("field /" + name);
   }
 
+  static final class NumberedLine {
+    private int position = -1;
+
+    @JsonCreator
+    NumberedLine(@JsonProperty("id") String unused) {}
+
+    public int getIndex() {
+      return position;
+    }
+  }
+
+  record NumberedOrder(List<NumberedLine> lines) {
+    NumberedOrder {
+      for (int index = 0; index < lines.size(); index++) {
+        lines.get(index).position = index;
+      }
+    }
+  }
+
+  @Test
+  void getterOfAFieldThatTheEnclosingObjectAssignsAcceptsOnlyThatValue() throws IOException {
+    String prefix = "{\"lines\": [{\"id\": \"a\", \"index\": 0}, {\"id\": \"b\", \"index\": ";
+
+    assertThat(decodeJson(prefix + "1}]}", NumberedOrder.class).lines())
+        .extracting(NumberedLine::getIndex)
+        .containsExactly(0, 1);
+    assertThatThrownBy(() -> decodeJson(prefix + "2}]}", NumberedOrder.class))
+        .hasMessageContaining("/index: the property has no setter");
+  }
+
   static final class Tariff {
     private long priceInCents = 100;
 

@@ -142,7 +142,8 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
       }
     }
     for (Property property : failedProperties) {
-      property.assignBufferedValue(context, bean, values.get(property));
+      DeferredChecks.runCheck(
+          context, () -> property.assignBufferedValue(context, bean, values.get(property)));
     }
   }
 

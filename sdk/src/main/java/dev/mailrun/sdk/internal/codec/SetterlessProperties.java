@@ -17,7 +17,6 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.deser.std.TokenBufferDeserializer;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -311,7 +310,7 @@ final class SetterlessProperties {
 
   private static JsonMappingException createNoSetterError(
       DeserializationContext context, SettableBeanProperty property) {
-    return MismatchedInputException.from(
+    return new DeferredChecks.NoSetterException(
         context.getParser(),
         property.getMember().getType(),
         "the property has no setter, and no field has its name");
@@ -635,7 +634,7 @@ final class SetterlessProperties {
 
   private static JsonMappingException createError(
       DeserializationContext context, SettableBeanProperty property) {
-    return MismatchedInputException.from(
+    return new DeferredChecks.NoSetterException(
         context.getParser(),
         property.getMember().getType(),
         "the property has no setter, and its getter returns no modifiable collection of its own");
