@@ -18,7 +18,8 @@ One run halts its JVM 2 s into its step. A run of another workflow has a step of
 | 9cc3265a, the parent of 4b6c6f76, two runs | 13 in about 50 s | Parked, and the correct run completes after 111 s |
 | Without the correct run (`CONTROL=1`), one run | 7 | Parked after 42 s |
 
-It first showed with three nodes and a step of 40 s.
+It first showed with three nodes and a step of 40 s. With a step of 20 s the run was parked (one run).
+So it was with three workers and nine correct runs (three runs).
 
 ```sh
 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/long-step-prevents-parking.py
