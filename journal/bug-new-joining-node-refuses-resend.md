@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b04aff0.
 
-Status: open
+Status: fixed
 
 **Promise.** UPGRADE-1 and DEAD-6: a dead letter can be re-sent while some nodes run 0.1.0. Nothing is lost, but the refusal is final and wrong.
 
@@ -17,4 +17,8 @@ MAILRUN_HOME=$PWD MAILRUN_OLD_HOME=... BASE_PORT=21000 journal/reproductions/joi
 **Cause.** `isAtVersion1` in `HttpApi` is false while the node has no map. The request therefore waits as a `ResendDeadLetter` of
 version 2, and then goes to a leader of 0.1.0, which does not know that command.
 
-**Proposed fix.** Answer a retryable 503 while there is no map. Check the other callers of `isAtVersion1`, and a gateway that has just started.
+**Fix.** Without a map, the answer is 503 `unavailable`. A gateway had the opposite mistake: nothing told it that version 1 had ended,
+so it kept that version's weaker re-send. It now asks for the map every 100 ms until then.
+
+**Test.** `Version1ResendTest.resendIsUnavailableUntilTheVersionIsKnown` and `ClusterClientTest.idleMapListenerLearnsOfTheEndOfVersion1`
+failed without the fix.

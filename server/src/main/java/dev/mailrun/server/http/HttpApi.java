@@ -44,9 +44,9 @@ public final class HttpApi {
     }
 
     @Override
-    public boolean isAtVersion1() {
+    public int getStateMachineVersion() {
       RoutingTable table = client.getRoutingTable();
-      return table != null && table.getMap().getStateMachineVersion() == 1;
+      return table == null ? 0 : table.getMap().getStateMachineVersion();
     }
 
     @Override

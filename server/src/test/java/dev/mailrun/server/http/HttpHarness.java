@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
@@ -37,7 +38,7 @@ final class HttpHarness implements RunService, AutoCloseable {
   final BlockingQueue<CommandResult> nextResults = new LinkedBlockingQueue<>();
   volatile CommandResult commandResult = ACCEPTED;
   volatile boolean holdCommands;
-  volatile boolean isAtVersion1;
+  volatile int stateMachineVersion = PartitionEngine.STATE_MACHINE_VERSION;
   volatile Function<Query, QueryResult> queryResults =
       _ -> QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK).build();
 
@@ -114,8 +115,8 @@ final class HttpHarness implements RunService, AutoCloseable {
   }
 
   @Override
-  public boolean isAtVersion1() {
-    return isAtVersion1;
+  public int getStateMachineVersion() {
+    return stateMachineVersion;
   }
 
   @Override

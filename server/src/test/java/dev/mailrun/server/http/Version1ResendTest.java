@@ -78,6 +78,16 @@ class Version1ResendTest {
     }
   }
 
+  @Test
+  void resendIsUnavailableUntilTheVersionIsKnown() throws Exception {
+    try (var harness = new HttpHarness()) {
+      harness.stateMachineVersion = 0;
+
+      assertThat(requestResend(harness, "target").status()).isEqualTo(503);
+      assertThat(harness.commands).isEmpty();
+    }
+  }
+
   private static void serveDeadLetter(HttpHarness harness, String referenceId) {
     var letter =
         MailboxEvent.newBuilder()
@@ -85,7 +95,7 @@ class Version1ResendTest {
             .setReferenceId(referenceId)
             .setPayload(Payload.getDefaultInstance())
             .setState(EventState.EVENT_STATE_DEAD_LETTER);
-    harness.isAtVersion1 = true;
+    harness.stateMachineVersion = 1;
     harness.queryResults =
         _ -> QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK).addEvents(letter).build();
   }

@@ -245,7 +245,7 @@ final class Router implements NodeConnection.Listener {
     }
   }
 
-  /** Asks the next seed or known node for a newer map, and repeats that until there is a map. */
+  /** Asks the next seed or known node for a newer map, and repeats that while it needs one. */
   void refreshMap() {
     if (refreshThrottled || closed || settings.seedAddresses().isEmpty()) {
       return;
@@ -279,10 +279,17 @@ final class Router implements NodeConnection.Listener {
         () -> {
           refreshThrottled = false;
           failOperationsWithoutMapIfRejected();
-          if (table == null && !(operationsWithoutMap.isEmpty() && mapListeners.isEmpty())) {
+          if (needsNewerMap()) {
             refreshMap();
           }
         });
+  }
+
+  /** A gateway, which listens for maps, re-sends dead letters differently at version 1. */
+  private boolean needsNewerMap() {
+    return table == null
+        ? !operationsWithoutMap.isEmpty() || !mapListeners.isEmpty()
+        : table.getMap().getStateMachineVersion() == 1 && !mapListeners.isEmpty();
   }
 
   private long getMapVersion() {

@@ -550,6 +550,22 @@ class ClusterClientTest {
   }
 
   @Test
+  void idleMapListenerLearnsOfTheEndOfVersion1() {
+    List<Integer> versions = new ArrayList<>();
+    cluster.map = cluster.map.toBuilder().setStateMachineVersion(1).build();
+    client.addMapListener(table -> versions.add(table.getMap().getStateMachineVersion()));
+    cluster.advanceMillis(5_000);
+    cluster.map =
+        cluster.map.toBuilder()
+            .setVersion(cluster.map.getVersion() + 1)
+            .setStateMachineVersion(3)
+            .build();
+    cluster.advanceMillis(500);
+
+    assertThat(versions).containsExactly(1, 3);
+  }
+
+  @Test
   void recordedUnknownOfAResendIsReportedWithoutRetries() {
     connect();
     Response.Builder answer = FakeCluster.answer(ResultCode.RESULT_CODE_UNKNOWN);
