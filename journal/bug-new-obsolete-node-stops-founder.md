@@ -10,7 +10,7 @@ Status: open
 snapshot and adds two new nodes, and that cluster is healthy. One old node, which is no majority of anything, then starts again.
 
 1. The founder exits with status 70, and refuses every later start on its intact directory. The obsolete node keeps running.
-2. The operator starts the founder with an empty directory, as its message demands, and with its unchanged seeds (itself). In 2 of 3
+2. The operator starts the founder with an empty directory, as its message demands, and with its unchanged seeds (itself). In 2 of 5
    runs the obsolete node admitted it. The founder then fenced a healthy member, and both remaining nodes answered 503.
    With the new nodes among its seeds it rejoined the right nodes in 3 of 3 runs.
 
@@ -18,7 +18,7 @@ snapshot and adds two new nodes, and that cluster is healthy. One old node, whic
 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/obsolete-node-stops-founder.py
 ```
 
-Step 1 showed in 5 of 5 runs. With `CONTROL=1` the script passes. So it does before b647f834, where only the obsolete node exits.
+Step 1 showed in 7 of 7 runs. With `CONTROL=1` the script passes. So it does before b647f834, where only the obsolete node exits.
 
 `SCENARIO=undo` stops a directory that was never restored (1 of 1; it passes before b647f834). The founder merely rebooted before it grew. A
 mistaken restore admits one node, and the operator puts the intact volume back. That node then stops the intact founder for good.

@@ -1,0 +1,27 @@
+# A node that a restored founder admitted replaces the map of the intact cluster
+
+Found by an independent tester, a model, at 8bd70fb2. The build before b647f834 has it too.
+
+Status: open
+
+**Promise.** P1, P2, P8, MEMBER-4. The manual says to stop and empty the admitted nodes, and
+[the fix](bug-new-restored-founder-fences-member.md) expects that the emptied founder fences any that remain.
+
+**How it showed.** A one-node cluster has a volume snapshot, and grows to three nodes. All stop. The founder is restored and admits three
+nodes. The operator stops those four, and starts the emptied founder with the intact nodes, which settle with all runs. The admitted node 4
+then starts again. It is refused, but not fenced. After plain restarts of the founder, the intact nodes have node 4's map,
+with 4 partitions instead of 3. Acknowledged runs got 404 or 503 on the founder in one run, and 503 on all three nodes in the other.
+Before b647f834, all three answered 404, and a duplicate send was accepted as sequence 1 of a new run.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/admitted-node-replaces-map.py
+```
+
+It showed in 2 of 2 runs, and in 1 of 1 before b647f834. It passes with `CONTROL=1`, and without the restarts.
+
+**Cause.** Only a sender whose ID the map lists can be fenced. `KnownPeers.mayBeAssigned` accepts any higher ID while the map is not current, as after each
+start, and the dial back goes to the address that the sender states. Both histories have one cluster ID, so `MapHistory.apply` takes the map with the higher
+version, and replication messages pass too. From reading, the ID of a removed node needs no restart.
+
+**Proposed fix.** Give the map a random token whenever it grows from one node. Send it in the hello, and refuse a sender with another one, like a fork token.
+That also tells the two histories apart without `hasCommonPeer`, and when the reused ID was removed.
