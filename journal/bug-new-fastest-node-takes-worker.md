@@ -35,9 +35,16 @@ The others are released after 500 ms, and lose the same race next time. It matte
 
 `CreditAllocator` queues each node and workflow whose task was released for lack of a handler, and reserves the next handler for the first of them.
 
+That alone still left one of the script's 18 runs without a step: a released run went to the end of its queue, and another took its reserved handler.
+Now a node sends a released task before all others, but only once in a row, so that one which no worker can start blocks nothing.
+
+The script then passed, but six runs still got 108 of 138 steps. A full worker now revokes its last credit, and did so before a slower
+node had used it. So an unused credit for a handler that has become free lasts at least 50 ms.
+
 ## Test
 
 In `CreditTest.nodesAlternateOnTheOnlyHandlerOfAWorker`, three nodes got 12, 0 and 0 handlers without the fix, and 4 each with it.
+`DispatcherTest.releasedTaskPrecedesTheQueueOnlyOnce` failed without the second part.
 
 ## Cost
 

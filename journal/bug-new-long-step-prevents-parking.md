@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 37f325fb. It is a regression of 4b6c6f76.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -32,7 +32,15 @@ now withholds that run's last attempt from a new worker, while the correct run, 
 The guilty run follows after the longest interval of 32 s, and kills the worker during the other's step.
 Neither was alone, so `AssignmentTable.onWorkerLost` counts nothing, and the same happens on the next worker.
 
-## Proposed fix
+## Fix
 
-Do not let the order of arrival decide. For example, count the loss against a run at its last attempt if its survival time matches,
-and every other suspect had started a whole interval earlier. Or start that attempt only when no other suspect executes on the worker.
+A task says whether it is the last attempt. From 10 losses on, such a task starts only when no other suspect executes on its worker.
+The correct run thus ends its step first, and the next loss counts against the other.
+
+## Test
+
+`CreditTest.lastAttemptOfASuspectWaitsForTheLongStepOfAnother` failed without the fix.
+
+## Cost
+
+A correct run that a crash loop has brought to its last attempt and to 10 losses waits for the current steps of the other suspects, however long they take.

@@ -52,6 +52,9 @@ final class Assignment {
   /** Whether the task was released or lost before its first command. */
   boolean wasAbandoned;
 
+  /** Whether the task bypassed the queues because its predecessor was abandoned. */
+  boolean isRedelivery;
+
   private State state = State.EXECUTING;
   private long commandCount;
   private long resumeNanos;

@@ -49,7 +49,7 @@ final class AssignmentTable {
   private final ReclaimWindow reclaimWindow;
   private final BuildTracker builds;
   private final Function<String, WorkerPool> poolsByWorkflow;
-  private final Consumer<RunHandle> onRunUnassigned;
+  private final Consumer<Assignment> onRunUnassigned;
   private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
   private final Map<Long, Assignment> assignmentsByCounter = new HashMap<>();
   private final long firstCounter;
@@ -60,7 +60,7 @@ final class AssignmentTable {
       ReclaimWindow reclaimWindow,
       BuildTracker builds,
       Function<String, WorkerPool> poolsByWorkflow,
-      Consumer<RunHandle> onRunUnassigned) {
+      Consumer<Assignment> onRunUnassigned) {
     this.leadership = router.leadership();
     this.router = router;
     this.hints = router.hints();
@@ -388,7 +388,7 @@ final class AssignmentTable {
       assignmentsByRunId.remove(assignment.run.getRunId());
       assignmentsByCounter.remove(assignment.token.getCounter());
       if (leadership.isActive()) {
-        onRunUnassigned.accept(assignment.run);
+        onRunUnassigned.accept(assignment);
         if (assignment.sweepListener != null) {
           assignment.sweepListener.run();
         }

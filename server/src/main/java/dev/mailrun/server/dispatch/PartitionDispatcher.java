@@ -98,8 +98,13 @@ final class PartitionDispatcher implements Leadership.Service {
     }
   }
 
-  private void requeue(RunHandle run) {
-    enqueue(run, true, Long.MAX_VALUE);
+  private void requeue(Assignment assignment) {
+    boolean wasReleased = assignment.wasAbandoned && assignment.worker.isAttached();
+    WorkflowQueue queue =
+        wasReleased && !assignment.isRedelivery ? activateQueue(assignment.workflow) : null;
+    if (queue == null || !queue.tryAddReleasedRun(assignment.run)) {
+      enqueue(assignment.run, true, Long.MAX_VALUE);
+    }
   }
 
   /** Returns the queue of the run, or null if it has no work or its workflow has no queue. */

@@ -132,7 +132,9 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
     if (worker.usesProtocol1()) {
       HistoryBlocks.expandTask(task).setIsolated(losses.count() >= PROTOCOL_1_SUSPECT_LOSS_COUNT);
     } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
-      task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
+      task.setWorkerLossCount(losses.count())
+          .setWorkerSurvivalMicros(losses.survivalMicros())
+          .setIsLastAttempt(run.isAtLastAttempt());
     }
     return task.setToken(token).setClusterTime(leadership.getClusterTime());
   }

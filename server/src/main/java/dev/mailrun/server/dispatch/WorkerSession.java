@@ -92,6 +92,10 @@ public final class WorkerSession {
     return hello.getProtocolVersion() == 2;
   }
 
+  boolean isAttached() {
+    return attached;
+  }
+
   void markDetached() {
     attached = false;
   }

@@ -60,7 +60,11 @@ final class WorkflowQueue {
    *     must stay in the live queue, which admission control counts.
    */
   private record Candidate(
-      String runId, boolean isLive, @Nullable ParkedSweep sweep, Runnable requeue) {}
+      String runId,
+      boolean isLive,
+      boolean isRedelivery,
+      @Nullable ParkedSweep sweep,
+      Runnable requeue) {}
 
   private final Leadership leadership;
   private final TaskRouter router;
@@ -70,6 +74,10 @@ final class WorkflowQueue {
   private final Predicate<WorkerSession> supportedWorkers;
   private final int capacity;
   private final ArrayDeque<String> live = new ArrayDeque<>();
+
+  /** The scheduler has already charged these runs, so they precede all flows. */
+  private final ArrayDeque<String> released = new ArrayDeque<>();
+
   private final DueQueue backlog;
   private final DueQueue parked;
   private final Flow liveFlow;
@@ -95,7 +103,7 @@ final class WorkflowQueue {
     this.pool = pool;
     this.supportedWorkers = router::supportsWorker;
     this.capacity = leadership.getContext().limits().queueCapacity();
-    this.liveFlow = new Flow(WorkClass.LIVE_TASK, pool.flowGroup, this::startLiveRun);
+    this.liveFlow = new Flow(WorkClass.LIVE_TASK, pool.flowGroup, () -> startLiveRun(live, false));
     this.backlog = createQueue(Table.RUNNABLE, WorkClass.BACKLOG_TASK, null);
     this.parked = createQueue(Table.PARKED, WorkClass.MAINTENANCE, null);
   }
@@ -148,9 +156,16 @@ final class WorkflowQueue {
    * credits are scarce, live runs queue up and the scheduler shares the credits.
    */
   void startOnlyLiveRun() {
-    if (live.size() == 1) {
-      startLiveRun();
+    if (live.size() == 1 && released.isEmpty()) {
+      startLiveRun(live, false);
     }
+  }
+
+  /** Returns false if {@code run} is not due, or if too many released runs wait. */
+  boolean tryAddReleasedRun(RunHandle run) {
+    return run.getDueTime(Table.RUNNABLE) <= leadership.getTime()
+        && released.size() < capacity
+        && released.add(run.getRunId());
   }
 
   private boolean hasWaitingRun() {
@@ -183,6 +198,10 @@ final class WorkflowQueue {
    */
   void poll() {
     sweepsByBuildId.values().forEach(sweep -> sweep.isNew = false);
+    int releasedCount = released.size();
+    while (releasedCount > 0 && startLiveRun(released, true)) {
+      releasedCount--;
+    }
     if (!live.isEmpty()) {
       leadership.getScheduler().offerFlow(liveFlow);
     }
@@ -205,6 +224,7 @@ final class WorkflowQueue {
   /** Returns whether {@link #poll} has nothing to do until the next run or sweep is added. */
   boolean isIdle() {
     return live.isEmpty()
+        && released.isEmpty()
         && loadingCount == 0
         && sweepsByBuildId.isEmpty()
         && !hasSkippedInheritedRun
@@ -217,12 +237,12 @@ final class WorkflowQueue {
     return pool.isLimitedByCommits() ? live.size() : 0;
   }
 
-  private boolean startLiveRun() {
-    if (live.isEmpty() || !canLoad(supportedWorkers)) {
+  private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {
+    if (runIds.isEmpty() || !canLoad(supportedWorkers)) {
       return false;
     }
-    String runId = live.removeFirst();
-    loadRun(new Candidate(runId, true, null, () -> live.addFirst(runId)));
+    String runId = runIds.removeFirst();
+    loadRun(new Candidate(runId, true, isRedelivery, null, () -> runIds.addFirst(runId)));
     return true;
   }
 
@@ -233,7 +253,7 @@ final class WorkflowQueue {
     }
     DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
     DueRun retry = sweep == null ? entry : entry.withReadyTime(0);
-    loadRun(new Candidate(entry.runId(), false, sweep, () -> queue.addRun(retry)));
+    loadRun(new Candidate(entry.runId(), false, false, sweep, () -> queue.addRun(retry)));
     return true;
   }
 
@@ -274,7 +294,9 @@ final class WorkflowQueue {
     if (worker == null) {
       run.unpin();
     } else {
-      trackSweptTask(candidate, assignments.assign(run, worker));
+      Assignment assignment = assignments.assign(run, worker);
+      assignment.isRedelivery = candidate.isRedelivery();
+      trackSweptTask(candidate, assignment);
       leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());
     }
   }

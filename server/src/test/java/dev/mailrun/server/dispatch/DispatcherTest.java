@@ -175,6 +175,25 @@ class DispatcherTest {
   }
 
   @Test
+  void releasedTaskPrecedesTheQueueOnlyOnce() {
+    var worker = new TestWorker(harness, "build", 0);
+    harness.submit(createStart("first"));
+    harness.advanceMillis(50);
+    harness.submit(createStart("second"));
+    harness.advanceMillis(50);
+    List<String> runIds = new ArrayList<>();
+
+    for (int count = 0; count < 4; count++) {
+      worker.addCredits(1);
+      Task task = worker.takeTasksAfter(50).getFirst();
+      runIds.add(task.getRunId());
+      worker.sendFrame(ClientFrame.newBuilder().addReleasedTasks(task.getToken()));
+    }
+
+    assertThat(runIds).containsExactly("first", "first", "second", "second");
+  }
+
+  @Test
   void releasedTaskCannotCommitAheadOfItsNextHolder() {
     harness.submit(createStart("run"));
     var former = new TestWorker(harness, "build", 1);
@@ -765,6 +784,7 @@ class DispatcherTest {
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
     var stable = new TestWorker(harness, buildId, 10);
     Task task = stable.takeTasksAfter(8_200).getFirst();
+    assertThat(task.getIsLastAttempt()).isTrue();
     var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
     stable.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
     harness.advanceMillis(2_000);

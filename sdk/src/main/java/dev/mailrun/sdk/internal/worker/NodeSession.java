@@ -35,6 +35,9 @@ final class NodeSession implements NodeConnection.Listener {
   /** Also shorter than the 2 s for which a new leader waits for a frozen worker. */
   private static final long LEASE_NANOS = MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS - 750);
 
+  /** A node might process a credit and its revocation in one turn, and so never send a task. */
+  private static final long MIN_OFFER_NANOS = MILLISECONDS.toNanos(50);
+
   private static final int PING_AFTER_TICKS = 1;
   private static final int SILENT_AFTER_TICKS = 3;
   private static final long NEGLIGIBLE_CREDIT_BYTES = 64 << 10;
@@ -66,6 +69,8 @@ final class NodeSession implements NodeConnection.Listener {
   private double demand;
   private long lastTaskNanos;
   private @Nullable Map<String, Integer> reportedLimits;
+  private long offerEndNanos;
+  private boolean hasOfferedCredits;
   private boolean hasNewTasks;
   private boolean hasNewRequests;
   private boolean accepted;
@@ -81,6 +86,7 @@ final class NodeSession implements NodeConnection.Listener {
     this.listener = listener;
     this.lastTaskNanos = loop.getNanoTime();
     this.leaseEndNanos = lastTaskNanos;
+    this.offerEndNanos = lastTaskNanos;
     this.connection = new NodeConnection(address, context, hello, this);
     connection.setSilenceTimeoutNanos(NODE_TIMEOUT_NANOS);
     connection.enableHeartbeats();
@@ -168,6 +174,7 @@ final class NodeSession implements NodeConnection.Listener {
     lastTaskNanos = loop.getNanoTime();
     demand++;
     hasNewTasks = true;
+    offerEndNanos = lastTaskNanos;
     taskCredits.subtract(1);
     byteCredits.subtract(HistoryBlocks.computeExpandedSize(task));
   }
@@ -221,7 +228,8 @@ final class NodeSession implements NodeConnection.Listener {
   /** Runs in every turn. Credits travel with commits, and alone only when they run low. */
   void prepareFrame(
       boolean takesTasks, int freeTaskCount, long freeBytes, Map<String, Integer> workflowLimits) {
-    if (connection.isReady()) {
+    if (connection.isReady()
+        && (tryUpdateOffer(freeTaskCount > 0, workflowLimits) || !takesTasks || retiring)) {
       reportLimits(workflowLimits);
       long taskChange =
           takesTasks && !retiring
@@ -238,6 +246,19 @@ final class NodeSession implements NodeConnection.Listener {
     if (retiring && taskCount == 0 && openRequestCount == 0) {
       close();
     }
+  }
+
+  /** Returns false if the update would withdraw an unused offer before {@link #offerEndNanos}. */
+  private boolean tryUpdateOffer(boolean hasCredits, Map<String, Integer> workflowLimits) {
+    Map<String, Integer> previous = reportedLimits == null ? Map.of() : reportedLimits;
+    if (hasCredits && (!hasOfferedCredits || blocksMoreWorkflows(previous, workflowLimits))) {
+      offerEndNanos = loop.getNanoTime() + MIN_OFFER_NANOS;
+    } else if ((!hasCredits || blocksMoreWorkflows(workflowLimits, previous))
+        && loop.getNanoTime() - offerEndNanos < 0) {
+      return false;
+    }
+    hasOfferedCredits = hasCredits;
+    return true;
   }
 
   /** Limits travel alone only if tasks have used them, or if one has reached or left 0. */

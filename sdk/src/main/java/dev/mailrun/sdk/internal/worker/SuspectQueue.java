@@ -54,6 +54,13 @@ final class SuspectQueue {
   private final SequencedSet<ActiveTask> started = new LinkedHashSet<>();
   private final SequencedMap<ActiveTask, Long> overtakingTimes = new LinkedHashMap<>();
   private final Set<ActiveTask> overtakers = new HashSet<>();
+
+  /**
+   * A node withholds a last attempt from a new worker, so other suspects may have started before
+   * it. Once the interval cannot grow further, it waits here until it can execute alone.
+   */
+  private final SequencedSet<ActiveTask> lastAttempts = new LinkedHashSet<>();
+
   private long collectionEndNanos;
   private long lastStartNanos;
 
@@ -66,6 +73,12 @@ final class SuspectQueue {
   }
 
   void add(ActiveTask task, long nowNanos) {
+    if (task.getTask().getIsLastAttempt()
+        && task.getTask().getWorkerLossCount() >= MAX_LOSS_COUNT
+        && !started.isEmpty()) {
+      lastAttempts.add(task);
+      return;
+    }
     if (waiting.isEmpty() && started.isEmpty()) {
       collectionEndNanos = nowNanos + COLLECTION_NANOS;
     }
@@ -117,13 +130,22 @@ final class SuspectQueue {
 
   /** Forgets a task that has ended, has committed, or cannot start. */
   void remove(ActiveTask task) {
-    if (task.getTask().getWorkerLossCount() == 0 || overtakers.remove(task)) {
+    if (task.getTask().getWorkerLossCount() == 0
+        || overtakers.remove(task)
+        || lastAttempts.remove(task)) {
       return;
     }
     if (!started.remove(task)) {
       removeWaiting(task);
     } else if (started.size() == 1) {
       report(started.getFirst(), true);
+    }
+    admitLastAttempt();
+  }
+
+  private void admitLastAttempt() {
+    if (started.isEmpty() && !lastAttempts.isEmpty()) {
+      waiting.add(lastAttempts.removeFirst());
     }
   }
 

@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One worker serves so many nodes that each has a window of a few tasks, which keeps changing. */
@@ -83,8 +85,9 @@ class CreditTest {
     assertThat(nodes.getLast().credits).isPositive();
   }
 
-  @Test
-  void nodesAlternateOnTheOnlyHandlerOfAWorker() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30})
+  void nodesAlternateOnTheOnlyHandlerOfAWorker(long dispatchDelayMillis) {
     List<Runnable> executions = new ArrayList<>();
     Workflow<Integer, ?> handler = (context, input) -> 0;
     startWorker(
@@ -100,6 +103,7 @@ class CreditTest {
       node.endsTasks = true;
       node.addTasks(100);
     }
+    nodes.getLast().dispatchDelayNanos = MILLISECONDS.toNanos(dispatchDelayMillis);
 
     for (int count = 0; count < 12; count++) {
       loop.advance(MILLISECONDS.toNanos(2_000));
@@ -108,6 +112,29 @@ class CreditTest {
     loop.advance(MILLISECONDS.toNanos(100));
 
     assertThat(nodes).map(node -> node.completedTaskCount).containsExactly(4, 4, 4);
+  }
+
+  @Test
+  void lastAttemptOfASuspectWaitsForTheLongStepOfAnother() {
+    List<Runnable> executions = new ArrayList<>();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(executions::add, false, () -> 0, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    FakeNode node = nodes.getFirst();
+    node.endsTasks = true;
+    var suspect = Task.newBuilder().setWorkflow(WORKFLOW).setWorkerLossCount(10);
+    loop.advance(MILLISECONDS.toNanos(100));
+    node.deliver(NodeFrame.newBuilder().addTasks(suspect));
+    loop.advance(MILLISECONDS.toNanos(8_000));
+
+    node.deliver(NodeFrame.newBuilder().addTasks(suspect.setIsLastAttempt(true)));
+    loop.advance(MILLISECONDS.toNanos(52_000));
+
+    assertThat(executions).hasSize(1);
+    executions.getFirst().run();
+    loop.advance(MILLISECONDS.toNanos(200));
+    assertThat(executions).hasSize(2);
   }
 
   @Test
@@ -252,6 +279,7 @@ class CreditTest {
     int credits;
     int waitingTaskCount;
     int completedTaskCount;
+    long dispatchDelayNanos;
     boolean endsTasks;
 
     FakeNode(ConnectionHandler handler) {
@@ -284,7 +312,11 @@ class CreditTest {
         }
       }
       deliver(answer);
-      addTasks(0);
+      if (dispatchDelayNanos == 0) {
+        addTasks(0);
+      } else {
+        loop.schedule(dispatchDelayNanos, () -> addTasks(0));
+      }
     }
   }
 }
