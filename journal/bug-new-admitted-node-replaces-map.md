@@ -10,14 +10,14 @@ Status: open
 **How it showed.** A one-node cluster has a volume snapshot, and grows to three nodes. All stop. The founder is restored and admits three
 nodes. The operator stops those four, and starts the emptied founder with the intact nodes, which settle with all runs. The admitted node 4
 then starts again. It is refused, but not fenced. After plain restarts of the founder, the intact nodes have node 4's map,
-with 4 partitions instead of 3. Acknowledged runs got 404 or 503 on the founder in one run, and 503 on all three nodes in the other.
-Before b647f834, all three answered 404, and a duplicate send was accepted as sequence 1 of a new run.
+with 4 partitions instead of 3. Acknowledged runs got 404 or 503 on the founder in two runs, and 503 on all three nodes in the third.
+In one, the founder accepted a duplicate send as sequence 1 of a new run.
 
 ```sh
 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/admitted-node-replaces-map.py
 ```
 
-It showed in 2 of 2 runs, and in 1 of 1 before b647f834. It passes with `CONTROL=1`, and without the restarts.
+It showed in 3 of 3 runs, and in 1 of 1 before b647f834. It passes with `CONTROL=1`, and without the restarts.
 
 **Cause.** Only a sender whose ID the map lists can be fenced. `KnownPeers.mayBeAssigned` accepts any higher ID while the map is not current, as after each
 start, and the dial back goes to the address that the sender states. Both histories have one cluster ID, so `MapHistory.apply` takes the map with the higher
