@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: fixed
+Status: partly fixed. The script still fails.
 
 ## Promise
 
@@ -45,6 +45,12 @@ node had used it. So an unused credit for a handler that has become free lasts a
 
 In `CreditTest.nodesAlternateOnTheOnlyHandlerOfAWorker`, three nodes got 12, 0 and 0 handlers without the fix, and 4 each with it.
 `DispatcherTest.releasedTaskPrecedesTheQueueOnlyOnce` failed without the second part.
+
+## Still open
+
+The third change did not alter the script's result: six runs got 111 of 138 steps, and one run got none in 140 s.
+The cause is unknown, so no test shows it. From reading, nodes and partitions get equal shares however many runs wait in each,
+and a woken run may overtake older ones of the backlog. The script should next print each run's node and partition.
 
 ## Cost
 
