@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bd70fb2. It is a regression of b647f834.
 
-Status: open
+Status: fixed
 
 **Promise.** STORE-1, MEMBER-4, MEMBER-9.
 
@@ -27,5 +27,9 @@ mistaken restore admits one node, and the operator puts the intact volume back. 
 yields to any one sender with a replica, even if this node has a live majority without its own vote, and the sender has none.
 In step 2, `Joiner.addMemberAddress` takes whichever history contacts it first.
 
-**Proposed fix.** Let `identify` state whether the sender's map is current, which needs a leading controller. Yield only to such a
-sender, and merely refuse the others. The two intact nodes of `restored-founder-fences-member.py` elect a controller, so that case stays fixed.
+**Fix.** The answer to `identify` states whether a controller has confirmed the sender's map. A founder that has admitted nodes yields only
+to such a sender, and merely refuses the others.
+
+**Test.** `RestoredFounderTest.obsoleteNodeWithoutAMajorityDoesNotStopTheFounder` failed without the fix.
+
+**Cost.** After a mistaken restore, the founder serves on while the other members have no majority without it. It cannot tell that from this case.

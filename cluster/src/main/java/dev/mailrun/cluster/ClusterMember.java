@@ -422,6 +422,11 @@ public final class ClusterMember {
     }
 
     @Override
+    public boolean isMapCurrent() {
+      return mapCurrent;
+    }
+
+    @Override
     public boolean mayHaveReusedNodeIds() {
       return store.hasGrownUnverified();
     }

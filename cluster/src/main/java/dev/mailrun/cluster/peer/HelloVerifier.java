@@ -76,7 +76,8 @@ final class HelloVerifier {
 
   /**
    * Stops this node if the sender holds a replica, which it can only have received from a process
-   * at this address. A node that an unforked copy has admitted holds none.
+   * at this address. A node that an unforked copy has admitted holds none. A node that has admitted
+   * others yields only to a cluster that has a controller.
    */
   Connection checkSupersession(SeedClient seedClient, Runnable onDone) {
     return seedClient.send(
@@ -87,6 +88,7 @@ final class HelloVerifier {
               && holder.getHasReplicas()
               && checkHolder(holder) == null
               && mayBeSuperseded()
+              && (holder.getMapCurrent() || !mayHaveReusedSenderId())
               && !hasCommonPeer(holder.getMap())) {
             directory.stopSupersededNode(hello.getSenderNodeId());
           }

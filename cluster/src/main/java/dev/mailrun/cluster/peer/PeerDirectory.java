@@ -30,6 +30,9 @@ public interface PeerDirectory {
 
   ClusterMap getMap();
 
+  /** Returns whether a leading controller has recently confirmed the map. */
+  boolean isMapCurrent();
+
   /** Stops this node for good, because {@code nodeId} shows that its volume was restored. */
   void stopSupersededNode(int nodeId);
 

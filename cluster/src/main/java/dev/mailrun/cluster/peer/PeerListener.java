@@ -57,7 +57,7 @@ public final class PeerListener {
               .setHasReplicas(messenger.getDirectory().hasReplicas())
               .setMapVersion(map.getVersion());
       if (request.getIncludeMap()) {
-        response.setMap(map);
+        response.setMap(map).setMapCurrent(messenger.getDirectory().isMapCurrent());
       }
       onResponse.accept(response.build());
     } else {

@@ -258,6 +258,11 @@ class ConnectionMessengerTest {
     }
 
     @Override
+    public boolean isMapCurrent() {
+      return false;
+    }
+
+    @Override
     public boolean mayHaveReusedNodeIds() {
       return false;
     }

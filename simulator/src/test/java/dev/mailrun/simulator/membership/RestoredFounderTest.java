@@ -174,6 +174,16 @@ class RestoredFounderTest {
   }
 
   @Test
+  void obsoleteNodeWithoutAMajorityDoesNotStopTheFounder() {
+    growAndRestore(2);
+    cluster.getNode(2).losePower();
+    admitNodeToRestoredFounder();
+
+    assertThat(founder.isUp()).isTrue();
+    assertThat(cluster.getNode(1).isUp()).isTrue();
+  }
+
+  @Test
   void emptiedFounderFencesTheNodeThatItAdmitted() {
     admitNodeToIsolatedFounder();
     founder.losePower();
