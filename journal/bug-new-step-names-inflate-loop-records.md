@@ -1,0 +1,34 @@
+# Step names make the history of a polling loop five times larger
+
+Found by an independent tester, a model, at 54498766. It is a regression of 67923282. Neither ea95f00 nor a build from before ad26115c has it.
+
+Status: open
+
+## Promise
+
+SCOPE-3 and UPGRADE-1.
+
+## How it showed
+
+A handler waits for an event, and then executes one step in each iteration of a `loop`. No event is malformed. In 2 of 2 runs:
+
+- With a small state, the run parks at a quota of 1 MiB after 1,648 iterations. Both earlier builds reach 9,053.
+- With a state of about 1,830 bytes, `describe` shows iteration 1,997 while the run waits in iteration 2,000.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/step-names-inflate-loop-records.py
+```
+
+## Control run
+
+Without the event wait (`CONTROL=1`), or with an earlier build, both runs show iteration 2,000.
+
+## Cause
+
+`ReadTracker.saveState` copies `earlier_read_steps`, with up to about 512 bytes of names, into every record. It compares with the scope's start,
+so by the code it goes on after the read has ended. These bytes also count toward `RECORD_ALLOWANCE_BYTES`.
+
+## Proposed fix
+
+Treat the names like claimed outcomes: keep the record in which they are complete, and store only the count in later ones.
+Exclude them from `expectedRecordBytes`.
