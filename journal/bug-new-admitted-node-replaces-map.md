@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bd70fb2. The build before b647f834 has it too.
 
-Status: open
+Status: fixed. A node of an earlier release is not checked
 
 **Promise.** P1, P2, P8, MEMBER-4. The manual says to stop and empty the admitted nodes, and
 [the fix](bug-new-restored-founder-fences-member.md) expects that the emptied founder fences any that remain.
@@ -23,5 +23,20 @@ It showed in 3 of 3 runs, and in 1 of 1 before b647f834. It passes with `CONTROL
 start, and the dial back goes to the address that the sender states. Both histories have one cluster ID, so `MapHistory.apply` takes the map with the higher
 version, and replication messages pass too. From reading, the ID of a removed node needs no restart.
 
-**Proposed fix.** Give the map a random token whenever it grows from one node. Send it in the hello, and refuse a sender with another one, like a fork token.
-That also tells the two histories apart without `hasCommonPeer`, and when the reused ID was removed.
+**Fix.** Each growth from one node adds a random token to the map, under the first node ID that it assigns. Two maps have diverged if
+both have assigned an ID and its tokens differ, or only one has a token. The tester proposed one token that each growth replaces, but that
+would refuse a client that missed a second growth. The leader draws the token and proposes the finished map, and both earlier releases retain unknown
+fields, so controller replicas stay equal.
+
+Peers, clients and workers state their tokens in the hello. A node refuses a diverged peer, and fences it only if its own map is current and another
+process answers for that ID. A diverged client gets `other_cluster`, so it changes sides only once most of its seeds have.
+
+The tokens replace `hasCommonPeer` and the map in the answer to `identify`. `has_grown_unverified` stays: the tokens show that two maps differ,
+but not which one yields. Without it, two admitted nodes would stop the emptied founder.
+
+**Test.** `RestoredFounderTest.admittedNodeWithAnUnassignedIdDoesNotReplaceTheMap`, `founderThatReusedTheIdOfARemovedNodeStops` and
+`ClusterClientTest.adoptsADivergedMapOnlyFromMostSeeds` failed without the fix. `GrowthTokenTest` covers the comparison. The worker's check has no test.
+
+**Cost.** 14 bytes in the map, and about as many in each hello, per growth from one node. A map gets at most 256 tokens, so that a hello stays within its limit.
+
+**Still open.** Nodes and clients of earlier releases neither state nor check tokens, and two maps that both grew under those releases have none.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: fixed. The restored node goes on serving if no node ID has two addresses
+Status: fixed
 
 **Promise.** STORE-1, MEMBER-4, and "a node that already leads alone when such a member reaches it exits" (docs/replication.md).
 
@@ -34,6 +34,5 @@ The script exits with 0, and the restored node with 70.
 **Cost.** One field each in `membership`, in `identify` and in its answer. The rule cannot tell which of the two histories the
 operator wants. From reading, the nodes that the founder admitted run until the emptied founder fences them, and two of them are a majority.
 
-**Still open.** If the cluster has removed its node 2, the founder's map equals an obsolete one, and it only refuses the members. Stopping
-for every unknown member without a common node was not built: it would also stop a node that was paused while the others were replaced.
-Expected to fail: `RestoredFounderTest.founderThatReusedTheIdOfARemovedNodeStops`.
+**Later change.** If the cluster had removed its node 2, the founder's map equalled an obsolete one, and it only refused the members.
+[Growth tokens](bug-new-admitted-node-replaces-map.md) have replaced the search for a common node, and stop it then too.

@@ -181,7 +181,7 @@ final class Controller {
     ClusterMap next = MapEdits.completeChanges(map, observations.reportsByGroupId());
     next = MapEdits.banNodes(next, bannedNodeIds);
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
-    next = MapEdits.addNodes(next, applicantsByName.values());
+    next = MapEdits.addNodes(next, applicantsByName.values(), environment.random());
     next = MapEdits.raiseStateMachineVersion(next);
     next = SettingsEdits.applyReports(next, observations.reportsByGroupId().values());
     next = SettingsEdits.initializeSettings(next);

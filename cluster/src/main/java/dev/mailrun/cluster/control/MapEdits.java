@@ -18,10 +18,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Pure functions that record facts in the map. None of them changes its version. */
 final class MapEdits {
+  /** A client's hello holds every token, and is limited to 16 KiB. */
+  private static final int MAX_GROWTH_TOKENS = 256;
+
   private MapEdits() {}
 
   /** Ends the moves and splits that the groups' leaders report as finished. */
@@ -75,7 +79,8 @@ final class MapEdits {
   }
 
   /** Adds {@code applicants}, whose names are distinct. Each replaces a dead node of its name. */
-  static ClusterMap addNodes(ClusterMap map, Collection<Applicant> applicants) {
+  static ClusterMap addNodes(
+      ClusterMap map, Collection<Applicant> applicants, RandomGenerator random) {
     var topology = new Topology(map);
     ClusterMap next = map;
     for (Applicant applicant : applicants) {
@@ -90,6 +95,9 @@ final class MapEdits {
         next = setIntent(next, replaced.getId(), NodeIntent.NODE_INTENT_REMOVE);
       }
       int nodeId = next.getLastNodeId() + 1;
+      if (next.getNodesCount() == 1 && next.getGrowthTokensCount() < MAX_GROWTH_TOKENS) {
+        next = next.toBuilder().putGrowthTokens(nodeId, random.nextLong(1, Long.MAX_VALUE)).build();
+      }
       NodeInfo.Builder node =
           info.toBuilder().setId(nodeId).setState(NodeState.NODE_STATE_ACTIVE).clearIntent();
       next = next.toBuilder().setLastNodeId(nodeId).addNodes(node).build();

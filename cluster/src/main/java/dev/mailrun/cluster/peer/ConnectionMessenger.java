@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.cluster.wire.Envelope;
 import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
@@ -172,6 +173,7 @@ public final class ConnectionMessenger implements PeerMessenger {
       Hello.Builder hello =
           identity
               .newHello()
+              .setLineage(MapLineages.getLineage(directory.getMap()))
               .setReceiverNodeId(nodeId)
               .setReceiverName(node.getName())
               .setReceiverForkToken(node.getForkToken());

@@ -4,7 +4,7 @@ import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
-import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.Connection;
 import java.util.function.Consumer;
@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * passing for a node as soon as that node is upgraded.
  */
 final class HelloVerifier {
+  private static final Handshake DIVERGENCE_REFUSAL =
+      Handshakes.createRefusal("its map grew separately from one node, whose volume was restored");
+
   private final ConnectionMessenger.Identity identity;
   private final PeerDirectory directory;
   private final Hello hello;
@@ -51,6 +54,10 @@ final class HelloVerifier {
     if (directory.isBanned(senderId)) {
       return createFence(FencedException.describeBan(senderId));
     }
+    // Otherwise the dial back decides whether the sender is also fenced.
+    if (hasDiverged() && (directory.mayHaveReusedNodeIds() || !directory.isMapCurrent())) {
+      return DIVERGENCE_REFUSAL;
+    }
     if (mayHaveReusedSenderId()) {
       return Handshakes.createRefusal("its map has another address for node " + senderId);
     }
@@ -64,14 +71,18 @@ final class HelloVerifier {
     return seedClient.send(
         getSenderAddress(),
         SeedRequest.newBuilder().setIdentify(true).build(),
-        holder -> onResult.accept(checkHolder(holder)));
+        holder -> {
+          Handshake refusal = checkHolder(holder);
+          onResult.accept(refusal == null && hasDiverged() ? DIVERGENCE_REFUSAL : refusal);
+        });
   }
 
   boolean mayBeSuperseded() {
     return identity.clusterId().equals(hello.getClusterId())
         && identity.nodeId() == hello.getReceiverNodeId()
         && !areConflictingTokens(identity.forkToken(), hello.getReceiverForkToken())
-        && (directory.isLeadingAloneWithout(hello.getSenderNodeId()) || mayHaveReusedSenderId());
+        && (directory.isLeadingAloneWithout(hello.getSenderNodeId())
+            || (directory.mayHaveReusedNodeIds() && hasDiverged()));
   }
 
   /**
@@ -82,14 +93,14 @@ final class HelloVerifier {
   Connection checkSupersession(SeedClient seedClient, Runnable onDone) {
     return seedClient.send(
         hello.getSenderPeerAddress(),
-        SeedRequest.newBuilder().setIdentify(true).setIncludeMap(true).build(),
+        SeedRequest.newBuilder().setIdentify(true).build(),
         holder -> {
           if (holder != null
               && holder.getHasReplicas()
               && checkHolder(holder) == null
               && mayBeSuperseded()
-              && (holder.getMapCurrent() || !mayHaveReusedSenderId())
-              && !hasCommonPeer(holder.getMap())) {
+              && (holder.getMapCurrent()
+                  || directory.isLeadingAloneWithout(hello.getSenderNodeId()))) {
             directory.stopSupersededNode(hello.getSenderNodeId());
           }
           onDone.run();
@@ -103,17 +114,8 @@ final class HelloVerifier {
         && !getSenderAddress().equals(hello.getSenderPeerAddress());
   }
 
-  /** Two maps that grew separately from this node alone have no other node in common. */
-  private boolean hasCommonPeer(ClusterMap senderMap) {
-    for (NodeInfo node : senderMap.getNodesList()) {
-      NodeInfo listed = directory.findNode(node.getId());
-      if (node.getId() != identity.nodeId()
-          && listed != null
-          && listed.getPeerAddress().equals(node.getPeerAddress())) {
-        return true;
-      }
-    }
-    return false;
+  private boolean hasDiverged() {
+    return MapLineages.hasDiverged(directory.getMap(), hello.getLineage());
   }
 
   /** A node that has just joined, or has been removed, is known only by its own statement. */

@@ -5,7 +5,6 @@ import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
-import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
@@ -48,17 +47,14 @@ public final class PeerListener {
   private void handleSeedRequest(SeedRequest request, Consumer<SeedResponse> onResponse) {
     ConnectionMessenger.Identity identity = messenger.getIdentity();
     if (request.hasIdentify() && identity != null) {
-      ClusterMap map = messenger.getDirectory().getMap();
       SeedResponse.Builder response =
           SeedResponse.newBuilder()
               .setClusterId(identity.clusterId())
               .setNodeId(identity.nodeId())
               .setProcessId(identity.processId())
               .setHasReplicas(messenger.getDirectory().hasReplicas())
-              .setMapVersion(map.getVersion());
-      if (request.getIncludeMap()) {
-        response.setMap(map).setMapCurrent(messenger.getDirectory().isMapCurrent());
-      }
+              .setMapVersion(messenger.getDirectory().getMap().getVersion())
+              .setMapCurrent(messenger.getDirectory().isMapCurrent());
       onResponse.accept(response.build());
     } else {
       seedHandler.onSeedRequest(request, onResponse);

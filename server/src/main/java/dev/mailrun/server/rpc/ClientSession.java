@@ -10,6 +10,7 @@ import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -247,7 +248,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "The node has not joined a cluster"));
     } else if (!hello.getClusterId().isEmpty()
-        && !hello.getClusterId().equals(map.getClusterId())) {
+        && (!hello.getClusterId().equals(map.getClusterId())
+            || MapLineages.hasDiverged(map, hello.getLineage()))) {
       getOutput().header.setOtherCluster(true);
       reject(
           Results.create(

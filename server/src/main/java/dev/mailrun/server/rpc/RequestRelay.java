@@ -3,6 +3,7 @@ package dev.mailrun.server.rpc;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.Request;
@@ -87,6 +88,7 @@ final class RequestRelay implements NodeConnection.Listener {
           ClientHello.newBuilder()
               .setAccessToken(clientHello.getAccessToken())
               .setClusterId(map.getClusterId())
+              .setLineage(MapLineages.getLineage(map))
               .setRelayed(clientHello.getNodeHello().isEmpty())
               .build();
       for (NodeInfo node : map.getNodesList()) {

@@ -235,7 +235,6 @@ class RestoredFounderTest {
   }
 
   @Test
-  @ExpectedToFail("no node ID has two addresses, so the founder's map looks merely obsolete")
   void founderThatReusedTheIdOfARemovedNodeStops() {
     MemoryDisk disk = founder.disk.copyBlocks();
     MemoryStateStore store = founder.store.copyFlushed();
@@ -249,6 +248,34 @@ class RestoredFounderTest {
     admitNodeToRestoredFounder();
 
     assertThat(founder.isUp()).isFalse();
+  }
+
+  @Test
+  void admittedNodeWithAnUnassignedIdDoesNotReplaceTheMap() {
+    growAndRestore(2);
+    List<MemberNode> peers = List.copyOf(cluster.nodes.subList(1, 3));
+    peers.forEach(MemberNode::shutDown);
+    founder.start();
+    cluster.runSeconds(10);
+    cluster.addNodes(4);
+    cluster.runSeconds(60);
+    MemberNode admittedNode = cluster.getNodeById(5);
+    long admittedMapVersion = admittedNode.member.getMap().getVersion();
+    cluster.listUpNodes().forEach(MemberNode::losePower);
+    founder.emptyDisk();
+    founder.start();
+    peers.forEach(MemberNode::start);
+    cluster.runSeconds(20);
+    assertThat(admittedMapVersion).isGreaterThan(founder.member.getMap().getVersion());
+
+    Runnable endPartition = cluster.isolate(List.of(founder, admittedNode));
+    admittedNode.start();
+    cluster.runSeconds(30);
+    endPartition.run();
+    cluster.runSeconds(20);
+
+    assertThat(cluster.nodes.subList(0, 3))
+        .allMatch(node -> node.isUp() && node.member.getMap().getLastNodeId() == 3);
   }
 
   private void admitNodeToIsolatedFounder() {

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.MapLineage;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
@@ -347,7 +349,12 @@ final class Router implements NodeConnection.Listener {
         .setAccessToken(settings.accessToken())
         .setNodeHello(nodeHello)
         .setClusterId(table == null ? "" : table.getMap().getClusterId())
+        .setLineage(getLineage())
         .build();
+  }
+
+  private MapLineage getLineage() {
+    return table == null ? MapLineage.getDefaultInstance() : MapLineages.getLineage(table.getMap());
   }
 
   @Override
@@ -360,7 +367,10 @@ final class Router implements NodeConnection.Listener {
         && replacementDetector.recordOtherCluster(connection.getAddress())) {
       forgetCluster();
     }
-    if (frame.hasClusterMap()) {
+    if (frame.hasClusterMap() && MapLineages.hasDiverged(frame.getClusterMap(), getLineage())) {
+      // The node answers the next hello with other_cluster.
+      connection.close();
+    } else if (frame.hasClusterMap()) {
       updateMap(frame.getClusterMap());
     }
   }

@@ -500,6 +500,24 @@ class ClusterClientTest {
         .allMatch(waitMillis -> waitMillis <= 3_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 9"})
+  void adoptsADivergedMapOnlyFromMostSeeds(int divergedSeedCount, long expectedVersion) {
+    cluster.map = cluster.map.toBuilder().setLastNodeId(3).putGrowthTokens(2, 7).build();
+    connect();
+    for (int nodeId = 1; nodeId <= divergedSeedCount; nodeId++) {
+      cluster.getNode(nodeId).map =
+          cluster.map.toBuilder().setVersion(9).putGrowthTokens(2, 8).build();
+    }
+
+    for (int count = 0; count < 50; count++) {
+      client.refreshMap();
+      cluster.advanceMillis(200);
+    }
+
+    assertThat(client.getRoutingTable().getMap().getVersion()).isEqualTo(expectedVersion);
+  }
+
   @Test
   void followsItsSeedsToARestoredCluster() {
     connect();

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
@@ -35,6 +36,9 @@ final class FakeCluster implements Network {
     /** Returns null to leave a request unanswered. */
     Function<Request, Response.Builder> responder =
         request -> answer(ResultCode.RESULT_CODE_ACCEPTED);
+
+    /** If not null, replaces the map of the cluster. */
+    ClusterMap map;
 
     CommandResult rejection;
     boolean paused;
@@ -130,10 +134,12 @@ final class FakeCluster implements Network {
       if (isClosed() || node.paused) {
         return;
       }
+      ClusterMap map = node.map == null ? FakeCluster.this.map : node.map;
       var reply = NodeFrame.newBuilder().setNodeMillis(getNodeMillis());
       if (node.rejection != null) {
         reply.setRejection(node.rejection);
-      } else if (!List.of("", map.getClusterId()).contains(frame.getHello().getClusterId())) {
+      } else if (!List.of("", map.getClusterId()).contains(frame.getHello().getClusterId())
+          || MapLineages.hasDiverged(map, frame.getHello().getLineage())) {
         reply
             .setOtherCluster(true)
             .getRejectionBuilder()

@@ -3,6 +3,8 @@ package dev.mailrun.sdk.internal.worker;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MapLineage;
+import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.protocol.WorkerHello;
@@ -61,6 +63,7 @@ public final class WorkerCore {
   private final List<Runnable> stopListeners = new ArrayList<>();
   private @Nullable Runnable onAttached;
   private String clusterId = "";
+  private MapLineage lineage = MapLineage.getDefaultInstance();
   private long mapVersion = -1;
   private Set<String> reclaimAddresses = Set.of();
   private long tickCount;
@@ -269,7 +272,10 @@ public final class WorkerCore {
 
   private NodeSession openSession(String address) {
     var hello =
-        ClientHello.newBuilder().setAccessToken(settings.accessToken()).setClusterId(clusterId);
+        ClientHello.newBuilder()
+            .setAccessToken(settings.accessToken())
+            .setClusterId(clusterId)
+            .setLineage(lineage);
     var session =
         new NodeSession(
             address,
@@ -283,6 +289,7 @@ public final class WorkerCore {
 
   private void adoptMap(ClusterMap map) {
     clusterId = map.getClusterId();
+    lineage = MapLineages.getLineage(map);
     mapVersion = map.getVersion();
     selector.setMap(map);
     tasks.getReclaimer().setMap(map);
@@ -306,6 +313,7 @@ public final class WorkerCore {
     if (replacementDetector.recordOtherCluster(address)) {
       LOG.warn("Another cluster has replaced cluster {}; dropping its tasks", clusterId);
       clusterId = "";
+      lineage = MapLineage.getDefaultInstance();
       mapVersion = -1;
       selector.setMap(ClusterMap.getDefaultInstance());
       closeAllSessions();
@@ -328,6 +336,11 @@ public final class WorkerCore {
 
     @Override
     public void onNodeFrame(NodeSession session, NodeFrame frame) {
+      if (frame.hasClusterMap() && MapLineages.hasDiverged(frame.getClusterMap(), lineage)) {
+        // The node answers the next hello with other_cluster.
+        session.close();
+        return;
+      }
       if (frame.getOtherCluster()) {
         onOtherCluster(session.getAddress());
         return;
