@@ -178,7 +178,10 @@ class TestEnvironmentTest {
         .extracting(letter -> letter.event().sequence())
         .containsExactly(2L);
     client.acknowledgeDeadLetter("run", 2);
-    environment.advanceTime(Duration.ofMinutes(1));
+    assertThat(client.listDeadLetters()).isEmpty();
+    environment.advanceTime(Duration.ofSeconds(59));
+    assertThat(client.describe("run")).isPresent();
+    environment.advanceTime(Duration.ofSeconds(1));
     assertThat(client.describe("run")).isEmpty();
   }
 
