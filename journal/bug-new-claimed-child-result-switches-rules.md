@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 54498766. It takes an upgrade from ea95f00, and remains from before 67923282.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,15 @@ If both workers are of ea95f00 (`CONTROL=1`), or both are new (`CONTROL=2`), eac
 `RunMessenger.Child.claimOutcome` calls `createChildSource`, which takes the codec version from the cursor's position. If the outcome comes from a
 scope record, that position is the later call's, and not that of the wait which read the outcome.
 
-## Proposed fix
+## Fix
 
-Keep the codec version in `Claim` and `ClaimedOutcome`. An outcome in a record of an earlier SDK has the earlier version.
+A claim keeps the codec version that it first got. An outcome in a record of an earlier SDK has that SDK's version,
+and a later record that copies it stores the version.
+
+## Test
+
+`CodecVersionTest.childResultInALoopRecordKeepsTheRulesOfItsWait` failed without the fix for the earlier record.
+
+## Cost
+
+State machine version 3 has the new field `ClaimedOutcome.codec_version`, of 2 bytes for each such outcome.

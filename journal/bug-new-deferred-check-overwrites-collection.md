@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 54498766. It is a regression of 27e76082. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,6 +28,15 @@ With `@JsonIgnore` on the getters (`CONTROL=1`), or with ea95f00, both results a
 `DeferredChecks` repeats the whole mutator, which is not only a check. Once the root is complete, `fillUnmappedCollection` finds the
 enclosing object's list in the nested object's field, and `fillCollection` replaces its elements with those of the nested JSON.
 
-## Proposed fix
+## Fix
 
-A deferred check must assign nothing. For a container, accept the JSON only if `writesJson` holds.
+In a deferred check, `fillCollection` replaces no element. It accepts the JSON only if the collection equals it or writes it.
+Any other JSON is an error that names the property.
+
+## Test
+
+`DecodingCheckTest.deferredCheckDoesNotChangeACollectionOfTheEnclosingObject` failed without the fix.
+
+## Cost
+
+The script's shipment parks its run, where ea95f00 ignored the parcel's recipients. One shared list cannot hold both JSON values.

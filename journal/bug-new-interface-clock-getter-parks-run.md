@@ -3,7 +3,7 @@
 Found by an independent tester, a model, at 54498766. ea95f00 does not have it, and a build from before ad26115c does.
 By the code, ad26115c removed it and 17a73f85 brought it back. No build between them was run.
 
-Status: open
+Status: partly fixed
 
 ## Promise
 
@@ -28,6 +28,18 @@ With `@JsonIgnore` on the getters (`CONTROL=1`), or with ea95f00, both runs comp
 `SetterlessProperties.mayBeFiltered` counts the elements of the unmapped fields that the getter reads. The only one is the strategy,
 which is no container, so any JSON with an element goes to `checkView`.
 
-## Proposed fix
+## Fix
 
-If the getter calls an abstract method, check its view only if one of the unmapped fields that it reads can be a container or an array.
+If a container's getter calls an abstract method, its JSON is also ignored if each unmapped field that it reads is final, and holds an enum
+or an object with only final scalar fields. Like a final scalar, such a strategy has no state beyond what the creator computes.
+
+## Test
+
+`DecodingCheckTest.elementsFromAnInterfaceAreIgnoredOnlyIfItsImplementationCannotStoreThem` failed without the fix.
+
+## What remains
+
+A strategy with any other field, or in a field that is not final, still parks the run. Ignoring every field that is no container
+was not built: the test's `StoredTimes` has the same interface and getter code, and would silently
+[lose its elements](bug-new-interface-call-hides-lost-elements.md). Telling them apart needs an analysis of the implementation's class.
+`DecodingCheckTest.elementsFromAClockWithAListFieldAreIgnored` is expected to fail.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 54498766. ea95f00 does not have it, and a build from before ad26115c does.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,10 @@ If the annotation repeats the pattern (`CONTROL=1`), or with ea95f00, the run co
 
 `MappedFields.isSameTime` writes both times in the mapper's zone, where midnight in Berlin is on the previous day.
 
-## Proposed fix
+## Fix
 
-Apply the property's time zone to the mapper's format in that comparison.
+`isSameTime` also writes both times in the property's time zone.
+
+## Test
+
+`DecodingCheckTest.precisionOfAMapperAppliesInTheTimeZoneOfAProperty` failed without the fix.

@@ -374,6 +374,95 @@ final class DecodingCheckTest {
         .hasMessageContaining("/index: the property has no setter");
   }
 
+  static final class InvoiceLine {
+    private List<Fee> invoiceFees;
+
+    @JsonCreator
+    InvoiceLine(@JsonProperty("id") String unused) {}
+
+    public List<Fee> getFees() {
+      return invoiceFees;
+    }
+  }
+
+  record SharedFeeInvoice(List<Fee> fees, InvoiceLine line) {
+    SharedFeeInvoice {
+      line.invoiceFees = fees;
+    }
+  }
+
+  @Test
+  void deferredCheckDoesNotChangeACollectionOfTheEnclosingObject() throws IOException {
+    String prefix =
+        "{\"fees\": [{\"cents\": 7}], \"line\": {\"id\": \"a\", \"fees\": [{\"cents\": ";
+
+    assertThat(decodeJson(prefix + "7}]}}", SharedFeeInvoice.class).line().getFees()).hasSize(1);
+    assertThatThrownBy(() -> decodeJson(prefix + "8}]}}", SharedFeeInvoice.class))
+        .hasMessageContaining("/line/fees: the property has no setter");
+  }
+
+  interface TimeProvider {
+    List<Long> listTimes();
+  }
+
+  record PeriodicTimes(long periodMillis) implements TimeProvider {
+    @Override
+    public List<Long> listTimes() {
+      return List.of(System.currentTimeMillis() + periodMillis);
+    }
+  }
+
+  record StoredTimes(List<Long> times) implements TimeProvider {
+    @Override
+    public List<Long> listTimes() {
+      return List.copyOf(times);
+    }
+  }
+
+  record DelayedTimes(List<Long> delaysMillis) implements TimeProvider {
+    @Override
+    public List<Long> listTimes() {
+      return delaysMillis.stream().map(delay -> System.currentTimeMillis() + delay).toList();
+    }
+  }
+
+  static final class PickupSchedule {
+    private final TimeProvider backoff = new DelayedTimes(List.of(5L));
+    private final TimeProvider recurrence = new PeriodicTimes(5);
+    private final TimeProvider store = new StoredTimes(new ArrayList<>());
+
+    @JsonCreator
+    PickupSchedule(@JsonProperty("id") String unused) {}
+
+    public List<Long> getNext() {
+      return recurrence.listTimes();
+    }
+
+    public List<Long> getRetries() {
+      return backoff.listTimes();
+    }
+
+    public List<Long> getBooked() {
+      return store.listTimes();
+    }
+  }
+
+  @Test
+  void elementsFromAnInterfaceAreIgnoredOnlyIfItsImplementationCannotStoreThem()
+      throws IOException {
+    assertThat(decodeJson("{\"id\": \"17\", \"next\": [1, 2]}", PickupSchedule.class).getNext())
+        .hasSize(1);
+    assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"booked\": [1]}", PickupSchedule.class))
+        .hasMessageContaining("field /booked");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-interface-clock-getter-parks-run.md")
+  void elementsFromAClockWithAListFieldAreIgnored() throws IOException {
+    assertThat(decodeJson("{\"id\": \"17\", \"retries\": [1]}", PickupSchedule.class).getRetries())
+        .hasSize(1);
+  }
+
   static final class Tariff {
     private long priceInCents = 100;
 
@@ -518,6 +607,17 @@ final class DecodingCheckTest {
     var shift = new Shift(java.sql.Date.valueOf("2027-01-01"), Time.valueOf("15:00:05"));
 
     assertThat(ValueComparison.findTransferDifference(JacksonCodec.DEFAULT, shift))
+        .contains(".day");
+  }
+
+  record ZonedDay(@JsonFormat(timezone = "Europe/Berlin") Date day) {}
+
+  @Test
+  void precisionOfAMapperAppliesInTheTimeZoneOfAProperty() {
+    var value = new ZonedDay(Date.from(Instant.parse("2027-01-01T15:30:00Z")));
+
+    assertThat(ValueComparison.findTransferDifference(createCodec("yyyy-MM-dd"), value)).isNull();
+    assertThat(ValueComparison.findTransferDifference(createCodec("yyyy-MM-dd hh:mm"), value))
         .contains(".day");
   }
 

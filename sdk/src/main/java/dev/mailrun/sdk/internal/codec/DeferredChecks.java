@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -28,6 +29,7 @@ public final class DeferredChecks {
     void checkValue() throws IOException;
   }
 
+  private @Nullable TokenBuffer currentJson;
   private final Queue<Check> checks = new ArrayDeque<>();
   private boolean isRootComplete;
 
@@ -53,7 +55,15 @@ public final class DeferredChecks {
     }
   }
 
-  static void runCheck(DeserializationContext context, Check check) throws IOException {
+  /** Returns whether a deferred check, which must assign nothing, is comparing {@code json}. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isDeferred(DeserializationContext context, TokenBuffer json) {
+    return context.getAttribute(DeferredChecks.class) instanceof DeferredChecks deferred
+        && deferred.currentJson == json;
+  }
+
+  static void runCheck(DeserializationContext context, @Nullable TokenBuffer json, Check check)
+      throws IOException {
     try {
       check.checkValue();
     } catch (NoSetterException e) {
@@ -61,7 +71,11 @@ public final class DeferredChecks {
           || deferred.isRootComplete) {
         throw e;
       }
-      deferred.checks.add(check);
+      deferred.checks.add(
+          () -> {
+            deferred.currentJson = json;
+            check.checkValue();
+          });
     }
   }
 }

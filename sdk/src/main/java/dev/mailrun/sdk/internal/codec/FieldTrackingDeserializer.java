@@ -142,8 +142,9 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
       }
     }
     for (Property property : failedProperties) {
+      TokenBuffer json = values.get(property);
       DeferredChecks.runCheck(
-          context, () -> property.assignBufferedValue(context, bean, values.get(property)));
+          context, json, () -> property.assignBufferedValue(context, bean, json));
     }
   }
 

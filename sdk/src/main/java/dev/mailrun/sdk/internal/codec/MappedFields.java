@@ -3,9 +3,11 @@ package dev.mailrun.sdk.internal.codec;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
@@ -13,17 +15,20 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Tells, from a mapper's description of a class, which fields a round trip must preserve. */
 final class MappedFields {
@@ -97,12 +102,22 @@ final class MappedFields {
   }
 
   /** Returns whether both are times that differ only below the precision of the mapper's format. */
-  boolean isSameTime(Object expected, Object actual) {
+  boolean isSameTime(Object expected, Object actual, @Nullable TimeZone timeZone) {
     try {
-      return FormatPrecision.isInSameUnit(expected, actual, mapper::valueToTree);
+      return FormatPrecision.isInSameUnit(expected, actual, mapper::valueToTree)
+          || (timeZone != null
+              && FormatPrecision.isInSameUnit(expected, actual, time -> writeTime(time, timeZone)));
     } catch (IllegalArgumentException e) {
       // Only the serializer of a property or of an enclosing object can write the class.
       return false;
+    }
+  }
+
+  private JsonNode writeTime(Object time, TimeZone timeZone) {
+    try {
+      return TextNode.valueOf(mapper.writer().with(timeZone).writeValueAsString(time));
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(e);
     }
   }
 

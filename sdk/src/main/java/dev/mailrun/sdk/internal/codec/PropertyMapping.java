@@ -8,11 +8,14 @@ import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import java.time.Duration;
+import java.util.TimeZone;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a mapper writes one property.
  *
  * @param precision the result of {@link FormatPrecision#computePrecision}
+ * @param timeZone null if the property has the mapper's time zone
  * @param mayBeOmitted whether a {@link JsonInclude} omits some values
  * @param isConverted whether an annotation converts the value or its elements, or omits elements
  */
@@ -20,6 +23,7 @@ record PropertyMapping(
     String name,
     AnnotatedMember accessor,
     Duration precision,
+    @Nullable TimeZone timeZone,
     boolean mayBeOmitted,
     boolean isConverted) {
   static PropertyMapping of(
@@ -39,6 +43,7 @@ record PropertyMapping(
         property.getName(),
         accessor,
         FormatPrecision.computePrecision(format),
+        format.getTimeZone(),
         omitsValues(inclusion.getValueInclusion()),
         (omitsValues(inclusion.getContentInclusion()) && accessor.getType().isMapLikeType())
             || annotations.findSerializer(accessor) != null

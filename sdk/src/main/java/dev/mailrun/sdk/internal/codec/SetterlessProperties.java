@@ -170,7 +170,7 @@ final class SetterlessProperties {
     List<Field> readFields =
         unmappedFields.stream()
             .filter(field -> !code.isNondeterministic() && code.mayReadField(field))
-            .filter(field -> !Modifier.isFinal(field.getModifiers()) || !isScalar(field.getType()))
+            .filter(field -> !isFinalScalar(field))
             .toList();
     List<AnnotatedMember> accessors = listSettableAccessors(description, property -> true);
     List<AnnotatedMember> unmappedAccessors =
@@ -195,7 +195,9 @@ final class SetterlessProperties {
     Mutator viewCheck =
         (context, property, bean, json) -> {
           if (!readFields.isEmpty()
-              && !(code.callsAbstractMethod() && mayBeFiltered(context, bean, readFields, json))
+              && !(code.callsAbstractMethod()
+                  && (readFields.stream().allMatch(field -> hasOnlyFinalScalars(field, bean))
+                      || mayBeFiltered(context, bean, readFields, json)))
               && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
             checkView(context, property, bean, json, returnedField);
           }
@@ -212,6 +214,26 @@ final class SetterlessProperties {
                 accessor.getMember() instanceof Method getter
                     && GetterCode.analyzeGetter(description.getBeanClass(), getter)
                         .returnsField(field));
+  }
+
+  private static boolean isFinalScalar(Field field) {
+    return Modifier.isFinal(field.getModifiers()) && isScalar(field.getType());
+  }
+
+  /** Returns whether {@code field} is final, and its object has only final scalar fields. */
+  private static boolean hasOnlyFinalScalars(Field field, Object bean) {
+    Object value = InstanceFields.getValue(field, bean);
+    if (value == null
+        || value.getClass().isArray()
+        || isContainer(value.getClass())
+        || !Modifier.isFinal(field.getModifiers())) {
+      return false;
+    }
+    // InstanceFields omits captured variables and the fields of the JDK's classes.
+    return value instanceof Enum
+        || Stream.<Class<?>>iterate(value.getClass(), Objects::nonNull, Class::getSuperclass)
+            .flatMap(type -> Stream.of(type.getDeclaredFields()))
+            .allMatch(member -> Modifier.isStatic(member.getModifiers()) || isFinalScalar(member));
   }
 
   /** Returns whether {@code fields} hold at least as many elements as {@code json}. */
@@ -522,6 +544,10 @@ final class SetterlessProperties {
     Object elements = readValue(context, property, property.getMember().getType(), json);
     try {
       if (elements != null && !elements.equals(target)) {
+        if (DeferredChecks.isDeferred(context, json)) {
+          // An enclosing object has assigned target, and may share it.
+          throw createError(context, property);
+        }
         replaceElements(target, elements);
         context.setAttribute(key, json);
       }

@@ -37,6 +37,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TimeZone;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,9 @@ public final class ValueComparison {
 
   /** The {@link FormatPrecision} of the innermost field that is being compared. */
   private Duration precision = Duration.ZERO;
+
+  /** The {@link PropertyMapping#timeZone} of that field. */
+  private @Nullable TimeZone timeZone;
 
   /** The class as which a transferred value was decoded, with bounds as its type arguments. */
   private Class<?> decodedClass = Object.class;
@@ -199,7 +203,7 @@ public final class ValueComparison {
         || (mode == Mode.TRANSFERRED
             && mappedFields != null
             && (precision.isZero() || FormatPrecision.isSqlTime(expected.getClass()))
-            && mappedFields.isSameTime(expected, actual))) {
+            && mappedFields.isSameTime(expected, actual, timeZone))) {
       return null;
     }
     String difference =
@@ -437,6 +441,7 @@ public final class ValueComparison {
     }
     depth++;
     Duration outerPrecision = precision;
+    TimeZone outerTimeZone = timeZone;
     Class<?> outerClass = decodedClass;
     try {
       for (Field field : listComparedFields(expected.getClass())) {
@@ -462,6 +467,7 @@ public final class ValueComparison {
     } finally {
       depth--;
       precision = outerPrecision;
+      timeZone = outerTimeZone;
       decodedClass = outerClass;
     }
   }
@@ -480,6 +486,7 @@ public final class ValueComparison {
     }
     PropertyMapping property = layout.mappings().get(field);
     precision = isTransferred && property != null ? property.precision() : Duration.ZERO;
+    timeZone = property == null ? null : property.timeZone();
     String difference = compare(expected, actual);
     if (difference == null || property == null) {
       return difference;

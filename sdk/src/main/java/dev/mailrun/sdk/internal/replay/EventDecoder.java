@@ -98,8 +98,8 @@ final class EventDecoder implements ScopedState {
     return new Source(sequence, payload, values.getCodecVersion(), cursor.getLastRead());
   }
 
-  Source createChildSource(long sequence, Payload result) {
-    return new Source(sequence, result, values.getCodecVersion(), null);
+  Source createChildSource(long sequence, Payload result, int codecVersion) {
+    return new Source(sequence, result, codecVersion, null);
   }
 
   /** Returns whether {@code entry} records an error inside an attempt whose entry follows. */

@@ -34,7 +34,7 @@ final class RunMessenger implements ScopedState {
   private static final int INITIAL_AWAITED_CHILD_COUNT = 32;
 
   /** A record that skips from {@code position} or earlier must hold the event. */
-  private record Claim(MailboxEvent event, int position) {}
+  private record Claim(MailboxEvent event, int position, int codecVersion) {}
 
   private final HistoryCursor cursor;
   private final WaitRunner waits;
@@ -187,9 +187,15 @@ final class RunMessenger implements ScopedState {
                 scope
                     .addClaimedOutcomesBuilder()
                     .setChildPosition(childPosition)
-                    .setEvent(claim.event());
+                    .setEvent(claim.event())
+                    .setCodecVersion(needsCodecVersion(claim) ? claim.codecVersion() : 0);
               }
             });
+  }
+
+  private boolean needsCodecVersion(Claim claim) {
+    return cursor.getTask().getStateMachineVersion() >= 3
+        && claim.codecVersion() != values.getDefaultClaimVersion(cursor.getPosition());
   }
 
   @Override
@@ -198,8 +204,13 @@ final class RunMessenger implements ScopedState {
     unclaimedOutcomes.addAll(scope.getUnclaimedOutcomesList());
     claimsByChildPosition.tailMap(scope.getStartPosition()).clear();
     for (ClaimedOutcome outcome : scope.getClaimedOutcomesList()) {
+      int codecVersion =
+          outcome.getCodecVersion() != 0
+              ? outcome.getCodecVersion()
+              : values.getDefaultClaimVersion(cursor.getPosition() - 1);
       claimsByChildPosition.put(
-          outcome.getChildPosition(), new Claim(outcome.getEvent(), scope.getSkipFrom()));
+          outcome.getChildPosition(),
+          new Claim(outcome.getEvent(), scope.getSkipFrom(), codecVersion));
     }
   }
 
@@ -257,18 +268,20 @@ final class RunMessenger implements ScopedState {
       if (event == null) {
         return false;
       }
+      int codecVersion = claim == null ? values.getCodecVersion() : claim.codecVersion();
       if (claim == null && position < cursor.getScopeStartPosition()) {
         int bodyStartPosition =
             Math.max(cursor.getScopeStartPosition(), cursor.getLastScopeRecordPosition() + 1);
         claimsByChildPosition.put(
-            position, new Claim(event, Math.max(cursor.getPosition() - 1, bodyStartPosition)));
+            position,
+            new Claim(event, Math.max(cursor.getPosition() - 1, bodyStartPosition), codecVersion));
       }
       try {
         outcome = ChildOutcome.parseFrom(event.getPayload().getData());
       } catch (InvalidProtocolBufferException e) {
         throw cursor.crash(e);
       }
-      result = decoder.createChildSource(event.getSequence(), outcome.getResult());
+      result = decoder.createChildSource(event.getSequence(), outcome.getResult(), codecVersion);
       return true;
     }
 

@@ -208,6 +208,16 @@ record ValueConverter(
   }
 
   /**
+   * Returns the {@link CodecVersion} of an outcome that has none in the scope record at {@code
+   * position}.
+   */
+  int getDefaultClaimVersion(int position) {
+    return position < versions.getEarlierLength() && versions.getEarlierVersion() != 0
+        ? versions.getEarlierVersion()
+        : CodecVersion.CURRENT;
+  }
+
+  /**
    * Returns whether an earlier SDK began the generation of the handler, which is about to decode a
    * value itself. The position cannot decide, because the bytes may be from any earlier entry.
    */

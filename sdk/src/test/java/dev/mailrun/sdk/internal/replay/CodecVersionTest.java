@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
@@ -16,6 +17,8 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
@@ -26,6 +29,7 @@ import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -202,6 +206,67 @@ final class CodecVersionTest implements TaskOwner {
 
     assertThat(getResult(Void.class, (context, input) -> runStep(context, route)))
         .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void childResultInALoopRecordKeepsTheRulesOfItsWait(boolean isEarlierRecord) {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
+    var start = HistoryEntry.newBuilder().setRecordedAt(COMMIT_TIME);
+    start
+        .getStartChildBuilder()
+        .setRunId("child")
+        .setWorkflow("plan")
+        .setResult(ResultCode.RESULT_CODE_STARTED);
+    history.add(start.build());
+    if (!isEarlierRecord) {
+      task.setCodec(CodecRecords.selectRecord(task.setHistoryLength(1).build()));
+    }
+    var outcome =
+        ChildOutcome.newBuilder()
+            .setStatus(RunStatus.RUN_STATUS_COMPLETED)
+            .setResult(createPayload(ROUTE_JSON));
+    var record = HistoryEntry.newBuilder().setRecordedAt(COMMIT_TIME);
+    record
+        .getMarkerBuilder()
+        .setKind(MarkerKind.MARKER_KIND_LOOP)
+        .setName("ports")
+        .getScopeBuilder()
+        .setStartPosition(1)
+        .setSkipFrom(1)
+        .setValue(createPayload("1"))
+        .addClaimedOutcomesBuilder()
+        .getEventBuilder()
+        .getPayloadBuilder()
+        .setData(outcome.build().toByteString());
+    history.add(record.build());
+    addStep();
+    Workflow<Void, String> handler =
+        (context, input) -> {
+          var child = context.startChild("child", "plan", null, Route.class);
+          var unused =
+              context.loop(
+                  "ports",
+                  Integer.class,
+                  0,
+                  index -> {
+                    context.step("act", step -> {});
+                    return Loop.exit(index);
+                  });
+          return child.awaitResult().toString();
+        };
+    String expected =
+        new Route(isEarlierRecord ? new HashSet<>(PORTS) : new LinkedHashSet<>(PORTS)).toString();
+
+    assertThat(getResult(Void.class, handler)).isEqualTo(expected);
+
+    CommitTask commit = decision.commands().getLast().getCommit();
+    if (isEarlierRecord) {
+      task.setCodec(commit.getCodec());
+    }
+    history.addAll(commit.getEntriesList());
+    assertThat(history.getLast().getMarker().getScope().getClaimedOutcomesList()).hasSize(1);
+    assertThat(getResult(Void.class, handler)).isEqualTo(expected);
   }
 
   private static Route decodeRouteBytes() {
