@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: partly fixed. The script still fails.
+Status: the script passes. Shares of runs are still unequal.
 
 ## Promise
 
@@ -46,12 +46,30 @@ node had used it. So an unused credit for a handler that has become free lasts a
 In `CreditTest.nodesAlternateOnTheOnlyHandlerOfAWorker`, three nodes got 12, 0 and 0 handlers without the fix, and 4 each with it.
 `DispatcherTest.releasedTaskPrecedesTheQueueOnlyOnce` failed without the second part.
 
+## Second cause
+
+After those three changes, six runs still got 111 of 138 steps, and one got none in 140 s. A trace of all assignments showed that
+the nodes now alternated, and that the favoured runs were each alone in a partition. The task of a timeout counted as live if no other
+run of its partition waited, even if no worker had a credit. Such a partition had weight 32, and one with several runs had weight 8.
+
+`WorkflowQueue` now also requires a credit, as the table of weights in `docs/architecture.md` says.
+`DispatcherTest.timeoutThatWaitsForACreditHasTheWeightOfTheBacklog` failed without that. One run of the script on each traced build:
+
+| Build | Steps of a run | Longest wait |
+|---|---|---|
+| Before | 1 to 20 | 114 s |
+| After | 3 to 15 | 63 s |
+
+The three earlier changes remain. In the trace, two of three steps used a reservation and a released task. The script was not run
+without the third, which `nodesAlternateOnTheOnlyHandlerOfAWorker` covers with a node that dispatches 30 ms late.
+
 ## Still open
 
-The third change did not alter the script's result: six runs got 111 of 138 steps, and one run got none in 140 s.
-The cause is unknown, so no test shows it. From reading, nodes and partitions get equal shares however many runs wait in each,
-and a woken run may overtake older ones of the backlog. The script should next print each run's node and partition.
+Nodes, and the queues of their partitions and workflows, get equal shares however many runs wait in each. So the longest wait
+exceeds the 18 s that one step of every run takes.
+Expected to fail: `DispatcherTest.runsInQueuesOfDifferentLengthsGetSimilarSharesOfABusyWorker`, in which one of 18 runs gets 90 of 180 tasks.
 
 ## Cost
 
 If another worker has taken the released task, the reserved handler is idle for up to 250 ms, and other nodes send this worker no task of that workflow meanwhile.
+While no worker has a credit, live tasks can overtake the task of a single timeout.

@@ -125,8 +125,8 @@ final class WorkflowQueue {
   }
 
   /**
-   * Adds a run. The task of a timeout counts as live if no other waits, and otherwise keeps its
-   * {@code deadline} as its rank in the backlog.
+   * Adds a run. The task of a timeout counts as live if it can start at once, and otherwise keeps
+   * its {@code deadline} as its rank in the backlog.
    */
   void addRun(RunHandle run, boolean isLive, long deadline) {
     Table index = getIndex(run);
@@ -140,7 +140,7 @@ final class WorkflowQueue {
       }
     } else if (dueTime > leadership.getTime()) {
       backlog.addRun(createEntry(run, dueTime));
-    } else if (isLive ? live.size() < capacity : deadline != Long.MAX_VALUE && !hasWaitingRun()) {
+    } else if (isLive ? live.size() < capacity : deadline != Long.MAX_VALUE && canStartRun()) {
       live.add(run.getRunId());
       requestTurn();
     } else {
@@ -168,8 +168,10 @@ final class WorkflowQueue {
         && released.add(run.getRunId());
   }
 
-  private boolean hasWaitingRun() {
-    return !live.isEmpty() || backlog.hasDueRun(leadership.getTime());
+  private boolean canStartRun() {
+    return live.isEmpty()
+        && !backlog.hasDueRun(leadership.getTime())
+        && pool.hasWorker(worker -> worker.canTakeTask(pool.workflow));
   }
 
   private static DueRun createEntry(RunHandle run, long readyTime) {

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.server.partition.TestCommands.createCommit;
 import static dev.mailrun.server.partition.TestCommands.createCompletion;
 import static dev.mailrun.server.partition.TestCommands.createStart;
+import static dev.mailrun.server.partition.TestCommands.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -40,6 +41,7 @@ import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -191,6 +193,50 @@ class DispatcherTest {
     }
 
     assertThat(runIds).containsExactly("first", "first", "second", "second");
+  }
+
+  @Test
+  void timeoutThatWaitsForACreditHasTheWeightOfTheBacklog() {
+    var worker = new TestWorker(harness, "build", 1);
+    harness.advanceMillis(ReconnectPeriod.MAX_DURATION_MILLIS);
+    harness.submit(createStart("sleeping"));
+    List<Task> tasks = worker.takeTasksAfter(50);
+
+    for (int round = 0; round < 3; round++) {
+      tasks.stream()
+          .filter(task -> task.getRunId().equals("sleeping"))
+          .forEach(task -> worker.commit(createWait(task, harness.getTime() + 100)));
+      harness.advanceMillis(200);
+      harness.submit(createStart("live-" + round));
+      harness.advanceMillis(50);
+      worker.addCredits(2);
+      tasks = worker.takeTasksAfter(50);
+    }
+
+    assertThat(tasks).map(Task::getRunId).containsExactly("live-2", "sleeping");
+  }
+
+  @Test
+  @ExpectedToFail("Queues get equal shares, however many runs wait in each")
+  void runsInQueuesOfDifferentLengthsGetSimilarSharesOfABusyWorker() {
+    Command.Builder start = createStart("only").toBuilder();
+    start.getStartBuilder().setWorkflow("other");
+    harness.submit(start.build());
+    IntStream.range(0, 17).forEach(index -> harness.submit(createStart("run-" + index)));
+    var worker = new TestWorker(harness, TestWorker.createHello("build").addWorkflows("other"), 0);
+    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+    harness.advanceMillis(ReconnectPeriod.MAX_DURATION_MILLIS);
+    List<String> runIds = new ArrayList<>();
+
+    for (int count = 0; count < 180; count++) {
+      harness.advanceMillis(200);
+      worker.addCredits(1);
+      Task task = worker.takeTasksAfter(50).getFirst();
+      runIds.add(task.getRunId());
+      worker.commit(createWait(task, harness.getTime() + 100));
+    }
+
+    assertThat(Collections.frequency(runIds, "only")).isBetween(5, 20);
   }
 
   @Test
