@@ -35,3 +35,7 @@ to `HandlerScheduler.ready`, and takes the next free handler within the 500 ms a
 
 Bound how long a task may keep returning to `ready` on a worker without credits: release it after a commit once it has had a time slice.
 Fix it together with [the case of long steps](bug-new-reservations-starve-other-nodes.md).
+
+## Test
+
+Expected to fail: `CreditTest.consecutiveShortStepsLeaveACreditForAnotherNode`. No fix has been tried.

@@ -39,3 +39,7 @@ A node becomes a waiter only by sending a task, for which it never gets a credit
 
 Let every node take its turn, not only those with a released task: for example, offer a handler to all nodes after the waiters
 of one round have had theirs. Fix it together with [the case of short steps](bug-new-consecutive-steps-starve-runs.md).
+
+## Test
+
+Expected to fail: `CreditTest.consecutiveLongStepsLeaveACreditForAnotherNode`. No fix has been tried.

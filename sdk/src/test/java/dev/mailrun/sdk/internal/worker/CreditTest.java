@@ -115,6 +115,51 @@ class CreditTest {
   }
 
   @Test
+  void consecutiveStepsOfOneRunLeaveACreditForAnotherNode() {
+    verifyOtherNodeGetsACredit(1, 200);
+  }
+
+  @Test
+  @ExpectedToFail("Tasks that return from their commits take every free handler")
+  void consecutiveShortStepsLeaveACreditForAnotherNode() {
+    verifyOtherNodeGetsACredit(2, 200);
+  }
+
+  @Test
+  @ExpectedToFail("Every free handler is reserved for the node whose task was released")
+  void consecutiveLongStepsLeaveACreditForAnotherNode() {
+    verifyOtherNodeGetsACredit(100, 1_000);
+  }
+
+  private void verifyOtherNodeGetsACredit(int taskCount, long stepMillis) {
+    List<Runnable> executions = new ArrayList<>();
+    Workflow<Integer, ?> handler =
+        (context, input) -> {
+          for (int count = 0; count < 100; count++) {
+            context.step("work", step -> {});
+          }
+          return 0;
+        };
+    startWorker(
+        new HandlerEnvironment(executions::add, false, () -> 0, () -> 0, random),
+        new WorkerSettings(List.of("host-0:1"), "", "worker", "build", 1, 1 << 28, 0),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    nodes.getFirst().deliver(NodeFrame.newBuilder().addAttachAddresses("host-1:1"));
+    loop.advance(MILLISECONDS.toNanos(1_000));
+    nodes.getFirst().endsTasks = true;
+    nodes.getFirst().continuesAfterSteps = true;
+    nodes.getFirst().addTasks(taskCount);
+
+    for (int count = 0; count < 40; count++) {
+      loop.advance(MILLISECONDS.toNanos(stepMillis));
+      nodes.getLast().addTasks(count == 10 ? 1 : 0);
+      executions.removeFirst().run();
+    }
+
+    assertThat(nodes.getLast().waitingTaskCount).isZero();
+  }
+
+  @Test
   void lastAttemptOfASuspectWaitsForTheLongStepOfAnother() {
     List<Runnable> executions = new ArrayList<>();
     Workflow<Integer, ?> handler = (context, input) -> 0;
@@ -281,6 +326,7 @@ class CreditTest {
     int completedTaskCount;
     long dispatchDelayNanos;
     boolean endsTasks;
+    boolean continuesAfterSteps;
 
     FakeNode(ConnectionHandler handler) {
       super(loop, handler);
@@ -308,6 +354,8 @@ class CreditTest {
               .addResponsesBuilder()
               .setId(request.getId())
               .getResultBuilder()
+              .setTaskContinues(
+                  continuesAfterSteps && !request.getCommand().getCommit().hasComplete())
               .setCode(ResultCode.RESULT_CODE_OK);
         }
       }
