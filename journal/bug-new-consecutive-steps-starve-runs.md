@@ -16,6 +16,8 @@ There is no fault. Three nodes have one worker, whose exports each execute a seq
 |---|---|---|
 | 1, 2 | No task in 60 s (299 steps) and in 35 s | The second such run has no task in 40 s |
 | 4, 12 | No task in 35 s (699 steps) | The same |
+| 64, 200 | No task in 35 s (11,238 steps) | The same |
+| 2,048 (the default), 5,000, with steps of 400 ms | No task in 35 s (180,159 steps) | The same |
 
 ```sh
 STEP_MILLIS=200 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/consecutive-steps-starve-runs.py
