@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 54498766. It is a regression of 67923282. Neither ea95f00 nor a build from before ad26115c has it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,7 +28,16 @@ Without the event wait (`CONTROL=1`), or with an earlier build, both runs show i
 `ReadTracker.saveState` copies `earlier_read_steps`, with up to about 512 bytes of names, into every record. It compares with the scope's start,
 so by the code it goes on after the read has ended. These bytes also count toward `RECORD_ALLOWANCE_BYTES`.
 
-## Proposed fix
+## Fix
 
-Treat the names like claimed outcomes: keep the record in which they are complete, and store only the count in later ones.
-Exclude them from `expectedRecordBytes`.
+A record holds the names only if the entries that it replaces have added one, and otherwise at most the count. Tasks keep the first record
+whose names are final, as for claimed outcomes. The names no longer count toward `RECORD_ALLOWANCE_BYTES`.
+
+## Cost
+
+A task holds one more record for each such open loop. Records still repeat the names if the state is over 32 times their size,
+or while the list can still grow, as in a loop whose later iterations neither execute a step nor read events.
+
+## Test
+
+`DeadLetterStepsTest.laterLoopRecordsOmitStepNames`.

@@ -16,6 +16,7 @@ final class ReadTracker implements ScopedState {
     private final int position;
     private final CompletedSteps.Builder steps = CompletedSteps.newBuilder();
     private int lastStepPosition = -1;
+    private int lastNamePosition = -1;
     private int endPosition = -1;
 
     /** The last read before the scope that contains this one, or null outside of scopes. */
@@ -48,6 +49,9 @@ final class ReadTracker implements ScopedState {
       } else if (entry.getStep().hasResult()) {
         EventReads.addStep(lastRead.steps, entry.getStep().getName());
         lastRead.lastStepPosition = position;
+        if (lastRead.steps.getNamesCount() == lastRead.steps.getCount()) {
+          lastRead.lastNamePosition = position;
+        }
       }
     }
     if (beginsRead) {
@@ -61,8 +65,10 @@ final class ReadTracker implements ScopedState {
     Read read = findReadBefore(scope.getStartPosition());
     if (read != null) {
       scope.setEarlierReadEnded(read.endPosition >= scope.getStartPosition());
-      if (read.lastStepPosition >= scope.getStartPosition()) {
+      if (read.lastNamePosition >= scope.getSkipFrom()) {
         scope.setEarlierReadSteps(read.steps);
+      } else if (read.lastStepPosition >= scope.getSkipFrom()) {
+        scope.setEarlierReadSteps(CompletedSteps.newBuilder().setCount(read.steps.getCount()));
       }
     }
   }
@@ -74,8 +80,13 @@ final class ReadTracker implements ScopedState {
       read.endPosition = scope.getStartPosition();
     }
     if (read != null && scope.hasEarlierReadSteps()) {
-      read.steps.clear().mergeFrom(scope.getEarlierReadSteps());
-      read.lastStepPosition = scope.getStartPosition();
+      CompletedSteps steps = scope.getEarlierReadSteps();
+      read.steps.setCount(steps.getCount());
+      read.lastStepPosition = scope.getSkipFrom();
+      if (steps.getNamesCount() > 0) {
+        read.steps.clearNames().addAllNames(steps.getNamesList());
+        read.lastNamePosition = scope.getSkipFrom();
+      }
     }
     lastRead = read;
   }

@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.replay;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
@@ -42,6 +43,9 @@ final class ScopeRunner {
 
   /** Claimed outcomes up to this size are copied to the next record, however small the state. */
   private static final int MIN_COPIED_CLAIM_BYTES = 1024;
+
+  /** Step names are copied to the next record if the state is over this many times their size. */
+  private static final int MAX_STATE_TO_NAMES_RATIO = 32;
 
   private final HistoryCursor cursor;
   private final ValueConverter values;
@@ -122,6 +126,17 @@ final class ScopeRunner {
     return computeClaimBytes(scope) > Math.max(valueBytes, MIN_COPIED_CLAIM_BYTES);
   }
 
+  /**
+   * Returns whether tasks keep the record, so that later ones omit its final list of step names.
+   */
+  private static boolean isKeptForStepNames(ScopeRecord scope) {
+    CompletedSteps steps = scope.getEarlierReadSteps();
+    return steps.getNamesCount() > 0
+        && (scope.getEarlierReadEnded() || steps.getCount() > steps.getNamesCount())
+        && scope.getValue().getData().size()
+            <= MAX_STATE_TO_NAMES_RATIO * steps.getSerializedSize();
+  }
+
   private final class OpenScope<S> {
     private final MarkerKind kind;
     private final String name;
@@ -132,7 +147,10 @@ final class ScopeRunner {
     private long iterationCount;
     private long passedBytesAtRecord;
 
-    /** The size of the last built record without claims, which saves encoding a state in vain. */
+    /**
+     * The size of the last built record without claims and step names, which saves encoding a state
+     * in vain.
+     */
     private int expectedRecordBytes;
 
     OpenScope(MarkerKind kind, String name, TypeToken<S> type) {
@@ -218,7 +236,10 @@ final class ScopeRunner {
         scope.clearClaimedOutcomes().setSkipFrom(cursor.getPosition());
         marker = startMarker().setScope(scope).build();
       }
-      expectedRecordBytes = marker.getSerializedSize() - computeClaimBytes(scope);
+      expectedRecordBytes =
+          marker.getSerializedSize()
+              - computeClaimBytes(scope)
+              - scope.getEarlierReadSteps().getSerializedSize();
       if (expectedRecordBytes > maxBytes || marker.getSerializedSize() > maxRecordBytes) {
         return null;
       }
@@ -242,7 +263,10 @@ final class ScopeRunner {
     private Loop<S> applyRecord(MarkerEntry marker) {
       ScopeRecord scope = marker.getScope();
       startPosition = scope.getStartPosition();
-      skipFrom = isKeptForClaims(scope) ? cursor.getPosition() : scope.getSkipFrom();
+      skipFrom =
+          isKeptForClaims(scope) || isKeptForStepNames(scope)
+              ? cursor.getPosition()
+              : scope.getSkipFrom();
       iterationCount = marker.getValue();
       for (OpenScope<?> enclosing : openScopes) {
         // At its start, it has skipped version markers that were recorded inside this scope.

@@ -103,6 +103,39 @@ final class DeadLetterStepsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 200})
+  void laterLoopRecordsOmitStepNames(int stepsBeforeWait) {
+    harness.run(
+        (context, unused) -> {
+          Received<Integer> payment = context.waitFor(PAYMENT);
+          context.loop(
+              "polling",
+              Integer.class,
+              1,
+              iteration -> {
+                context.scope("attempt", Integer.class, () -> runStep(context, "poll"));
+                if (iteration == stepsBeforeWait) {
+                  context.waitFor(CUSTOMS);
+                }
+                return iteration == 200 ? Loop.exit(0) : Loop.next(iteration + 1);
+              });
+          context.waitFor(CUSTOMS);
+          return canDecode(payment);
+        });
+    sendPaymentAndCustoms();
+
+    assertThat(harness.getCompletedSteps(1).getCount()).isEqualTo(stepsBeforeWait);
+    assertThat(harness.getCompletedSteps(1).getNamesList())
+        .hasSize(Math.min(stepsBeforeWait, 85))
+        .containsOnly("poll");
+    assertThat(harness.getCommits().stream().flatMap(commit -> commit.getEntriesList().stream()))
+        .filteredOn(entry -> entry.getMarker().hasScope() && entry.getMarker().getValue() > 100)
+        .map(entry -> entry.getMarker().getScope().getEarlierReadSteps().getNamesCount())
+        .hasSize(100)
+        .containsOnly(0);
+  }
+
   private void sendPaymentAndCustoms() {
     harness.send(PAYMENT, "text");
     harness.send(CUSTOMS, 1);
