@@ -3,7 +3,7 @@
 Found by an independent tester, a model, at 54498766. It comes from the fix of [handlers/05](bug-handlers-05-catch-sees-decoded-event.md), whose
 documented cost is for lost tasks. Here nothing fails. ea95f00 does not have it, and a build from before ad26115c does.
 
-Status: open
+Status: fixed, except for a closing worker of an earlier SDK
 
 ## Promise
 
@@ -30,6 +30,18 @@ With the same build ID (`CONTROL=1`), or with ea95f00, the run completes. So doe
 A closing worker releases its tasks. `AssignmentTable.release` calls `revoke`, which calls `onTaskLost` as after a crash.
 `EventDecoder.mayFollowLostTask` then holds for each of the partition's runs of that workflow that was runnable at that time.
 
-## Proposed fix
+## Fix
 
-Let a worker report that it has started no unrecorded step of a released task, and do not count such a release as a loss.
+A worker lists a released task in `ClientFrame.idle_released_tasks` too, if its handler is not executing, no command is pending, no step is announced,
+and every started step is committed. The node then records no loss, unless it has a commit of the task in flight. Earlier losses stay recorded.
+The cost is a new field, which earlier nodes ignore.
+
+## What no fix can reach
+
+An earlier SDK sends the same frame for an idle task and for one whose step `Worker.close` has interrupted. The node sees the same
+commits and frames in both cases, so it must assume the second, or a run could execute both branches.
+`FailedBuildsTest.idleTaskOfAnEarlierSdkIsNotLost` is expected to fail.
+
+## Test
+
+`IdleReleaseTest`, and `releasedTaskIsLostUnlessItWasIdle` and `idleReleaseKeepsAnEarlierLoss` in `FailedBuildsTest`.

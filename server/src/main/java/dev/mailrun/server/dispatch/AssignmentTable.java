@@ -258,9 +258,15 @@ final class AssignmentTable {
     transition(assignment, continues ? State.EXECUTING : State.ENDED);
   }
 
-  void release(WorkerSession worker, TaskToken token) {
+  /** With {@code isIdle}, the worker states that the task has no uncommitted step. */
+  void release(WorkerSession worker, TaskToken token, boolean isIdle) {
     Assignment assignment = findHeld(worker, token);
-    if (assignment != null) {
+    if (assignment == null) {
+      return;
+    }
+    if (isIdle && assignment.getState() == State.EXECUTING) {
+      unassign(assignment);
+    } else {
       revoke(assignment);
     }
   }
@@ -352,10 +358,13 @@ final class AssignmentTable {
   private void revoke(Assignment assignment) {
     if (assignment.isHeld()) {
       assignment.build.onTaskLost();
-      assignment.wasAbandoned = !assignment.hasSubmittedCommand();
-      transition(
-          assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
+      unassign(assignment);
     }
+  }
+
+  private void unassign(Assignment assignment) {
+    assignment.wasAbandoned = !assignment.hasSubmittedCommand();
+    transition(assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
   }
 
   /** Takes the task from its worker, and frees the run once {@code commands} have results. */

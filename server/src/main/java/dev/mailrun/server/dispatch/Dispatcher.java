@@ -274,8 +274,11 @@ public final class Dispatcher {
       TaskToken token = report.getToken();
       withAssignments(token, table -> table.markStarted(session, token, report.getAlone()));
     }
+    for (TaskToken token : frame.getIdleReleasedTasksList()) {
+      withAssignments(token, table -> table.release(session, token, true));
+    }
     for (TaskToken token : frame.getReleasedTasksList()) {
-      withAssignments(token, table -> table.release(session, token));
+      withAssignments(token, table -> table.release(session, token, false));
     }
     for (ReclaimReport report : frame.getReclaimReportsList()) {
       PartitionDispatcher partition = findPartition(report.getToken());

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the failed task of one build means for the later tasks of its run. */
 class FailedBuildsTest {
@@ -139,6 +140,48 @@ class FailedBuildsTest {
     harness.submit(createSend("run"));
 
     assertThat(oldWorker.takeTasksAfter(500)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasedTaskIsLostUnlessItWasIdle(boolean isIdle) {
+    releaseTask(oldWorker, isIdle);
+
+    Task task = new TestWorker(harness, "new", 1).takeTasksAfter(500).getFirst();
+
+    assertThat(task.hasEarlierBuilds()).isEqualTo(!isIdle);
+  }
+
+  @Test
+  void idleReleaseKeepsAnEarlierLoss() {
+    releaseTask(oldWorker, false);
+    releaseTask(new TestWorker(harness, "old", 1), true);
+
+    Task task = new TestWorker(harness, "new", 1).takeTasksAfter(500).getFirst();
+
+    assertThat(task.hasEarlierBuilds()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "Protocol 2 releases idle tasks and interrupted steps with the same frame")
+  void idleTaskOfAnEarlierSdkIsNotLost() {
+    var leader = new LeaderHarness();
+    leader.submit(createStart("run"));
+    var worker = new TestWorker(leader, TestWorker.createHello("old").setProtocolVersion(2), 1);
+    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+    releaseTask(worker, false);
+
+    Task task = new TestWorker(leader, "new", 1).takeTasksAfter(500).getFirst();
+
+    assertThat(task.hasEarlierBuilds()).isFalse();
+  }
+
+  private static void releaseTask(TestWorker worker, boolean isIdle) {
+    Task task = worker.takeTasksAfter(50).getFirst();
+    var frame = ClientFrame.newBuilder().addReleasedTasks(task.getToken());
+    worker.sendFrame(isIdle ? frame.addIdleReleasedTasks(task.getToken()) : frame);
   }
 
   private void failOldTask(FailTask.Builder failure) {

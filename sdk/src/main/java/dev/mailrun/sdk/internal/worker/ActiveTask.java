@@ -88,6 +88,7 @@ final class ActiveTask implements TaskOwner {
   private volatile long reservedBytes;
   private long largeOutcomeBytes;
   private boolean hasSentFailure;
+  private volatile boolean hasUncommittedStep;
 
   /** Written by the handler's thread, and published with its decision. */
   private boolean stepRefused;
@@ -209,6 +210,15 @@ final class ActiveTask implements TaskOwner {
     return state == State.EXECUTING || state == State.COMMITTING || handler.hasAnnouncedStep();
   }
 
+  boolean mayHaveUncommittedStep() {
+    return hasUncommittedStep || hasUnrecordedWork();
+  }
+
+  /** Call it when all commands of the handler's last decision are applied. */
+  void markStepsCommitted() {
+    hasUncommittedStep = false;
+  }
+
   void markFailureSent() {
     hasSentFailure = true;
   }
@@ -324,6 +334,7 @@ final class ActiveTask implements TaskOwner {
 
   @Override
   public void onStepStart() {
+    hasUncommittedStep = true;
     withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;

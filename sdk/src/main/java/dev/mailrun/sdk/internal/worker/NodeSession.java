@@ -211,6 +211,11 @@ final class NodeSession implements NodeConnection.Listener {
     connection.editNextFrame().addReleasedTasks(token);
   }
 
+  /** Releases a task that has no uncommitted step and can start none, so it is no lost task. */
+  void releaseIdleTask(TaskToken token) {
+    connection.editNextFrame().addReleasedTasks(token).addIdleReleasedTasks(token);
+  }
+
   /** Writes at once, since the task may kill the process before the next turn. */
   void reportSuspect(TaskToken token, boolean alone) {
     connection.editNextFrame().addSuspectReportsBuilder().setToken(token).setAlone(alone);

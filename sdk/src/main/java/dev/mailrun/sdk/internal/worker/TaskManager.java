@@ -216,7 +216,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     session.countDelivery(delivered);
     HostedWorkflow workflow = workflowsByName.get(delivered.getWorkflow());
     if (workflow == null || stopping || session.isRetiring()) {
-      session.releaseTask(delivered.getToken());
+      session.releaseIdleTask(delivered.getToken());
       return;
     }
     var task =
@@ -437,6 +437,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       task.handler.requestCancellation();
     }
     if (task.handler.getPendingCommand() == null) {
+      task.markStepsCommitted();
       requeue(task);
     } else {
       sendRequest(task);
@@ -479,7 +480,13 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   private void release(ActiveTask task) {
-    task.releaseAssignment();
+    TaskAssignment assignment = task.getAssignment();
+    if (assignment != null && !task.mayHaveUncommittedStep()) {
+      task.setAssignment(null);
+      assignment.session().releaseIdleTask(assignment.token());
+    } else {
+      task.releaseAssignment();
+    }
     end(task);
   }
 
