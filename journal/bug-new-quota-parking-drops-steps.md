@@ -38,4 +38,5 @@ Both tests of `QuotaParkingTest` failed without the fix.
 
 ## Cost
 
-A history can exceed the quota by one round of parallel steps. Workers of earlier SDKs mark no commit as partial.
+A history can exceed the quota by one round of parallel steps. Workers of earlier SDKs mark no commit as partial, and nothing else tells a node that more results follow.
+`TaskTest.parallelResultsOfAnEarlierSdkAreRecordedAtTheQuota` is expected to fail.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 5edcf149. It is a regression of 636db9f8.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -26,6 +26,15 @@ Without the pause (`CONTROL=1`), 0 of 8 restarts set time back. With the pause, 
 From reading: for `ADOPTION_DELAY_NANOS`, `MajorityClock.onReply` discards the running node's replies and records nothing of them. If no further reply is read
 between 0.5 s and 1 s, `countVotes` sees only unsynchronized samples and uses the wall clocks. A pause below 1 s does not reset `resumeTime`.
 
-## Proposed fix
+## Fix
 
-Keep the ignored sample and adopt it once the delay has passed, or count `COLD_START_DELAY_NANOS` from the last ignored reply.
+A node that has ignored a reply waits 1 s longer before it uses wall clocks, which covers every pause that it cannot detect.
+The delay also applies to the time of the request. Otherwise a reply that had waited out the pause set time back by its length.
+
+## Test
+
+`WitnessTest.restartedNodesThatPauseFollowTheRunningNodeThatTheyReached` failed without the fix.
+
+## Cost
+
+If the ignored peer then stops, cluster time starts 1 s later.

@@ -28,7 +28,13 @@ So are they without the last pause, presumably because attempts from before the 
 From reading: `Rewinds.findEpochAfterDelivery` assumes that a commit before its partition's rewind precedes the new epoch everywhere. But two nodes hold the old time
 and keep committing after the epoch has begun on the others. `Rewinds.isStartedInEpoch` then refuses every receiver of that epoch.
 
-## Proposed fix
+## Failed attempt
 
 Set `precedes_time_epoch` only if the commit preceded the epoch. The epoch's value is the corrected time of its start, which could be compared with the send's stamp
 less the rewind. A rewind is smaller than the correction by the partition's outage, so that comparison errs toward delivery.
+
+With that comparison, all 8 seeds of `SendAcrossCorrectionTest` failed. A pending send is among the last entries before the stop, so its stamp less the
+rewind follows the epoch's start in the documented correction too. The attempt was reverted. 9cdf18ad stays, because the bug that it fixed
+needs no mistake of the operator.
+
+`DeliveryFenceTest.sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver` is expected to fail.

@@ -216,6 +216,22 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
+  @ExpectedToFail("A commit before the rewind of its partition counts as preceding the epoch")
+  void sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver() {
+    TestPartition destination = mode.createPartition();
+    destination.timeEpoch = partition.timeEpoch + 1;
+    destination.now += 1_000;
+    destination.startRun("receiver");
+    partition.now += 45_000;
+    run.sendToRun("receiver", "a");
+    restartCluster(-40_000);
+    partition.beginBatch();
+
+    assertThat(destination.apply(run.getNextDelivery().command()).getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
   @ExpectedToFail("Without a rewind, a new epoch does not order a send and a start")
   void receiverThatStartsAfterACorrectionWithoutARewindIsNotFoundByAnEarlierSend() {
     run.sendToRun("receiver", "a");

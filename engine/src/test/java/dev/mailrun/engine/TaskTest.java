@@ -30,6 +30,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TaskTest extends EngineTestBase {
   @Test
@@ -171,6 +172,16 @@ class TaskTest extends EngineTestBase {
     assertThat(result.getRunStatus()).isEqualTo(RUN_STATUS_PARKED);
     assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_TIMEOUT);
     assertThat(run.complete().getRunStatus()).isEqualTo(RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  @ExpectedToFail("An earlier SDK does not mark the first commit of a round as partial")
+  void parallelResultsOfAnEarlierSdkAreRecordedAtTheQuota() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(100));
+
+    CommandResult result = run.commit(createCommit(createStep("first", "x".repeat(200))));
+
+    assertThat(result.getTaskContinues()).isTrue();
   }
 
   @Test

@@ -78,6 +78,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** When the process started or last resumed from a pause. */
   private long resumeTime;
 
+  private boolean hasIgnoredPeer;
   private long voteExpiryTime;
   private @Nullable Integer lastPollerId;
   private long nextWarningTime;
@@ -367,8 +368,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       return;
     } else if (!steadyClock.hasSynchronized()
         && steadyClock.isPeerAheadOfBothWallClocks(sample)
-        && sample.receiveTime() - resumeTime < ADOPTION_DELAY_NANOS) {
+        && reply.getRequestTimeNanos() - resumeTime < ADOPTION_DELAY_NANOS) {
       // The peer may have missed a correction, and would form a majority with this node.
+      hasIgnoredPeer = true;
       return;
     } else if (sample.hasSynchronized()) {
       steadyClock.adopt(sample);
@@ -407,7 +409,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     long now = steadyClock.getMonotonicTime();
     ClockMembers voters = members.get();
     boolean complete = clocks.size() == voters.getCount();
-    boolean mayUseWallClocks = complete || now - resumeTime >= COLD_START_DELAY_NANOS;
+    // An ignored peer must be able to reply again, also after a pause that is too short to detect.
+    long delayNanos =
+        COLD_START_DELAY_NANOS
+            + (hasIgnoredPeer && !steadyClock.hasSynchronized()
+                ? settings.getPauseThresholdNanos()
+                : 0);
+    boolean mayUseWallClocks = complete || now - resumeTime >= delayNanos;
     // Samples of nodes that have just left can outnumber the members.
     int quorum = Math.max(voters.getQuorum(), clocks.size() / 2 + 1);
     Agreement counted =

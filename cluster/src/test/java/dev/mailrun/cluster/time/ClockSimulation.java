@@ -73,6 +73,12 @@ final class ClockSimulation {
     updateMayLag();
   }
 
+  void pauseNodes(List<Node> processes, Duration duration) {
+    processes.forEach(node -> node.paused = true);
+    advance(duration);
+    processes.forEach(Node::resume);
+  }
+
   private void updateMayLag() {
     List<Node> running = getRunningNodes();
     for (Node suspended : running) {
@@ -195,9 +201,7 @@ final class ClockSimulation {
 
     /** Stops the process, as SIGSTOP does. Its tasks run after the caller's next step. */
     void pause(Duration duration) {
-      paused = true;
-      advance(duration);
-      resume();
+      pauseNodes(List.of(this), duration);
     }
 
     private void resume() {

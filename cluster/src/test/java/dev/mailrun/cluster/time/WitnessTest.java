@@ -170,6 +170,25 @@ class WitnessTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 950", "100, 850", "100, 900", "300, 700", "450, 900"})
+  void restartedNodesThatPauseFollowTheRunningNodeThatTheyReached(
+      int startMillis, int pauseMillis) {
+    for (long seed = 1; seed <= 10; seed++) {
+      var cluster = new ClockSimulation(3, seed).startAll();
+      cluster.nodes.forEach(node -> node.stepWallClock(Duration.ofMinutes(-1)));
+      cluster.advance(ofSeconds(5));
+      List<Node> restarted = cluster.nodes.subList(1, 3);
+      restarted.forEach(Node::kill);
+      restarted.forEach(Node::startProcess);
+      cluster.advance(Duration.ofMillis(startMillis));
+      cluster.pauseNodes(restarted, Duration.ofMillis(pauseMillis));
+      cluster.advance(ofSeconds(5));
+
+      cluster.assertAccurateFor(ofSeconds(5), 50);
+    }
+  }
+
   @Test
   @ExpectedToFail("Its only peer may instead be a node whose clocks both stopped")
   void nodeWithAFastWallClockThatMissedACorrectionDoesNotRestoreItsTime() {
