@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every node gets a credit for the last free handler, and the fastest would always take it. So
  * the nodes whose tasks were released for lack of a handler get the next ones, in order. Such a
- * reservation lasts until the task arrives, or until the next tick.
+ * reservation lasts until the task arrives, or until the next tick. A node needs a credit to become
+ * a waiter, so each waiter gets only one reservation between two offers to all nodes.
  */
 final class CreditAllocator {
   private record Waiter(NodeSession session, HostedWorkflow workflow) {}
@@ -23,6 +24,9 @@ final class CreditAllocator {
   /** The waiters that have had a reservation since the last tick. */
   private final Set<Waiter> notifiedWaiters = new LinkedHashSet<>();
 
+  /** The waiters that have had a reservation since all nodes could last send their workflow. */
+  private final Set<Waiter> servedWaiters = new LinkedHashSet<>();
+
   CreditAllocator(HandlerScheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -30,7 +34,10 @@ final class CreditAllocator {
   void onTaskOverdue(ActiveTask task) {
     TaskAssignment assignment = task.getAssignment();
     if (assignment != null && !scheduler.canAcceptTask(task.workflow)) {
-      waiters.add(new Waiter(assignment.session(), task.workflow));
+      var waiter = new Waiter(assignment.session(), task.workflow);
+      if (!servedWaiters.contains(waiter)) {
+        waiters.add(waiter);
+      }
     }
   }
 
@@ -40,6 +47,7 @@ final class CreditAllocator {
 
   void onSessionClosed(NodeSession session) {
     waiters.removeIf(waiter -> waiter.session() == session);
+    servedWaiters.removeIf(waiter -> waiter.session() == session);
   }
 
   /**
@@ -77,9 +85,11 @@ final class CreditAllocator {
     for (Waiter waiter : waiters) {
       if (scheduler.canAcceptTask(waiter.workflow())) {
         notifiedWaiters.add(waiter);
+        servedWaiters.add(waiter);
         return waiter;
       }
     }
+    servedWaiters.removeIf(waiter -> scheduler.canAcceptTask(waiter.workflow()));
     return null;
   }
 }

@@ -126,7 +126,6 @@ class CreditTest {
   }
 
   @Test
-  @ExpectedToFail("Every free handler is reserved for the node whose task was released")
   void consecutiveLongStepsLeaveACreditForAnotherNode() {
     verifyOtherNodeGetsACredit(100, 1_000);
   }
