@@ -71,6 +71,9 @@ final class ActiveTask implements TaskOwner {
   /** Within this time, an isolated leader has regained its majority or stepped down. */
   private static final long MAX_ISOLATION_NANOS = MILLISECONDS.toNanos(1_300);
 
+  /** Begins at the first commit, so that a slow replay cannot use it up. */
+  private static final long TIME_SLICE_NANOS = MILLISECONDS.toNanos(5_000);
+
   final HostedWorkflow workflow;
   final TaskHandler handler;
   final HistoryPager pager;
@@ -83,6 +86,7 @@ final class ActiveTask implements TaskOwner {
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
   private OptionalLong isolationNanos = OptionalLong.empty();
+  private OptionalLong firstCommitNanos = OptionalLong.empty();
   private int slot = -1;
   private long commitCount;
   private volatile long reservedBytes;
@@ -215,8 +219,16 @@ final class ActiveTask implements TaskOwner {
   }
 
   /** Call it when all commands of the handler's last decision are applied. */
-  void markStepsCommitted() {
+  void markStepsCommitted(long nowNanos) {
     hasUncommittedStep = false;
+    if (firstCommitNanos.isEmpty()) {
+      firstCommitNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  boolean hasUsedTimeSlice(long nowNanos) {
+    return firstCommitNanos.isPresent()
+        && nowNanos - firstCommitNanos.getAsLong() > TIME_SLICE_NANOS;
   }
 
   void markFailureSent() {

@@ -353,14 +353,18 @@ final class HandlerScheduler {
 
   /**
    * Returns the tasks that have waited too long for a handler, or for memory if they have committed
-   * nothing.
+   * nothing. After its time slice, any wait of a task is too long: tasks that return from commits
+   * would otherwise take every free handler, and the worker would grant no credit.
    */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
     return Stream.of(
             List.of(ready), awaitingMemory.values(), overLimit.values(), awaitingPacer.values())
         .flatMap(Collection::stream)
         .flatMap(tasks -> tasks.entrySet().stream())
-        .filter(entry -> nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS)
+        .filter(
+            entry ->
+                nowNanos - entry.getValue() > QUEUE_TIMEOUT_NANOS
+                    || entry.getKey().hasUsedTimeSlice(nowNanos))
         .map(Map.Entry::getKey)
         .filter(
             task ->

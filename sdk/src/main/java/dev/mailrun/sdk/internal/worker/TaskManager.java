@@ -437,7 +437,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       task.handler.requestCancellation();
     }
     if (task.handler.getPendingCommand() == null) {
-      task.markStepsCommitted();
+      task.markStepsCommitted(loop.getNanoTime());
       requeue(task);
     } else {
       sendRequest(task);

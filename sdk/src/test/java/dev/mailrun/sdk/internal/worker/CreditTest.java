@@ -120,7 +120,6 @@ class CreditTest {
   }
 
   @Test
-  @ExpectedToFail("Tasks that return from their commits take every free handler")
   void consecutiveShortStepsLeaveACreditForAnotherNode() {
     verifyOtherNodeGetsACredit(2, 200);
   }
@@ -152,7 +151,10 @@ class CreditTest {
     for (int count = 0; count < 40; count++) {
       loop.advance(MILLISECONDS.toNanos(stepMillis));
       nodes.getLast().addTasks(count == 10 ? 1 : 0);
-      executions.removeFirst().run();
+      // FakeNode does not send a released task again, so the worker can become idle.
+      if (count <= 10 || nodes.getLast().waitingTaskCount > 0) {
+        executions.removeFirst().run();
+      }
     }
 
     assertThat(nodes.getLast().waitingTaskCount).isZero();
