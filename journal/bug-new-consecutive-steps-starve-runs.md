@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 4de6d4b8. A build from before d2252cad has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -33,11 +33,26 @@ From reading: a committing task takes no credit, so the worker accepts more task
 to `HandlerScheduler.ready`, and takes the next free handler within the 500 ms after which it would be released.
 `countFreeHandlers` is thus never positive again until an export ends or waits.
 
-## Proposed fix
+## Fix
 
-Bound how long a task may keep returning to `ready` on a worker without credits: release it after a commit once it has had a time slice.
-Fix it together with [the case of long steps](bug-new-reservations-starve-other-nodes.md).
+A task has a time slice of 5 s from its first commit. After that, a tick that finds it queued releases it if the worker is full
+or its workflow is at its limit. A queued task has no running step, and one with an announced step is exempt.
+
+All eight runs completed in each case, in one run of the script each:
+
+| Tasks, exports | Slowest run |
+|---|---|
+| 1, 2 | 6 s |
+| 4, 12 | 33 s |
+| 64, 200 | 27 s |
+| 2,048, 5,000 | 21 s |
 
 ## Test
 
-Expected to fail: `CreditTest.consecutiveShortStepsLeaveACreditForAnotherNode`. No fix has been tried.
+`CreditTest.consecutiveShortStepsLeaveACreditForAnotherNode` fails without the fix. Its loop now executes no more steps once the
+other node has sent its task, because the fake node does not send released tasks again.
+
+## Cost
+
+On a full worker, a run with consecutive steps can be released every 5 s, and then replays its history. The effect on throughput was not measured.
+A new run still waits for the time slices of the runs before it.

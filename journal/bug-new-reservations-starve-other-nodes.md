@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 4de6d4b8. It is a regression of 4a1457e4, from reading.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -35,11 +35,18 @@ an export commits its step, and the waiter's node sends another export for it. T
 so its node is a waiter before the next handler is free. The set of waiters is never empty at that moment.
 A node becomes a waiter only by sending a task, for which it never gets a credit, now that a full worker revokes the last one too.
 
-## Proposed fix
+## Fix
 
-Let every node take its turn, not only those with a released task: for example, offer a handler to all nodes after the waiters
-of one round have had theirs. Fix it together with [the case of short steps](bug-new-consecutive-steps-starve-runs.md).
+A node that has had a reservation for a workflow becomes a waiter again only after all nodes could send that workflow.
+The waiters thus run out, and every node gets a credit once per round.
+
+With this and [the time slice](bug-new-consecutive-steps-starve-runs.md), all eight runs completed within about 3 s each in the first case,
+and within 8 s in the second (one run of the script each). `fastest-node-takes-worker.py` still passes, with 3 to 16 steps per run.
 
 ## Test
 
-Expected to fail: `CreditTest.consecutiveLongStepsLeaveACreditForAnotherNode`. No fix has been tried.
+`CreditTest.consecutiveLongStepsLeaveACreditForAnotherNode` fails without the fix, also with the time slice.
+
+## Cost
+
+A node whose task is released in spite of its reservation gets no second one in that round.
