@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 161c8b2a. It is a regression of d8e2c47c.
 
-Status: open
+Status: fixed
 
 **Promise.** CLIENT-1, WAIT-9, and "a client or worker keeps its side's map until most of its seeds belong to the other" (docs/replication.md).
 
@@ -21,5 +21,6 @@ It showed in 2 of 2 runs. It passes with `SEED_COUNT=3`, and on a build from bef
 After the growth the founder sends its map only if the version is above the client's, which is from the longer history. The client therefore never
 sees the other token, and never counts that seed for the other side. From reading, two seeds fail too, because the founder's open connection leaves no majority.
 
-**Proposed fix.** Keep the hello's lineage in `ClientSession`, and close the session when the node adopts a map that has diverged from it.
-The next hello then gets `other_cluster`.
+**Fix.** After each change of its map, a node closes the sessions whose hello has diverged from it. The next hello gets `other_cluster`.
+
+**Test.** `ClientSessionTest.sessionEndsOnceTheMapDivergesFromItsHello` failed without the fix.

@@ -51,6 +51,7 @@ public final class ClientService {
   private ExpiryClock expiryClock = new ExpiryClock(() -> 0, 0);
   private Consumer<Boolean> requestListener = _ -> {};
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
+  private long checkedMapVersion;
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
 
   public ClientService(
@@ -149,6 +150,7 @@ public final class ClientService {
               if (getNanoTime() - scheduledNanos < 4 * SWEEP_PERIOD_NANOS) {
                 closeSilentSessions();
               }
+              closeDivergedSessions();
               scheduleSweep();
             });
   }
@@ -160,6 +162,18 @@ public final class ClientService {
             .filter(session -> nowNanos - session.getLastProgressNanos() > getTimeoutNanos(session))
             .toList();
     silent.forEach(ClientSession::close);
+  }
+
+  /** Such a client may know a higher map version, so only its next hello reveals the divergence. */
+  private void closeDivergedSessions() {
+    ClusterMap map = getMap();
+    if (map != null && map.getVersion() != checkedMapVersion) {
+      checkedMapVersion = map.getVersion();
+      sessions.stream()
+          .filter(session -> session.hasDivergedFrom(map))
+          .toList()
+          .forEach(ClientSession::close);
+    }
   }
 
   private static long getTimeoutNanos(ClientSession session) {

@@ -80,6 +80,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return rights;
   }
 
+  boolean hasDivergedFrom(ClusterMap map) {
+    return MapLineages.hasDiverged(map, clientHello.getLineage());
+  }
+
   boolean hasNodeHello() {
     return !clientHello.getNodeHello().isEmpty();
   }
@@ -248,8 +252,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "The node has not joined a cluster"));
     } else if (!hello.getClusterId().isEmpty()
-        && (!hello.getClusterId().equals(map.getClusterId())
-            || MapLineages.hasDiverged(map, hello.getLineage()))) {
+        && (!hello.getClusterId().equals(map.getClusterId()) || hasDivergedFrom(map))) {
       getOutput().header.setOtherCluster(true);
       reject(
           Results.create(

@@ -195,6 +195,25 @@ class ClientSessionTest {
     assertThat(harness.appliedCommands).noneMatch(Command::hasStart);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, true", "8, false"})
+  void sessionEndsOnceTheMapDivergesFromItsHello(long growthToken, boolean isServed)
+      throws Exception {
+    map.setClusterId("cluster").setVersion(1).setLastNodeId(1);
+    var hello = ClientHello.newBuilder().setClusterId("cluster");
+    hello.getLineageBuilder().setLastNodeId(3).putGrowthTokens(2, 7);
+    sendFrame(ClientFrame.newBuilder().setHello(hello));
+    harness.advanceMillis(1_000);
+
+    map.setVersion(2).setLastNodeId(2).putGrowthTokens(2, growthToken);
+    harness.advanceMillis(1_000);
+    var request = Request.newBuilder().setCommand(TestCommands.createStart("run"));
+    sendFrame(ClientFrame.newBuilder().addRequests(request));
+    harness.advanceMillis(50);
+
+    assertThat(harness.appliedCommands.stream().anyMatch(Command::hasStart)).isEqualTo(isServed);
+  }
+
   @Test
   void admittedCommandDoesNotReferToItsFrame() throws Exception {
     harness.submit(TestCommands.createStart("run"));
