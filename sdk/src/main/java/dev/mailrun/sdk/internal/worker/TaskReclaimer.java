@@ -122,10 +122,16 @@ final class TaskReclaimer {
     sendReports();
   }
 
-  /** Drops a task that a deposed leader has just delivered. */
+  /**
+   * Releases a task that a deposed leader has just delivered. Its node must be told: a restored
+   * node leads with a lower term or partition ID, and would keep the assignment.
+   */
   void onTaskAdded(ActiveTask task) {
     for (LeaderAnnouncements.Announcement announcement : announcements.getRecent()) {
-      reclaimIfSuperseded(task, announcement);
+      if (announcement.supersedes(task)) {
+        listener.onReclaimRefused(task);
+        return;
+      }
     }
   }
 

@@ -282,6 +282,33 @@ class CreditTest {
     assertThat(startCount).hasValue(2 * handlerCount);
   }
 
+  @Test
+  void taskThatAnEarlierAnnouncementSupersedesIsReleasedToItsNode() {
+    List<Runnable> executions = new ArrayList<>();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(executions::add, false, () -> 0, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    var frame = NodeFrame.newBuilder();
+    frame
+        .addTaskNoticesBuilder()
+        .setKind(TaskNotice.Kind.KIND_LEADERSHIP_STARTED)
+        .setEndSlot(Integer.MAX_VALUE)
+        .getTokenBuilder()
+        .setPartitionId(9);
+    nodes.getFirst().deliver(frame);
+    loop.advance(MILLISECONDS.toNanos(100));
+
+    deliverTasks(WORKFLOW, 1);
+
+    assertThat(executions).isEmpty();
+    assertThat(nodes.getFirst().idleReleaseCount).isOne();
+    loop.advance(MILLISECONDS.toNanos(8_000));
+    deliverTasks(WORKFLOW, 1);
+    assertThat(executions).hasSize(1);
+  }
+
   /** Each task has its own partition, so that its token is unique. */
   private void deliverTasks(String workflow, int count) {
     var frame = NodeFrame.newBuilder();
@@ -325,6 +352,7 @@ class CreditTest {
     int credits;
     int waitingTaskCount;
     int completedTaskCount;
+    int idleReleaseCount;
     long dispatchDelayNanos;
     boolean endsTasks;
     boolean continuesAfterSteps;
@@ -347,6 +375,7 @@ class CreditTest {
     @Override
     public void send(MessageLite frame) {
       credits += ((ClientFrame) frame).getCredits();
+      idleReleaseCount += ((ClientFrame) frame).getIdleReleasedTasksCount();
       var answer = NodeFrame.newBuilder().setAcknowledgedNanos(loop.getNanoTime());
       if (endsTasks) {
         for (Request request : ((ClientFrame) frame).getRequestsList()) {
