@@ -30,3 +30,5 @@ that task, which records a loss for every runnable run of the workflow in that p
 ## Proposed fix
 
 Let the last frame of a closing session state that the worker has started no task that it has not released. The node then unassigns the rest as idle.
+
+That has not been tried. `FailedBuildsTest.taskInTransitToAClosingWorkerIsNotLost` is expected to fail.

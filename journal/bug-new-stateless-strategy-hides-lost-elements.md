@@ -3,7 +3,7 @@
 Found by an independent tester, a model, at 92c3e99d. By the code it is a regression of c7b42b64. A build from before ad26115c
 reports the error. ea95f00 loses the elements too. The README's known issue on getters that compute their result covers it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -24,6 +24,14 @@ If the field is not final (`CONTROL=1`), or with the build from before ad26115c,
 `SetterlessProperties.hasOnlyFinalScalars` assumes that a strategy without state returns no stored element. But the getter passes `this`,
 and `GetterCode` does not see which fields the implementation reads. So `readFields` holds only the strategy, and `checkView` is skipped.
 
-## Proposed fix
+## Fix
 
-Do not apply the exemption if a parameter of the abstract method can hold the getter's object.
+The exemption does not apply if a parameter of the abstract method can hold the getter's object.
+
+## Test
+
+`DecodingCheckTest.elementsThatAStrategyReadsFromTheObjectAreRefused` failed without the fix.
+
+## Cost
+
+Such a strategy that reads the clock can [park a replay](bug-new-interface-clock-getter-parks-run.md) again.

@@ -463,6 +463,31 @@ final class DecodingCheckTest {
         .hasSize(1);
   }
 
+  interface ParcelOrder {
+    List<String> sortParcels(SortedShipment shipment);
+  }
+
+  static final class SortedShipment {
+    private final List<String> storedParcels = new ArrayList<>();
+    private final ParcelOrder order;
+
+    @JsonCreator
+    SortedShipment(@JsonProperty("id") String unused) {
+      order = shipment -> shipment.storedParcels.stream().sorted().toList();
+    }
+
+    public List<String> getParcels() {
+      return order.sortParcels(this);
+    }
+  }
+
+  @Test
+  void elementsThatAStrategyReadsFromTheObjectAreRefused() {
+    assertThatThrownBy(
+            () -> decodeJson("{\"id\": \"17\", \"parcels\": [\"a\"]}", SortedShipment.class))
+        .hasMessageContaining("field /parcels");
+  }
+
   static final class Tariff {
     private long priceInCents = 100;
 

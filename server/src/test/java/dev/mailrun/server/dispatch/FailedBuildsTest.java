@@ -178,6 +178,20 @@ class FailedBuildsTest {
     assertThat(task.hasEarlierBuilds()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "A closing worker cannot release a task that it has not received")
+  void taskInTransitToAClosingWorkerIsNotLost() {
+    harness.advanceMillis(50);
+    oldWorker.addCredits(-1);
+    harness.dispatcher.detach(oldWorker.session);
+
+    Task task = new TestWorker(harness, "new", 1).takeTasksAfter(500).getFirst();
+
+    assertThat(task.hasEarlierBuilds()).isFalse();
+  }
+
   private static void releaseTask(TestWorker worker, boolean isIdle) {
     Task task = worker.takeTasksAfter(50).getFirst();
     var frame = ClientFrame.newBuilder().addReleasedTasks(task.getToken());

@@ -58,6 +58,7 @@ final class GetterCode {
   private boolean isComplete = true;
   private boolean isNondeterministic;
   private boolean callsAbstractMethod;
+  private boolean mayPassBean;
 
   /** Whether the getter does more than wrap or copy a field. */
   private boolean computesResult;
@@ -88,6 +89,11 @@ final class GetterCode {
   /** Returns whether the getter gets a result from an abstract method, which may read a clock. */
   boolean callsAbstractMethod() {
     return callsAbstractMethod;
+  }
+
+  /** Returns whether a parameter of such a method can hold the getter's object. */
+  boolean mayPassBean() {
+    return mayPassBean;
   }
 
   /** Returns whether the getter reads a clock or a random number. */
@@ -122,8 +128,15 @@ final class GetterCode {
         readMethod(type, call, visitor);
       }
     }
-    callsAbstractMethod |=
-        visitor.isDeclared && !visitor.hasCode && !call.descriptor().endsWith(")V");
+    if (visitor.isDeclared && !visitor.hasCode && !call.descriptor().endsWith(")V")) {
+      callsAbstractMethod = true;
+      List<Type> parameterTypes = List.of(Type.getArgumentTypes(call.descriptor()));
+      mayPassBean |=
+          parameterTypes.contains(Type.getType(Object.class))
+              || listSupertypes(beanClass).stream()
+                  .map(Type::getType)
+                  .anyMatch(parameterTypes::contains);
+    }
     // The methods of a view are called only after the getter has returned.
     if (call.name().equals("<init>") && SetterlessProperties.isContainer(owner)) {
       isComplete = false;

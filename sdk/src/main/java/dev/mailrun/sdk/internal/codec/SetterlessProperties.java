@@ -196,7 +196,9 @@ final class SetterlessProperties {
         (context, property, bean, json) -> {
           if (!readFields.isEmpty()
               && !(code.callsAbstractMethod()
-                  && (readFields.stream().allMatch(field -> hasOnlyFinalScalars(field, bean))
+                  && ((!code.mayPassBean()
+                          && readFields.stream()
+                              .allMatch(field -> hasOnlyFinalScalars(field, bean)))
                       || mayBeFiltered(context, bean, readFields, json)))
               && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
             checkView(context, property, bean, json, returnedField);
