@@ -1,0 +1,35 @@
+# Runs with large inputs and quick steps take all task memory from other workflows
+
+Found by an independent tester, a model, at 8bf1b795. Release ea95f00 has it too.
+
+Status: open
+
+## Promise
+
+HANDLER-8 and WAIT-9: one workflow does not hold up others, and a timeout reaches its handler within 5 s.
+
+## How it showed
+
+There is no fault. Three nodes have one worker with the default settings and a heap of 512 MB. It executes 50 exports, each with an
+input of 900 KB and 20,000 steps. A wait of another workflow times out.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/committing-tasks-exceed-byte-share.py
+```
+
+| Input, step | Runs | Timeout to handler |
+|---|---|---|
+| 900 KB, 1 ms | 2, and 1 at ea95f00 | No task in 40 s |
+| 900 KB, 20 ms | 1 | No task in 40 s |
+| 1 KB, 1 ms (`CONTROL=1`) | 1 | 19 ms |
+| 900 KB, 60 s (`STEP_MILLIS=60000`) | 1 | 16 ms |
+
+## Cause
+
+From reading: `WorkerSession.isWithinShare` skips the share of bytes if `usage.executingCount` is 0. A committing task does not count as executing,
+but keeps its bytes. Whenever all of a node's exports commit together, it sends another, until the worker has no credit in bytes left.
+The time slice releases none of them, because most handlers are free.
+
+## Proposed fix
+
+Skip the share of bytes only if `usage.heldBytes` is 0.
