@@ -1,0 +1,34 @@
+# A field that an annotation omits makes a transfer fail
+
+Found by an independent tester, a model, at 8bf1b795. ea95f00 does not have it.
+
+Status: open
+
+## Promise
+
+VALUE-2 and UPGRADE-1, and docs/values.md: "A value for another run or a client is sent as the annotations of its properties declare".
+
+## How it showed
+
+Four values each have a field that an annotation omits: `@JsonIgnoreProperties` on the enclosing property, `@JsonIncludeProperties`
+on the class, `@JsonIgnoreType` on the field's type, and `@JsonBackReference` in a child that is sent alone. As a workflow result,
+each parks its run, and `MailrunClient.start` throws `IllegalArgumentException`, in 2 of 2 runs.
+In one run with classes whose `equals` omits the field, so did step results and children's inputs, which ea95f00 accepts too.
+
+```sh
+MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/annotated-exclusion-parks-run.py
+```
+
+## Control run
+
+With `@JsonIgnore` on the fields (`CONTROL=1`), or with ea95f00, all four are sent, with the same JSON.
+
+## Cause
+
+`MappedFields.computeLayout` excludes only fields with `@JsonIgnore` or in their own class's `@JsonIgnoreProperties`.
+`ValueComparison` compares the others with the copy's null.
+
+## Proposed fix
+
+Add the fields that `@JsonIncludeProperties`, `@JsonIgnoreType` or `@JsonBackReference` omits to `oneWayFields`.
+Treat a property with `@JsonIgnoreProperties` or `@JsonIncludeProperties` as `isConverted`. Both apply only to transfers.
