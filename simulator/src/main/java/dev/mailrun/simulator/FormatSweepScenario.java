@@ -101,6 +101,8 @@ final class FormatSweepScenario {
     operator.restoreRows(scenario.readSourceRows(), sourceVersion);
     simulation.scheduler.runFor(FAULT_PERIOD);
     simulation.heal();
+    // isSwept skips a node that is still starting, because it has no map yet.
+    simulation.waitUntilReplicasConverge();
     simulation.cluster.waitUntil(
         "every record is converted",
         () -> simulation.faults.listMembers().stream().allMatch(scenario::isSwept),
@@ -304,9 +306,17 @@ final class FormatSweepScenario {
   private boolean isSwept(SimulatedNode node) {
     return !node.isInMap()
         || (node.readGauge("mailrun.unswept.slots") == 0
+            && !lacksSleepingRun(node)
             && SweepPage.readPage(node.getStore(), Slots.encodeKeyPrefix(0), Slots.COUNT, limits)
                 .runIds()
                 .isEmpty());
+  }
+
+  /** Before the first checkpoint of the restored records, a store has none to convert either. */
+  private static boolean lacksSleepingRun(SimulatedNode node) {
+    int slot = Slots.computeSlot(SLEEPING_RUN_ID);
+    return node.listReplicas().stream().anyMatch(replica -> replica.slots().contains(slot))
+        && DueIndex.readTimerGroup(node.getStore(), SLEEPING_RUN_ID) == 0;
   }
 
   private void checkRuns(Operator operator) {

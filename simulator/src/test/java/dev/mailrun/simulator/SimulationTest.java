@@ -108,6 +108,11 @@ class SimulationTest {
   }
 
   @Test
+  void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
+    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));
+  }
+
+  @Test
   void failureNamesCommandThatRepeatsItsSeed() {
     String description = new SeedRunner.Failure(Scenario.WORKER_KILLS, 9, new Error()).describe();
     String[] arguments = description.split("mailrun simulate ", -1)[1].split(" ", -1);
