@@ -181,7 +181,7 @@ final class DeadLetters {
       return createNotFound(run, sequence);
     }
     if (Resends.isPending(letter)) {
-      return Resends.createAlreadyResent(run, letter);
+      return Resends.createAlreadyResent(run, letter, context);
     }
     if (!letter.getAcknowledged()) {
       markAcknowledged(run, sequence, letter.toBuilder(), context);

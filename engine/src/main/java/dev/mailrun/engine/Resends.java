@@ -7,6 +7,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import com.google.protobuf.ByteString;
@@ -60,16 +61,19 @@ final class Resends {
       return beginResend(run, request, letter, context);
     }
     if (!last.getTargetRunId().equals(request.getTargetRunId())) {
-      return createAlreadyResent(run, letter);
+      return createAlreadyResent(run, letter, context);
     }
     return isPending(letter)
         ? PENDING
         : last.getAnswer().toBuilder().setCode(RESULT_CODE_DUPLICATE).build();
   }
 
-  static CommandResult createAlreadyResent(Run run, StoredEvent letter) {
+  /** The answer is retryable while the target may still refuse {@code letter}. */
+  static CommandResult createAlreadyResent(Run run, StoredEvent letter, LogContext context) {
     return RunResults.createRefusal(
-        RESULT_CODE_DEAD_LETTER_RESOLVED,
+        isPending(letter) && context.isVersionAtLeast(3)
+            ? RESULT_CODE_UNAVAILABLE
+            : RESULT_CODE_DEAD_LETTER_RESOLVED,
         "The dead letter %s re-sent to run \"%s\""
             .formatted(isPending(letter) ? "is being" : "was", letter.getResend().getTargetRunId()),
         run);

@@ -14,12 +14,14 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,9 +35,8 @@ class ResendTest extends EngineTestBase {
     TestRun other = partition.startRun("other");
 
     assertThat(run.resend(createResend("target")).getCode()).isEqualTo(RESULT_CODE_OK);
-    assertThat(run.resend(createResend("other")).getCode())
-        .isEqualTo(RESULT_CODE_DEAD_LETTER_RESOLVED);
-    assertThat(run.acknowledge(1).getCode()).isEqualTo(RESULT_CODE_DEAD_LETTER_RESOLVED);
+    assertThat(run.resend(createResend("other")).getCode()).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    assertThat(run.acknowledge(1).getCode()).isEqualTo(RESULT_CODE_UNAVAILABLE);
     partition.runBackgroundWork();
     assertThat(completeResend(run, createResend("other").setForce(true)))
         .isEqualTo(RESULT_CODE_DEAD_LETTER_RESOLVED);
@@ -81,6 +82,21 @@ class ResendTest extends EngineTestBase {
     assertThat(completeResend(run, createResend("closed"))).isEqualTo(RESULT_CODE_RUN_CLOSED);
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(1);
     assertThat(run.getEvent(1).getDeadLetter().getResentToRunId()).isEmpty();
+  }
+
+  @Test
+  void pendingResendThatIsRefusedLaterCausesNoFinalAnswer() {
+    createDeadLetter(run);
+    partition.startRun("target");
+    run.resend(createResend("absent"));
+    ResendDeadLetter.Builder request = createResend("target");
+
+    assertThat(run.resend(request)).matches(Results::isRetryable);
+    assertThat(run.acknowledge(1)).matches(Results::isRetryable);
+    partition.runBackgroundWork();
+
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(1);
+    assertThat(completeResend(run, request)).isEqualTo(RESULT_CODE_ACCEPTED);
   }
 
   @Test
