@@ -9,8 +9,12 @@ Found by an independent tester, a model. Promise: READ-2, READ-3.
 **Fix.** At state machine version 1, `RunListing` uses the order of 0.1.0. A partition that has gone from version 1 directly to 3 marks its own cursors, and continues an unmarked one in the old order to the end of its slot. After version 2, tokens are unchanged.
 
 A cursor in the old order lies just below the next key and ends with the byte 0xff, which no key does. 0.1.0 seeks the same key from it,
-and this release recognizes it at version 2 and afterwards. Only a run ID that ends with U+0000 leaves no room for such a cursor.
+and this release recognizes it at version 2 and afterwards.
 `ListingsTest.listingContinuesAcrossTheSwitchFromVersion1ToVersion2` failed without that.
+
+At first, a run ID that ends with U+0000 got no such cursor, and that test failed with such IDs. The cursor is now built from the key without its
+trailing zeros, if a seek from it finds the key. It does not if another run has the same slot, status, workflow, start time and ID except for
+those zeros. No byte string that ends with 0xff lies between the two, so that cursor is the key, like one of 0.1.0.
 
 **Cost.** Until the last 0.1.0 node is upgraded, a run whose status changes during a listing can be omitted or repeated, as on those nodes.
 

@@ -58,7 +58,7 @@ final class RunListing {
       while (!heads.isEmpty()) {
         byte[] key = heads.remove();
         if (isPageFull()) {
-          return isMerged ? createMergedCursor(key) : createKeyOrderCursor(key);
+          return isMerged ? createMergedCursor(key) : createKeyOrderCursor(keys, key);
         }
         if (seekInSlot(keys, visitKey(key))
             && ListingIndex.decodeStatus(keys.getKey()) == ListingIndex.decodeStatus(key)) {
@@ -82,15 +82,17 @@ final class RunListing {
   /**
    * Returns a cursor from which a seek, also one of release 0.1.0, finds no key below {@code key}.
    */
-  private static byte[] createKeyOrderCursor(byte[] key) {
-    if (key[key.length - 1] == 0) {
-      // No byte string lies between such a key and its prefix, which may be a key too.
-      return key;
+  private static byte[] createKeyOrderCursor(KeyValueReader.Cursor keys, byte[] key) {
+    int length = key.length;
+    // The loop ends at the latest at the status, which is not 0.
+    while (key[length - 1] == 0) {
+      length--;
     }
-    byte[] cursor = Arrays.copyOf(key, key.length + 1);
-    cursor[key.length - 1]--;
-    cursor[key.length] = KEY_ORDER_SUFFIX;
-    return cursor;
+    byte[] cursor = Arrays.copyOf(key, length + 1);
+    cursor[length - 1]--;
+    cursor[length] = KEY_ORDER_SUFFIX;
+    // No byte string lies between two keys that differ only by a trailing 0.
+    return keys.seek(cursor) && Arrays.equals(keys.getKey(), key) ? cursor : key;
   }
 
   private boolean usesKeyOrder(byte[] position) {

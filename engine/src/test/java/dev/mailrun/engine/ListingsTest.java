@@ -201,10 +201,11 @@ class ListingsTest {
     assertListingContinuesFromEachCursor(2);
   }
 
-  @Test
-  void listingContinuesAcrossTheSwitchFromVersion1ToVersion2() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void listingContinuesAcrossTheSwitchFromVersion1ToVersion2(int trailingZeroCount) {
     var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
-    List<String> runIds = findRunIdsOfSlot(6);
+    List<String> runIds = findRunIdsOfSlot(6, "\0".repeat(trailingZeroCount));
     runIds.forEach(mixed::startRun);
     runIds.stream().sorted().limit(3).forEach(id -> mixed.getRun(id).complete());
     var policy = PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2);
@@ -213,9 +214,29 @@ class ListingsTest {
         .containsExactlyInAnyOrderElementsOf(runIds);
   }
 
+  @Test
+  void pageAtVersion1MayEndBetweenKeysThatDifferByATrailingZero() {
+    var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
+    String prefix =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "z" + index)
+            .filter(runId -> Slots.computeSlot(runId) == Slots.computeSlot(runId + "\0"))
+            .findFirst()
+            .orElseThrow();
+    List<String> runIds =
+        List.of(Slots.findRunId(Slots.computeSlot(prefix)), prefix, prefix + "\0");
+    runIds.forEach(mixed::startRun);
+
+    assertThat(listRunIdsAcross(mixed, () -> {})).isEqualTo(runIds);
+  }
+
   private static List<String> findRunIdsOfSlot(int runCount) {
+    return findRunIdsOfSlot(runCount, "");
+  }
+
+  private static List<String> findRunIdsOfSlot(int runCount, String suffix) {
     return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> "r" + index)
+        .mapToObj(index -> "r" + index + suffix)
         .filter(runId -> Slots.computeSlot(runId) == 5)
         .limit(runCount)
         .toList();
