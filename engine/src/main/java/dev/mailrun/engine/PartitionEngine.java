@@ -133,6 +133,9 @@ public final class PartitionEngine {
       rewinds = Rewinds.addRewind(context, now, upperBound);
     }
     rewinds = Rewinds.recordEpoch(rewinds, batch.getTimeEpoch(), context.now(), now);
+    if (restore.isInProgress()) {
+      rewinds = Rewinds.excludeEarlierRuns(rewinds, now);
+    }
     // An absent policy has version 0. Any other older one is from a leader with an outdated map.
     PartitionPolicy policy =
         Policies.isOlder(batch.getPolicy(), context.policy())

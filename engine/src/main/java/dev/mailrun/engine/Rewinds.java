@@ -48,6 +48,16 @@ final class Rewinds {
         .build();
   }
 
+  /**
+   * Excludes the runs that started until {@code now} from the current epoch. The start time of a
+   * restored run is from another cluster, whose epochs are unrelated.
+   */
+  static RewindState excludeEarlierRuns(RewindState rewinds, long now) {
+    return rewinds.getTimeEpoch() == 0
+        ? rewinds
+        : rewinds.toBuilder().setEpochStartTime(now + 1).build();
+  }
+
   /** Returns the current epoch if a rewind lies between the open delivery and its start, or 0. */
   static long findEpochAfterDelivery(Run run, LogContext context) {
     long commitTotalMillis = run.record.getTotalRewindMs() - run.record.getDeliveryRewindMs();

@@ -13,6 +13,7 @@ import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.StartChildEntry;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -213,6 +214,33 @@ class DeliveryFenceTest extends EngineTestBase {
 
     assertThat(destination.apply(sender.getNextDelivery().command()).getCode())
         .isEqualTo(startsFirst ? ResultCode.RESULT_CODE_ACCEPTED : RESULT_CODE_RUN_NOT_FOUND);
+  }
+
+  /** The restored cluster's epoch begins before either start. */
+  @ParameterizedTest
+  @CsvSource({"true, RESULT_CODE_ACCEPTED", "false, RESULT_CODE_RUN_NOT_FOUND"})
+  void restoredSendFromBeforeARewindFindsOnlyARestoredReceiver(
+      boolean startsFirst, ResultCode expected) {
+    TestPartition restored = mode.createPartition();
+    restored.timeEpoch = 7;
+    restored.beginBatch();
+    TestPartition destination = mode.createPartition();
+    destination.now += 1_000;
+    destination.startRun(startsFirst ? "receiver" : "other");
+    partition.now += 45_000;
+    run.sendToRun("receiver", "a");
+    restartCluster(-40_000);
+    partition.beginBatch();
+
+    restored.now = partition.now;
+    restored.restoreRows(
+        Stream.of(partition, destination).flatMap(source -> source.exportRows().stream()).toList(),
+        PartitionEngine.STATE_MACHINE_VERSION);
+    restored.now++;
+    restored.startRun(startsFirst ? "other" : "receiver");
+
+    assertThat(restored.apply(restored.getRun(run.runId()).getNextDelivery().command()).getCode())
+        .isEqualTo(expected);
   }
 
   @Test

@@ -136,9 +136,7 @@ class KeySchemeRestoreTest {
   }
 
   private TestPartition restoreBackup() {
-    source.writeCheckpoint();
-    var chunk = new RunRowReader(source.store, List.of(SlotRange.ALL)).readChunk();
-    RunRow row = source.engine.getTimeAdjustment().exportChunk(chunk).getRows(0);
+    RunRow row = source.exportRows().getFirst();
     var target = new TestPartition(InlineLimits.DEFAULT);
     target.now = source.now;
     target.restoreRows(List.of(row), source.engine.getPolicy().getStateMachineVersion());

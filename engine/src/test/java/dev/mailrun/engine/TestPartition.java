@@ -153,6 +153,13 @@ final class TestPartition {
     openEngine(slots);
   }
 
+  /** Returns the first chunk of a backup. */
+  List<RunRow> exportRows() {
+    writeCheckpoint();
+    var chunk = new RunRowReader(store, List.of(SlotRange.ALL)).readChunk();
+    return engine.getTimeAdjustment().exportChunk(chunk).getRowsList();
+  }
+
   /** Loads the rows of a backup of {@code backupVersion}, and leaves the timeouts held. */
   void restoreRows(List<RunRow> rows, int backupVersion) {
     setPolicy(engine.getPolicy().toBuilder().setTimeoutsHeld(true));

@@ -4,7 +4,6 @@ import static dev.mailrun.engine.Commands.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -111,12 +110,9 @@ class TimeAdjustmentTest extends EngineTestBase {
   }
 
   private TestRun restoreRun() {
-    partition.writeCheckpoint();
-    var reader = new RunRowReader(partition.store, List.of(SlotRange.ALL));
-    BackupChunk chunk = partition.engine.getTimeAdjustment().exportChunk(reader.readChunk());
     var target = new TestPartition(InlineLimits.DEFAULT);
     target.now = partition.now;
-    target.restoreRows(chunk.getRowsList(), PartitionEngine.STATE_MACHINE_VERSION);
+    target.restoreRows(partition.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
     return target.getRun(run.runId());
   }
 }

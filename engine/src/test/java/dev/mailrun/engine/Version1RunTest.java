@@ -23,7 +23,6 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -380,9 +379,7 @@ class Version1RunTest extends EngineTestBase {
   }
 
   private void restoreBackup() {
-    partition.writeCheckpoint();
-    var chunk = new RunRowReader(partition.store, List.of(SlotRange.ALL)).readChunk();
-    var rows = partition.engine.getTimeAdjustment().exportChunk(chunk).getRowsList();
+    var rows = partition.exportRows();
     long restoreTime = partition.now + 1;
     int backupVersion = partition.engine.getPolicy().getStateMachineVersion();
     partition = mode.createPartition(PartitionEngine.STATE_MACHINE_VERSION);
