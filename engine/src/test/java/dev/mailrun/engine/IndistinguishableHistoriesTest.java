@@ -100,6 +100,23 @@ class IndistinguishableHistoriesTest {
     assertEqualRows((partition, run) -> run.complete());
   }
 
+  /** A fork with an earlier copy of the receiver loses a delivery only in the first history. */
+  @Test
+  void acceptedAndRefusedSendsBeforeANewGeneration() {
+    assertEqualState(
+        (partition, run) -> {
+          switchToVersion2(partition);
+          var destination = new TestPartition(InlineLimits.DEFAULT, 2);
+          TestRun receiver = destination.startRun("ledger");
+          run.sendToRun(partition.equals(first) ? "ledger" : "absent", "entry");
+          Delivery delivery = run.getNextDelivery();
+          destination.now = partition.now + 1;
+          run.completeDelivery(delivery, destination.apply(delivery.command()));
+          run.continueAsNew();
+          assertThat(receiver.listEvents()).hasSize(partition.equals(first) ? 1 : 0);
+        });
+  }
+
   private void assertEqualState(BiConsumer<TestPartition, TestRun> history) {
     assertEqualRows(history);
     assertThat(readMetadata(first)).isEqualTo(readMetadata(second));

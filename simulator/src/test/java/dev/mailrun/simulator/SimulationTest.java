@@ -109,7 +109,8 @@ class SimulationTest {
 
   @Test
   void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
-    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));
   }
 
   @Test
