@@ -126,16 +126,26 @@ final class CommitBuffer {
     List<Command> commands = new ArrayList<>(1);
     CommitTask.Builder commit = startCommit(firstPosition);
     int commitBytes = 0;
+    int announcementIndex = entries.size();
+    long announcementBytes = 0;
+    while (announcementIndex > 0 && StepRunner.announcesStep(entries.get(announcementIndex - 1))) {
+      announcementBytes += entries.get(--announcementIndex).getSerializedSize();
+    }
     for (int index = 0; index < entries.size(); index++) {
       HistoryEntry entry = entries.get(index);
-      commitBytes += entry.getSerializedSize();
-      if (commitBytes > MAX_ENTRY_BYTES_PER_COMMIT
+      // A run can park at its quota only before the trailing announcements. So they begin a commit
+      // unless all of them fit, and the commit before them is not partial.
+      boolean beginsAnnouncements = index == announcementIndex && index > 0;
+      long addedBytes = beginsAnnouncements ? announcementBytes : entry.getSerializedSize();
+      int addedCount = beginsAnnouncements ? entries.size() - index : 1;
+      if (commitBytes + addedBytes > MAX_ENTRY_BYTES_PER_COMMIT
           || splitIndexes.get(index)
-          || commit.getEntriesCount() == Limits.MAX_COMMIT_ENTRIES) {
-        commands.add(toCommand(commit.setPartial(marksPartialCommits)));
+          || commit.getEntriesCount() + addedCount > Limits.MAX_COMMIT_ENTRIES) {
+        commands.add(toCommand(commit.setPartial(marksPartialCommits && !beginsAnnouncements)));
         commit = startCommit(firstPosition + index);
-        commitBytes = entry.getSerializedSize();
+        commitBytes = 0;
       }
+      commitBytes += entry.getSerializedSize();
       commit.addEntries(entry);
     }
     entries.clear();

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
@@ -9,6 +10,7 @@ import dev.mailrun.sdk.workflow.Workflow;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +48,28 @@ final class QuotaParkingTest {
         12);
 
     assertThat(executionCount).hasValue(12);
+  }
+
+  @Test
+  void runParksIfTheAnnouncementsOfEachRoundExceedTheCommitOfTheResults() {
+    Step<String> scan =
+        new Step<>(
+            "scan",
+            String.class,
+            StepOptions.DEFAULT.atMostOnce(),
+            step -> "x".repeat(200) + executionCount.incrementAndGet());
+    int stepCount = Limits.MAX_COMMIT_ENTRIES / 2 + 1;
+    parkAndResume(
+        false,
+        (context, unused) -> {
+          for (int round = 0; round < 3; round++) {
+            context.parallel(Collections.nCopies(stepCount, scan));
+          }
+          return null;
+        },
+        2 * stepCount);
+
+    assertThat(executionCount).hasValue(3 * stepCount);
   }
 
   private void parkAndResume(
