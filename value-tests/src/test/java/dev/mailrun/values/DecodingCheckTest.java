@@ -19,6 +19,7 @@ import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.LongBuffer;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.text.SimpleDateFormat;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.stream.IntStream;
 import javax.xml.datatype.XMLGregorianCalendar;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -486,6 +488,39 @@ final class DecodingCheckTest {
     assertThatThrownBy(
             () -> decodeJson("{\"id\": \"17\", \"parcels\": [\"a\"]}", SortedShipment.class))
         .hasMessageContaining("field /parcels");
+  }
+
+  record BufferedTimes(LongBuffer buffer) implements TimeProvider {
+    @Override
+    public List<Long> listTimes() {
+      return IntStream.range(0, buffer.position()).mapToObj(buffer::get).toList();
+    }
+  }
+
+  static final class ScanLog {
+    private final StringBuilder text = new StringBuilder();
+    private final TimeProvider store = new BufferedTimes(LongBuffer.allocate(8));
+
+    @JsonCreator
+    ScanLog(@JsonProperty("id") String unused) {}
+
+    public List<String> getLines() {
+      return text.toString().lines().toList();
+    }
+
+    public List<Long> getTimes() {
+      return store.listTimes();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lines", "times"})
+  void elementsOfABufferInAFinalFieldAreRefused(String name) throws IOException {
+    String prefix = "{\"id\": \"17\", \"" + name + "\": ";
+
+    assertThat(decodeJson(prefix + "[]}", ScanLog.class).getLines()).isEmpty();
+    assertThatThrownBy(() -> decodeJson(prefix + "[1]}", ScanLog.class))
+        .hasMessageContaining("field /" + name + ": the property has no setter");
   }
 
   static final class Tariff {

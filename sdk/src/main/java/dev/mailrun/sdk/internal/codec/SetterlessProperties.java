@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.nio.Buffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -219,7 +220,11 @@ final class SetterlessProperties {
   }
 
   private static boolean isFinalScalar(Field field) {
-    return Modifier.isFinal(field.getModifiers()) && isScalar(field.getType());
+    Class<?> type = field.getType();
+    return Modifier.isFinal(field.getModifiers())
+        && isScalar(type)
+        && !Appendable.class.isAssignableFrom(type)
+        && !Buffer.class.isAssignableFrom(type);
   }
 
   /** Returns whether {@code field} is final, and its object has only final scalar fields. */
