@@ -33,11 +33,15 @@ so by the code it goes on after the read has ended. These bytes also count towar
 A record holds the names only if the entries that it replaces have added one, and otherwise at most the count. Tasks keep the first record
 whose names are final, as for claimed outcomes. The names no longer count toward `RECORD_ALLOWANCE_BYTES`.
 
+A loop whose later iterations neither execute a step nor read events still repeated its names, because the list could grow.
+So tasks also keep the record of every 64th iteration, if it holds names.
+
 ## Cost
 
-A task holds one more record for each such open loop. Records still repeat the names if the state is over 32 times their size,
-or while the list can still grow, as in a loop whose later iterations neither execute a step nor read events.
+A task holds one more record for each such open loop, and one for each 64 iterations that add a name, until the list has 512 bytes.
+Records repeat the names if the state is over 32 times their size, which adds at most 3%. They also can if the state is above 2 KiB
+and no 64th iteration is recorded.
 
 ## Test
 
-`DeadLetterStepsTest.laterLoopRecordsOmitStepNames`.
+`DeadLetterStepsTest.laterLoopRecordsOmitStepNames`, and `recordsOfIterationsWithoutStepsOmitStepNames`, which failed without the second change.

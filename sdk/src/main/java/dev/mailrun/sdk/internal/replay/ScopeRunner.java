@@ -47,6 +47,9 @@ final class ScopeRunner {
   /** Step names are copied to the next record if the state is over this many times their size. */
   private static final int MAX_STATE_TO_NAMES_RATIO = 32;
 
+  /** Step names that may still be incomplete are copied for at most this many iterations. */
+  private static final int MAX_NAME_COPY_ITERATIONS = 64;
+
   private final HistoryCursor cursor;
   private final ValueConverter values;
   private final StepKeys stepKeys;
@@ -126,13 +129,13 @@ final class ScopeRunner {
     return computeClaimBytes(scope) > Math.max(valueBytes, MIN_COPIED_CLAIM_BYTES);
   }
 
-  /**
-   * Returns whether tasks keep the record, so that later ones omit its final list of step names.
-   */
-  private static boolean isKeptForStepNames(ScopeRecord scope) {
+  /** Returns whether tasks keep the record, so that later ones omit its list of step names. */
+  private static boolean isKeptForStepNames(ScopeRecord scope, long iterationCount) {
     CompletedSteps steps = scope.getEarlierReadSteps();
     return steps.getNamesCount() > 0
-        && (scope.getEarlierReadEnded() || steps.getCount() > steps.getNamesCount())
+        && (scope.getEarlierReadEnded()
+            || steps.getCount() > steps.getNamesCount()
+            || iterationCount % MAX_NAME_COPY_ITERATIONS == 0)
         && scope.getValue().getData().size()
             <= MAX_STATE_TO_NAMES_RATIO * steps.getSerializedSize();
   }
@@ -264,7 +267,7 @@ final class ScopeRunner {
       ScopeRecord scope = marker.getScope();
       startPosition = scope.getStartPosition();
       skipFrom =
-          isKeptForClaims(scope) || isKeptForStepNames(scope)
+          isKeptForClaims(scope) || isKeptForStepNames(scope, marker.getValue())
               ? cursor.getPosition()
               : scope.getSkipFrom();
       iterationCount = marker.getValue();

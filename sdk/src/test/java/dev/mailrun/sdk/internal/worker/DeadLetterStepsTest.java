@@ -136,6 +136,35 @@ final class DeadLetterStepsTest {
         .containsOnly(0);
   }
 
+  @Test
+  void recordsOfIterationsWithoutStepsOmitStepNames() {
+    harness.run(
+        (context, unused) -> {
+          Received<Integer> payment = context.waitFor(PAYMENT);
+          context.loop(
+              "polling",
+              Integer.class,
+              1,
+              iteration -> {
+                if (iteration == 1 || iteration == 70) {
+                  runStep(context, "poll-" + iteration);
+                }
+                context.currentTime();
+                return iteration == 200 ? Loop.exit(0) : Loop.next(iteration + 1);
+              });
+          context.waitFor(CUSTOMS);
+          return canDecode(payment);
+        });
+    sendPaymentAndCustoms();
+
+    assertThat(harness.getCompletedSteps(1).getNamesList()).containsExactly("poll-1", "poll-70");
+    assertThat(harness.getCommits().stream().flatMap(commit -> commit.getEntriesList().stream()))
+        .filteredOn(entry -> entry.getMarker().hasScope() && entry.getMarker().getValue() > 128)
+        .map(entry -> entry.getMarker().getScope().getEarlierReadSteps().getNamesCount())
+        .hasSize(72)
+        .containsOnly(0);
+  }
+
   private void sendPaymentAndCustoms() {
     harness.send(PAYMENT, "text");
     harness.send(CUSTOMS, 1);
