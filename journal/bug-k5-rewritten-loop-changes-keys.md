@@ -2,7 +2,7 @@
 
 Found by a model. Promise: STEP-2.
 
-Status: fixed, unless an earlier SDK recorded the last step before the deploy, or the builds alternate at the 65th name
+Status: fixed, unless an earlier SDK recorded the last step before the deploy
 
 **How it shows.** A Java loop whose steps have over 64 different names is rewritten as `context.loop`. A step that is running or retrying during that deploy gets a second key.
 
@@ -21,10 +21,13 @@ the time of the deploy, so a restored run could give one step the key that its s
 **Unchanged code keeps its keys.** 300 random handlers of `AddedScopeKeysTest`, each without a change of code, had equal keys with
 this `StepKeys` and with that of ea95f00.
 
-**Limit.** If the new build records the step that adds the 65th name, and the old build then ends that iteration and
-loses the next step, the new build still restarts. The docs say that a rollback must keep the `loop`.
-`AddedScopeKeysTest.stepOfTheOldBuildKeepsItsKeyAfterTheNewBuildHasAddedThe65thName` is expected to fail. A context in every step entry
-would cover it; that was not built.
+**Fix for alternating builds.** If the new build recorded the step that adds the 65th name, and the old build then ended that iteration,
+the two gave the next step different keys. Now a handler starts no step while the last context lists a loop or scope that it has not entered.
+The run parks with a divergence, as it does at the loop's first record, and goes on under the new build. The cost is that a rollback without
+the `loop` parks such a run up to one iteration earlier. `AddedScopeKeysTest.oldBuildParksAfterTheNewBuildHasAddedThe65thName` failed without it.
+
+A context in every step entry was rejected without building it. A loop that is rewritten after a single step would then never restart
+its counts, and a restored run that executes only the new code would give its steps other keys than its source.
 
 **No fix exists for entries of an earlier SDK.** Take two runs on the second release that have recorded the steps `book-0` to `book-69`, and whose worker
 is lost in `book-70`. A has a Java loop, so that attempt had the index 0. B has a `context.loop` whose state of 100 KiB has not been

@@ -56,10 +56,14 @@ final class Failures {
 
   static Failure createDivergence(
       String runId, int position, HistoryEntry recorded, String attempted) {
+    return createDivergence(runId, position, describeCall(recorded), attempted);
+  }
+
+  static Failure createDivergence(String runId, int position, String recorded, String attempted) {
     return create(
         "Divergence",
         "run \"%s\" departs from its history at position %d: recorded %s, attempted %s"
-            .formatted(runId, position, describeCall(recorded), attempted));
+            .formatted(runId, position, recorded, attempted));
   }
 
   static String describeCall(HistoryEntry entry) {

@@ -141,7 +141,8 @@ final class ReplayContext implements WorkflowContext {
               run, values, steps.get(index), index, keyIndex, stepKeys.createContext(), 1));
     }
     var runner =
-        new StepRunner(cursor, gate, waits, signals, decoder, new AttemptExecutor(environment));
+        new StepRunner(
+            cursor, gate, waits, signals, decoder, stepKeys, new AttemptExecutor(environment));
     StepEntry[] outcomes = runner.runSteps(branches);
     for (StepEntry outcome : outcomes) {
       stepKeys.applyContext(outcome.hasKeyContext() ? outcome.getKeyContext() : null);

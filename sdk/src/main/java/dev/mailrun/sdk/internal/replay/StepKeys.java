@@ -61,6 +61,9 @@ final class StepKeys implements ScopedState {
    */
   private @Nullable SequencedMap<String, Counter> countersWithoutRestart;
 
+  /** Whether the last context has listed a loop or scope that the handler had not entered. */
+  private boolean lacksRecordedScope;
+
   StepKeys(Task task) {
     this.scheme = selectScheme(task);
     this.recordsContext = task.getStateMachineVersion() >= 3;
@@ -138,10 +141,24 @@ final class StepKeys implements ScopedState {
             new EnclosingScope(
                 scope.nameHash(),
                 context == null || context.getScopeNameHashesList().contains(scope.nameHash())));
+    lacksRecordedScope =
+        context != null
+            && !enclosingScopes.stream()
+                .map(EnclosingScope::nameHash)
+                .toList()
+                .containsAll(context.getScopeNameHashesList());
     if (context != null) {
       undoRestarts(context.getEpoch());
       maxEpoch = Math.max(maxEpoch, context.getEpoch());
     }
+  }
+
+  /**
+   * Returns whether the writer of the last context may have started the next step after a restart
+   * that this handler cannot repeat.
+   */
+  boolean lacksRecordedScope() {
+    return lacksRecordedScope;
   }
 
   /** Undoes the restarts since the last record if the code that used {@code usedEpoch} had none. */

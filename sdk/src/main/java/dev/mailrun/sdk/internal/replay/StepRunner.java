@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
 
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.StepEntry;
@@ -30,6 +31,7 @@ record StepRunner(
     WaitRunner waits,
     StepSignals signals,
     EventDecoder decoder,
+    StepKeys keys,
     AttemptExecutor executor) {
   static boolean announcesStep(HistoryEntry entry) {
     return entry.getMarker().getKind() == MARKER_KIND_STEP_START;
@@ -57,6 +59,16 @@ record StepRunner(
     while (!remaining.isEmpty()) {
       HistoryEntry recorded = cursor.peek();
       if (recorded == null) {
+        if (keys.lacksRecordedScope()) {
+          StepBranch branch = remaining.getFirst();
+          Failure cause =
+              Failures.createDivergence(
+                  branch.run().runId(),
+                  cursor.getPosition(),
+                  "a loop or scope that the code has not entered",
+                  Failures.describeStep(branch.step().name(), branch.index()));
+          throw gate.unwind(cursor.createFailure(cause, true));
+        }
         if (announcedIndexes.isEmpty() && !gate.isStopping()) {
           announceAtMostOnceSteps(remaining, announcedIndexes);
         }

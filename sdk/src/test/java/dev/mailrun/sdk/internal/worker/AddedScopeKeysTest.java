@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deploy that adds loops and scopes interrupts a step of a handler with many step names. */
 final class AddedScopeKeysTest {
@@ -62,17 +61,26 @@ final class AddedScopeKeysTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-k5-rewritten-loop-changes-keys.md")
-  void stepOfTheOldBuildKeepsItsKeyAfterTheNewBuildHasAddedThe65thName() {
-    assertAlternatingBuildsKeepKey(65);
+  void oldBuildParksAfterTheNewBuildHasAddedThe65thName() {
+    alternateBuilds(65);
+    assertThat(keys).hasSize(65);
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(harness.describe().getFailure().getMessage()).contains("loop or scope", "book-65");
+    harness.deploy(this::runRewrittenLoop);
+    harness.resume();
+
+    assertOnlyInterruptedKeyRepeats();
   }
 
   @Test
   void stepOfTheOldBuildKeepsItsKeyAfterTheNewBuildHasAddedALaterName() {
-    assertAlternatingBuildsKeepKey(66);
+    alternateBuilds(66);
+    harness.deploy(this::runRewrittenLoop);
+
+    assertOnlyInterruptedKeyRepeats();
   }
 
-  private void assertAlternatingBuildsKeepKey(int nameCount) {
+  private void alternateBuilds(int nameCount) {
     interruptedIndex = nameCount;
     harness.run(this::runJavaLoop);
     sendEventsUntil(nameCount - 1);
@@ -82,9 +90,6 @@ final class AddedScopeKeysTest {
     sendEventsUntil(nameCount);
     harness.deploy(this::runJavaLoop);
     sendAwaitedEvents();
-    harness.deploy(this::runRewrittenLoop);
-
-    assertOnlyInterruptedKeyRepeats();
   }
 
   private int runJavaLoop(WorkflowContext context, Integer unused) {
