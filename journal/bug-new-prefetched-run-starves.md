@@ -18,6 +18,7 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/prefetched-run-starves.p
 
 | Nodes, `maxConcurrentTasks`, mean step | Delay of the paid run | Later runs that completed first |
 |---|---|---|
+| 1, 1, 0.1 s | No task in 30 s, in three runs | 261 to 269 |
 | 1, 8, 1 s | No task in 40 s; 5.3 s in a second run | 294; 19 |
 | 1, 8, 1 s, at ea95f00 | No task in 40 s | 321 |
 | 1, 64, 8 s | No task in 40 s | 227 |
@@ -29,7 +30,7 @@ The script's default is one handler, which removes the chance that two credits a
 
 ## Control run
 
-With an event of 50 bytes (`CONTROL=1`), no later run completes first.
+With an event of 50 bytes (`CONTROL=1`), it took at most 1.3 s in three runs, and at most three later runs completed first.
 
 ## Cause
 
