@@ -11,6 +11,7 @@ import java.util.stream.*;
 /** The worker and the SDK senders of record.py. Each process writes one JSON object a line. */
 public class Application {
   static final int SINK_COUNT = 16;
+  static final int CHAIN_ROUND_COUNT = 60;
   static final List<String> NAMES = List.of("a", "b", "a", "b", "noise");
   static FileOutputStream recordFile;
   static String processName;
@@ -67,6 +68,16 @@ public class Application {
   }
 
   static void runWorkers(ConnectionOptions connection, int instanceCount) throws Exception {
+    var smallWorker = Worker.builder(connection)
+        .workerId(processName + "-small")
+        .maxConcurrentTasks(Integer.parseInt(System.getenv().getOrDefault("SMALL_WORKER_TASKS", "4")))
+        .register(WorkflowDefinition.of("chain", Integer.class, Application::runChain))
+        .register(WorkflowDefinition.of("chain-child", String.class, (context, input) -> {
+          context.sleep(Duration.ofMillis(100));
+          return input;
+        }))
+        .start();
+    Runtime.getRuntime().addShutdownHook(new Thread(smallWorker::close));
     IntStream.range(0, instanceCount).mapToObj(index -> startWorker(connection, index)).toList().getFirst().awaitTermination();
   }
 
@@ -159,6 +170,60 @@ public class Application {
     return runId;
   }
 
+  record ChainState(int round, long checksum) {}
+
+  /** Executes consecutive steps for longer than a task's time slice, and returns a checksum of their results. */
+  static long runChain(WorkflowContext context, Integer seed) {
+    var state = new ChainState(0, 0);
+    if (seed % 2 == 0) {
+      state = context.loop("rounds", ChainState.class, state,
+          current -> current.round() == CHAIN_ROUND_COUNT ? Loop.exit(current) : Loop.next(runRound(context, seed, current)));
+    }
+    while (state.round() < CHAIN_ROUND_COUNT) {
+      state = runRound(context, seed, state);
+    }
+    var childIds = IntStream.range(0, 5).mapToObj(index -> context.runId() + "-child" + index).toList();
+    var children = context.startChildren(childIds.stream().map(id -> new ChildRequest(id, "chain-child", id)).toList(), String.class);
+    writeRecord("child", context.runId(), "isCorrect", context.awaitResults(children).equals(childIds));
+    return state.checksum();
+  }
+
+  /** Executes one step or three parallel ones. Each is ordinary, at-most-once, or fails its first attempt. */
+  static ChainState runRound(WorkflowContext context, int seed, ChainState state) {
+    String runId = context.runId();
+    var random = new SplittableRandom(seed * 1000L + state.round());
+    var steps = IntStream.range(0, random.nextInt(4) == 0 ? 3 : 1).mapToObj(branch -> {
+      int index = state.round() * 3 + branch;
+      int durationMillis = random.nextInt(250);
+      boolean isAtMostOnce = random.nextInt(5) == 0;
+      boolean failsOnce = !isAtMostOnce && random.nextInt(100) == 0;
+      return new Step<>("step" + index, String.class, isAtMostOnce ? StepOptions.DEFAULT.atMostOnce() : StepOptions.DEFAULT, step -> {
+        if (failsOnce && step.attempt() == 1) {
+          throw new IOException("planned failure");
+        }
+        String nonce = Long.toHexString(ThreadLocalRandom.current().nextLong(1L << 40));
+        writeRecord("step", runId, "index", index, "key", step.idempotencyKey(), "nonce", nonce, "atMostOnce", isAtMostOnce,
+            "checksum", state.checksum());
+        Thread.sleep(durationMillis);
+        return nonce;
+      });
+    }).toList();
+    long checksum = state.checksum();
+    try {
+      checksum += context.parallel(steps).stream().mapToLong(nonce -> Long.parseLong(nonce, 16)).sum() * (state.round() + 1);
+    } catch (StepFailedException e) {
+      writeRecord("step_failed", runId, "index", state.round(), "type", e.failureType());
+    }
+    return new ChainState(state.round() + 1, checksum);
+  }
+
+  static void startRun(MailrunClient client, String runId, String workflow, int input) {
+    long start = System.currentTimeMillis();
+    client.startAsync(runId, workflow, input).whenComplete((result, error) ->
+        writeRecord("start", runId, "start", start, "answer", error == null ? result.toString().toLowerCase(Locale.ROOT)
+            : error instanceof RequestRefusedException || error.getCause() instanceof RequestRefusedException ? "refused" : "unknown"));
+  }
+
   static CompletableFuture<?> sendEvent(MailrunClient client, String runId, String name, String referenceId, byte[] payload, long order) {
     long start = System.currentTimeMillis();
     return client.sendAsync(runId, getKey(name), payload, ReferenceId.of(referenceId)).handle((result, error) -> {
@@ -187,11 +252,11 @@ public class Application {
     try (var client = MailrunClient.builder(connection).build()) {
       for (int index = 0; System.currentTimeMillis() < endTime; index++) {
         Thread.sleep(Math.max(0, startTime + index * 1000L / runsPerSecond - System.currentTimeMillis()));
-        String newRunId = "run-" + index;
-        long start = System.currentTimeMillis();
-        client.startAsync(newRunId, index % 2 == 0 ? "plain" : "policy", 0).whenComplete((result, error) ->
-            writeRecord("start", newRunId, "start", start, "answer", error == null ? result.toString().toLowerCase(Locale.ROOT)
-                : error instanceof RequestRefusedException || error.getCause() instanceof RequestRefusedException ? "refused" : "unknown"));
+        startRun(client, "run-" + index, index % 2 == 0 ? "plain" : "policy", 0);
+        // Every 20 s, 24 chains fill the small workers.
+        if (index % (20 * runsPerSecond) < 24) {
+          startRun(client, "chain-" + index, "chain", index);
+        }
         for (int count = 0; count < 7; count++) {
           String runId = "run-" + Math.max(0, index + 2 - random.nextInt(4 * runsPerSecond));
           int reference = random.nextInt(15);

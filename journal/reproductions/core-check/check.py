@@ -151,7 +151,7 @@ def check_effects(run, records, sinks, step_keys, worker_faults):
         check_condition("STEP-3", len(group) == 1 or any(
             fault["worker"] == step["process"] and fault["fault"] != "stop-worker" and -8000 < step["end"] - fault["end"] < 10_000
             for fault in worker_faults for step in group), group[-1], group[:-1])
-    for failure in select_kind(records, "step_failed")[:1]:
+    for failure in {failure["index"]: failure for failure in reversed(select_kind(records, "step_failed"))}.values():
         check_condition("STEP-8 unknown", any(-8000 < failure["end"] - fault["end"] < 20_000 for fault in worker_faults), failure)
     for entry in run["history"]:
         if entry["type"] == "step" and "result" in entry:
@@ -162,6 +162,23 @@ def check_effects(run, records, sinks, step_keys, worker_faults):
     for child in select_kind(records, "child"):
         check_condition("CHILD-1 child", child["isCorrect"], child)
     check_condition("HTTP-2", not select_kind(records, "wrong_payload"), run["runId"])
+
+
+def check_chain(run, records):
+    """Compares the checksums that the steps saw, and the run's result, with the recorded step results."""
+    entries = [entry for entry in run["history"] if entry["type"] == "step" and "result" in entry]
+    results = {int(entry["name"][4:]): int(entry["result"], 16) for entry in entries}
+    check_condition("STEP-1 one result", len(results) == len(entries), run["runId"])
+    # The handler gets no result of a round in which an at-most-once step ended as unknown.
+    failed_rounds = {int(entry["name"][4:]) // 3 for entry in run["history"] if entry["type"] == "step" and int(entry["name"][4:]) not in results}
+    check_condition("STEP-8 recorded", failed_rounds == {failure["index"] for failure in select_kind(records, "step_failed")}, run["runId"])
+
+    def compute_checksum(round_count):
+        return sum(result * (index // 3 + 1) for index, result in results.items() if index // 3 < round_count and index // 3 not in failed_rounds)
+
+    for step in select_kind(records, "step"):
+        check_condition("STEP-1 durable", step["checksum"] == compute_checksum(step["index"] // 3), step)
+    check_condition("END-2 chain", run["status"] == "completed" and run["result"] == compute_checksum(float("inf")), run["runId"], run["status"])
 
 
 def check_resends(run, records, sinks):
@@ -238,6 +255,9 @@ def main():
             check_condition("CHILD-8", all(read["sequence"] == read["position"] for read in reads), run_id)
             check_condition("END-2 churn", len({read["sequence"] for read in reads}) == run["eventCount"], run_id)
             check_condition("HTTP-2", not select_kind(records, "wrong_payload"), run_id)
+        elif run["workflow"] == "chain":
+            check_chain(run, records)
+            check_effects(run, records, sinks, step_keys, select_kind(by_run[None], "worker_fault"))
         elif run["workflow"] != "sink":
             observations, read_sequences = check_waits(run, records)
             check_history(run, observations, first_acknowledgement, timeouts, select_kind(records, "hold"))

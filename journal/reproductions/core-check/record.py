@@ -412,6 +412,7 @@ class Cluster:
             time.sleep(1)
         run_ids = [f"{workflow}-{index}" for workflow in ENDLESS_WORKFLOWS for index in range(16)]
         run_ids += [f"run-{index}" for index in range(self.options.seconds * self.options.rate + 5)]
+        run_ids += [f"chain-{index}" for index in range(self.options.seconds * self.options.rate + 5) if index % (20 * self.options.rate) < 24]
         with ProcessPoolExecutor(8) as executor:
             runs = dict(executor.map(fetch_run, [(nodes, run_id) for run_id in run_ids], chunksize=4))
         Path("final.json").write_text(json.dumps({
