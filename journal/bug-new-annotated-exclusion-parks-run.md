@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. ea95f00 does not have it.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,7 +28,13 @@ With `@JsonIgnore` on the fields (`CONTROL=1`), or with ea95f00, all four are se
 `MappedFields.computeLayout` excludes only fields with `@JsonIgnore` or in their own class's `@JsonIgnoreProperties`.
 `ValueComparison` compares the others with the copy's null.
 
-## Proposed fix
+## Fix
 
-Add the fields that `@JsonIncludeProperties`, `@JsonIgnoreType` or `@JsonBackReference` omits to `oneWayFields`.
-Treat a property with `@JsonIgnoreProperties` or `@JsonIncludeProperties` as `isConverted`. Both apply only to transfers.
+`ValueComparison` accepts a difference in a field that one of these annotations omits. For a recorded value, the field's object must also
+equal its copy. The names in a property's `@JsonIgnoreProperties` or `@JsonIncludeProperties` apply to its value and to its elements.
+
+Comparing only the JSON of such a property was rejected, except for a map's entries, because it would hide a change of any other field.
+
+## Test
+
+The first three tests of `OmittedFieldTest` failed without the fix. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. ea95f00 does not have it. By the code it is a regression of 69529823.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -28,6 +28,10 @@ If the application calls `hashCode()` first (`CONTROL=1`), or with ea95f00, all 
 `ValueComparison.isHashCodeCache` is meant to skip such a field. It reads the field, which is 0, and then calls `hashCode()`, which fills it.
 The two differ, so the field is compared, and only the original's is filled by then.
 
-## Proposed fix
+## Fix
 
-Call `hashCode()` before reading the field.
+The check calls `hashCode()` before it reads the field. It does so for the copy too, so a flag beside the cache is equal in both.
+
+## Test
+
+`OmittedFieldTest.hashCodeThatTheCheckItselfCachesIsNoChange` failed without the fix. The script exits with 0.

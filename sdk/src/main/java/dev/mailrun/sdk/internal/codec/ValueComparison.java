@@ -37,7 +37,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TimeZone;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +80,8 @@ public final class ValueComparison {
   /** The {@link FormatPrecision} of the innermost field that is being compared. */
   private Duration precision = Duration.ZERO;
 
-  /** The {@link PropertyMapping#timeZone} of that field. */
-  private @Nullable TimeZone timeZone;
+  /** The property of that field. */
+  private @Nullable PropertyMapping enclosingProperty;
 
   /** The class as which a transferred value was decoded, with bounds as its type arguments. */
   private Class<?> decodedClass = Object.class;
@@ -203,7 +202,10 @@ public final class ValueComparison {
         || (mode == Mode.TRANSFERRED
             && mappedFields != null
             && (precision.isZero() || FormatPrecision.isSqlTime(expected.getClass()))
-            && mappedFields.isSameTime(expected, actual, timeZone))) {
+            && mappedFields.isSameTime(
+                expected,
+                actual,
+                enclosingProperty == null ? null : enclosingProperty.timeZone()))) {
       return null;
     }
     String difference =
@@ -441,18 +443,20 @@ public final class ValueComparison {
     }
     depth++;
     Duration outerPrecision = precision;
-    TimeZone outerTimeZone = timeZone;
+    PropertyMapping outerProperty = enclosingProperty;
     Class<?> outerClass = decodedClass;
     try {
       for (Field field : listComparedFields(expected.getClass())) {
-        if ((isHashCodeCache(field, expected) && expected.equals(actual))
+        if ((isHashCodeCache(field, expected)
+                && isHashCodeCache(field, actual)
+                && expected.equals(actual))
             || isEmptyCache(field, actual)) {
           continue;
         }
         // No type variable reaches a field of a plain class.
         decodedClass = field.getGenericType() instanceof Class ? Object.class : outerClass;
         String difference = compareField(field, expected, actual);
-        if (difference != null) {
+        if (difference != null && !mayOmitField(field, outerProperty, expected, actual)) {
           // Later pairs may have assumed that this one is equal, and a set tries other matches.
           while (visitedPairs.size() > visitedCount) {
             visitedPairs.removeLast();
@@ -467,7 +471,7 @@ public final class ValueComparison {
     } finally {
       depth--;
       precision = outerPrecision;
-      timeZone = outerTimeZone;
+      enclosingProperty = outerProperty;
       decodedClass = outerClass;
     }
   }
@@ -486,7 +490,7 @@ public final class ValueComparison {
     }
     PropertyMapping property = layout.mappings().get(field);
     precision = isTransferred && property != null ? property.precision() : Duration.ZERO;
-    timeZone = property == null ? null : property.timeZone();
+    enclosingProperty = property;
     String difference = compare(expected, actual);
     if (difference == null || property == null) {
       return difference;
@@ -509,6 +513,24 @@ public final class ValueComparison {
     }
   }
 
+  /**
+   * Returns whether an annotation omits {@code field}. A recorded object must also equal its copy.
+   */
+  private boolean mayOmitField(
+      Field field,
+      @Nullable PropertyMapping outerProperty,
+      Object expectedOwner,
+      Object actualOwner) {
+    PropertyMapping property =
+        mappedFields == null
+            ? null
+            : mappedFields.getLayout(expectedOwner.getClass()).mappings().get(field);
+    return property != null
+        && (property.isOmitted()
+            || (outerProperty != null && outerProperty.omittedNames().test(property.name())))
+        && (mode == Mode.TRANSFERRED || expectedOwner.equals(actualOwner));
+  }
+
   /** A builder or creator may leave a stored transient field for its getter to compute. */
   private static boolean isEmptyCache(Field field, Object owner) throws IllegalAccessException {
     return Modifier.isTransient(field.getModifiers()) && field.get(owner) == null;
@@ -522,10 +544,11 @@ public final class ValueComparison {
             .toList();
   }
 
+  /** Calls {@code hashCode} before it reads {@code field}, because that fills a lazy cache. */
   private static boolean isHashCodeCache(Field field, Object owner) throws IllegalAccessException {
     return field.getType() == int.class
         && field.getName().toLowerCase(Locale.ROOT).contains("hash")
-        && field.getInt(owner) == owner.hashCode();
+        && owner.hashCode() == field.getInt(owner);
   }
 
   private static @Nullable String compareText(Object expected, Object actual) {
