@@ -34,4 +34,4 @@ The exemption does not apply if a parameter of the abstract method can hold the 
 
 ## Cost
 
-Such a strategy that reads the clock can [park a replay](bug-new-interface-clock-getter-parks-run.md) again.
+Such a strategy that reads the clock can [park a replay](bug-new-interface-clock-getter-parks-run.md) again, if the object has another unmapped field.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. ea95f00 does not have it. By the code it is a regression of dd8165d2.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,7 +27,10 @@ If the getter passes the list and not `this` (`CONTROL=1`), or with ea95f00, the
 With `GetterCode.mayPassBean`, `SetterlessProperties.findUnmappedMutator` always calls `checkView`. But the only unmapped field is the
 stateless strategy, so no element can be lost.
 
-## Proposed fix
+## Fix
 
-If `mayPassBean`, apply the exemption to all unmapped fields in place of `readFields`: each must be a final scalar or satisfy
-`hasOnlyFinalScalars`. From reading, that also removes the cost that [dd8165d2 accepted](bug-new-stateless-strategy-hides-lost-elements.md).
+If the strategy can get the object, the exemption applies if all its unmapped fields qualify, and not only those that the getter reads.
+
+## Test
+
+`DecodingCheckTest.elementsThatAStrategyReadsFromAnExcludedFieldAreIgnored` failed without the fix. The script exits with 0.

@@ -459,10 +459,52 @@ final class DecodingCheckTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-interface-clock-getter-parks-run.md")
   void elementsFromAClockWithAListFieldAreIgnored() throws IOException {
     assertThat(decodeJson("{\"id\": \"17\", \"retries\": [1]}", PickupSchedule.class).getRetries())
         .hasSize(1);
+  }
+
+  static final class ReminderSchedule {
+    TimeProvider reminder = () -> List.of(System.currentTimeMillis());
+
+    @JsonCreator
+    ReminderSchedule(@JsonProperty("id") String unused) {}
+
+    public List<Long> getTimes() {
+      return reminder.listTimes();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-interface-clock-getter-parks-run.md")
+  void elementsFromAClockInALambdaOfAMutableFieldAreIgnored() throws IOException {
+    assertThat(decodeJson("{\"id\": \"17\", \"times\": [1]}", ReminderSchedule.class).getTimes())
+        .hasSize(1);
+  }
+
+  interface NoteFormatter {
+    List<String> formatNotes(Inspection inspection);
+  }
+
+  static final class Inspection {
+    private final transient List<String> notes = new ArrayList<>();
+    private final NoteFormatter formatter;
+
+    @JsonCreator
+    Inspection(@JsonProperty("id") String unused) {
+      formatter = inspection -> List.copyOf(inspection.notes);
+    }
+
+    public List<String> getMessages() {
+      return formatter.formatNotes(this);
+    }
+  }
+
+  @Test
+  void elementsThatAStrategyReadsFromAnExcludedFieldAreIgnored() throws IOException {
+    assertThat(
+            decodeJson("{\"id\": \"17\", \"messages\": [\"a\"]}", Inspection.class).getMessages())
+        .isEmpty();
   }
 
   interface ParcelOrder {

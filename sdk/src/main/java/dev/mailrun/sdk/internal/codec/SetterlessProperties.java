@@ -193,13 +193,13 @@ final class SetterlessProperties {
           ? null
           : createScalarCheck(getter.getRawType(), readFields, unmappedAccessors);
     }
+    // An implementation that gets the bean may read any of its fields.
+    List<Field> stateFields = code.mayPassBean() ? unmappedFields : readFields;
     Mutator viewCheck =
         (context, property, bean, json) -> {
           if (!readFields.isEmpty()
               && !(code.callsAbstractMethod()
-                  && ((!code.mayPassBean()
-                          && readFields.stream()
-                              .allMatch(field -> hasOnlyFinalScalars(field, bean)))
+                  && (stateFields.stream().allMatch(field -> yieldsDerivedValues(field, bean, code))
                       || mayBeFiltered(context, bean, readFields, json)))
               && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
             checkView(context, property, bean, json, returnedField);
@@ -217,6 +217,15 @@ final class SetterlessProperties {
                 accessor.getMember() instanceof Method getter
                     && GetterCode.analyzeGetter(description.getBeanClass(), getter)
                         .returnsField(field));
+  }
+
+  /**
+   * Returns whether {@code field} holds no state, or a strategy that reads a clock for the getter.
+   */
+  private static boolean yieldsDerivedValues(Field field, Object bean, GetterCode code) {
+    return isFinalScalar(field)
+        || hasOnlyFinalScalars(field, bean)
+        || code.isNondeterministicWith(InstanceFields.getValue(field, bean));
   }
 
   private static boolean isFinalScalar(Field field) {
