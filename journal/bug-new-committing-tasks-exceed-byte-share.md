@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. Release ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,10 @@ From reading: `WorkerSession.isWithinShare` skips the share of bytes if `usage.e
 but keeps its bytes. Whenever all of a node's exports commit together, it sends another, until the worker has no credit in bytes left.
 The time slice releases none of them, because most handlers are free.
 
-## Proposed fix
+## Fix
 
-Skip the share of bytes only if `usage.heldBytes` is 0.
+The share of bytes applies to all held tasks. Only the estimated share of tasks is skipped while none executes.
+
+## Test
+
+`CreditSharingTest.committingTasksCountAgainstTheShareOfBytes` failed without the fix. In the script, the timeout now reached its handler after 51 ms.

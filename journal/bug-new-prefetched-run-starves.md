@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. Release ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -38,7 +38,15 @@ From reading: `WorkflowQueue.canLoad` admits `MIN_LOADING` runs for one credit. 
 asynchronously, and the next run, which needs no read, takes the credit in the same turn. `findWorkerOrRequeue` then returns the first
 run to the queue and drops its items, so the next credit goes the same way. That applies to every run with items outside its record.
 
-## Proposed fix
+## Fix
 
-Let no run of the pool use a credit that a loading run needs: start a load only while the credits exceed the pool's loading runs,
-at least once a run has been returned to its queue.
+A run that waits for a read reserves a credit of one worker, in tasks and in bytes, against all partitions and workflows of the node.
+That replaces the estimate of how many loads a worker can afford.
+
+## Cost
+
+With one free credit, a queue loads one uncached run at a time instead of four, so it skips closed or deferred runs more slowly.
+
+## Test
+
+`CreditSharingTest.laterRunsDoNotTakeTheCreditOfARunThatIsLoading` failed without the fix. The script exits with 0.

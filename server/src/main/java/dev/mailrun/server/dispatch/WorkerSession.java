@@ -42,6 +42,8 @@ public final class WorkerSession {
   private static final class Usage {
     int executingCount;
     long heldBytes;
+    int reservedCount;
+    long reservedBytes;
   }
 
   final Link link;
@@ -127,12 +129,24 @@ public final class WorkerSession {
     totalUsage.heldBytes += bytesDelta;
   }
 
+  /** Sets credits aside for tasks that are loading. Negative amounts release them. */
+  void reserveCredits(String workflow, int count, long bytes) {
+    Usage usage = requireNonNull(usageByWorkflow.get(workflow));
+    usage.reservedCount += count;
+    usage.reservedBytes += bytes;
+    totalUsage.reservedCount += count;
+    totalUsage.reservedBytes += bytes;
+  }
+
   boolean canTakeTask(String workflow) {
+    Usage usage = usageByWorkflow.get(workflow);
     return attached
-        && getTaskCredits(workflow) > 0
+        && usage != null
+        && getTaskCredits() > 0
         && getCreditBytes() > 0
         && totalUsage.executingCount < MAX_CREDITS
-        && isWithinShare(usageByWorkflow.get(workflow))
+        && isWithinWorkflowLimit(workflow, usage)
+        && isWithinShare(usage)
         && link.canSendTask();
   }
 
@@ -142,31 +156,30 @@ public final class WorkerSession {
         && totalUsage.executingCount < MAX_CREDITS;
   }
 
-  /** Returns how many tasks of {@code taskBytes} each the credits cover. */
-  long countAffordableTasks(String workflow, int taskBytes) {
-    return Math.min(
-        getTaskCredits(workflow), Math.ceilDiv(getCreditBytes(), Math.max(1, taskBytes)));
-  }
-
-  private int getTaskCredits(String workflow) {
+  private boolean isWithinWorkflowLimit(String workflow, Usage usage) {
     return workflowLimits == null
-        ? credits
-        : Math.min(credits, workflowLimits.getOrDefault(workflow, credits));
+        || usage.reservedCount < workflowLimits.getOrDefault(workflow, Integer.MAX_VALUE);
   }
 
-  private boolean isWithinShare(@Nullable Usage usage) {
-    return usage != null
-        && (usageByWorkflow.size() == 1
-            || usage.executingCount == 0
-            || ((workflowLimits != null || isWithinEstimatedTaskShare(usage))
-                && usage.heldBytes < MAX_USED_PER_UNUSED_CREDIT * getCreditBytes()));
+  private boolean isWithinShare(Usage usage) {
+    return usageByWorkflow.size() == 1
+        || ((workflowLimits != null || isWithinEstimatedTaskShare(usage))
+            && usage.heldBytes + usage.reservedBytes
+                < MAX_USED_PER_UNUSED_CREDIT * getCreditBytes());
   }
 
   private boolean isWithinEstimatedTaskShare(Usage usage) {
-    return credits > 1 && usage.executingCount < MAX_USED_PER_UNUSED_CREDIT * credits;
+    int usedCount = usage.executingCount + usage.reservedCount;
+    return usedCount == 0
+        || (getTaskCredits() > 1 && usedCount < MAX_USED_PER_UNUSED_CREDIT * getTaskCredits());
+  }
+
+  private int getTaskCredits() {
+    return credits - totalUsage.reservedCount;
   }
 
   private long getCreditBytes() {
-    return usesProtocol1() ? PROTOCOL_1_MAX_BYTES - totalUsage.heldBytes : creditBytes;
+    return (usesProtocol1() ? PROTOCOL_1_MAX_BYTES - totalUsage.heldBytes : creditBytes)
+        - totalUsage.reservedBytes;
   }
 }

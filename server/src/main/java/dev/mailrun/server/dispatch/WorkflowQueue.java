@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The runs of one workflow in one partition that need a worker, as flows of the scheduler. */
 final class WorkflowQueue {
-  private static final int MIN_LOADING = 4;
   private static final int MAX_LOADING = 256;
 
   /** How long other runs overtake one whose compatible workers are busy or absent. */
@@ -65,6 +64,29 @@ final class WorkflowQueue {
       boolean isRedelivery,
       @Nullable ParkedSweep sweep,
       Runnable requeue) {}
+
+  /** Keeps a worker's credit from later runs while a run waits for a read. */
+  private final class CreditReservation {
+    private final int sizeBytes = pool.getRecentTaskBytes();
+    private @Nullable WorkerSession worker;
+    private boolean isReleased;
+
+    /** Does nothing if the read has already completed. */
+    void acquire(WorkerSession worker) {
+      if (!isReleased) {
+        this.worker = worker;
+        worker.reserveCredits(pool.workflow, 1, sizeBytes);
+      }
+    }
+
+    void release() {
+      isReleased = true;
+      if (worker != null) {
+        worker.reserveCredits(pool.workflow, -1, -sizeBytes);
+        requestTurn();
+      }
+    }
+  }
 
   private final Leadership leadership;
   private final TaskRouter router;
@@ -240,59 +262,71 @@ final class WorkflowQueue {
   }
 
   private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {
-    if (runIds.isEmpty() || !canLoad(supportedWorkers)) {
+    WorkerSession worker = runIds.isEmpty() ? null : findWorkerForLoad(supportedWorkers);
+    if (worker == null) {
       return false;
     }
     String runId = runIds.removeFirst();
-    loadRun(new Candidate(runId, true, isRedelivery, null, () -> runIds.addFirst(runId)));
+    loadRun(new Candidate(runId, true, isRedelivery, null, () -> runIds.addFirst(runId)), worker);
     return true;
   }
 
   private boolean startDueRun(DueQueue queue, @Nullable ParkedSweep sweep) {
     long now = sweep == null ? leadership.getTime() : END_OF_TIME;
-    if (!queue.hasDueRun(now) || !canLoad(sweep == null ? supportedWorkers : sweep.filter)) {
+    Predicate<WorkerSession> filter = sweep == null ? supportedWorkers : sweep.filter;
+    WorkerSession worker = queue.hasDueRun(now) ? findWorkerForLoad(filter) : null;
+    if (worker == null) {
       return false;
     }
     DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
     DueRun retry = sweep == null ? entry : entry.withReadyTime(0);
-    loadRun(new Candidate(entry.runId(), false, false, sweep, () -> queue.addRun(retry)));
+    loadRun(new Candidate(entry.runId(), false, false, sweep, () -> queue.addRun(retry)), worker);
     return true;
   }
 
-  /** Returns whether a worker is likely to take one more task than those that are loading. */
-  private boolean canLoad(Predicate<WorkerSession> filter) {
+  /** Returns a worker with a credit for one more run, or null if no run may start loading. */
+  private @Nullable WorkerSession findWorkerForLoad(Predicate<WorkerSession> filter) {
     WorkerSession worker = pool.findWorker(filter);
     if (worker == null) {
       pool.markStarved();
-      return false;
     }
-    long affordableCount = worker.countAffordableTasks(pool.workflow, pool.getRecentTaskBytes());
-    return loadingCount < Math.clamp(affordableCount, MIN_LOADING, MAX_LOADING)
-        && leadership.canLoadTask();
+    return loadingCount < MAX_LOADING && leadership.canLoadTask() ? worker : null;
   }
 
-  private void loadRun(Candidate candidate) {
-    if (!awaitAssignment(candidate)) {
-      loadingCount++;
-      leadership.loadRun(candidate.runId(), run -> loadItems(candidate, run));
+  private void loadRun(Candidate candidate, WorkerSession worker) {
+    if (awaitAssignment(candidate)) {
+      return;
     }
+    loadingCount++;
+    var reservation = new CreditReservation();
+    leadership.loadRun(
+        candidate.runId(),
+        run -> {
+          reservation.release();
+          loadItems(candidate, run);
+        });
+    reservation.acquire(worker);
   }
 
   private void loadItems(Candidate candidate, RunHandle run) {
     WorkerSession worker = findWorkerOrRequeue(candidate, run);
     ItemPrefetch prefetch = worker == null ? null : router.createTaskPrefetch(run, worker);
-    if (prefetch == null) {
+    if (worker == null || prefetch == null) {
       finishLoad(candidate, run, worker);
-    } else {
-      leadership.loadItems(
-          prefetch, () -> finishLoad(candidate, run, findWorkerOrRequeue(candidate, run)));
+      return;
     }
+    var reservation = new CreditReservation();
+    leadership.loadItems(
+        prefetch,
+        () -> {
+          reservation.release();
+          finishLoad(candidate, run, findWorkerOrRequeue(candidate, run));
+        });
+    reservation.acquire(worker);
   }
 
   private void finishLoad(Candidate candidate, RunHandle run, @Nullable WorkerSession worker) {
-    if (loadingCount-- >= MIN_LOADING) {
-      requestTurn();
-    }
+    loadingCount--;
     if (worker == null) {
       run.unpin();
     } else {
