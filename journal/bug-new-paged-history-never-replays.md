@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -35,6 +35,15 @@ From reading: a task gives up its handler while it reads a page, so the worker g
 The task then waits in `HandlerScheduler.ready`, and `listOverdueTasks` releases it after 500 ms. Its next task replays from the first page.
 That repeats while handlers become free less often than about twice a second. [Its slow load](bug-new-prefetched-run-starves.md) also loses it credits on the node.
 
-## Proposed fix
+## Fix
 
-Do not release a task that has read a page and has committed nothing, or let it keep its handler during the read, as after an announcement.
+A task keeps its handler while it reads a page, as after an announcement, unless its node has become silent. Exempting it from the release
+instead would have left it behind long steps while other workers are idle.
+
+## Cost
+
+A handler is idle during the read.
+
+## Test
+
+`HandlerSchedulerTest.replayKeepsItsHandlerWhileItReadsAPage` failed without the fix. The script exits with 0.

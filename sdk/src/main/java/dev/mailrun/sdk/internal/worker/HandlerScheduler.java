@@ -60,8 +60,9 @@ final class HandlerScheduler {
       new LinkedHashMap<>();
 
   /**
-   * The tasks that keep their handler after an announcement, since no other may start the step.
-   * Each maps to the time at which its handler stopped.
+   * The tasks that keep their handler after an announcement, since no other may start the step, or
+   * while they read a page, since a release would restart the replay. Each maps to the time at
+   * which its handler stopped.
    */
   private final Map<ActiveTask, Long> handlerHolders = new HashMap<>();
 
@@ -325,7 +326,7 @@ final class HandlerScheduler {
 
   void onHandlerStopped(ActiveTask task, Decision decision, long nowNanos) {
     if (decision.commands().isEmpty()
-        ? task.handler.hasAnnouncedStep()
+        ? task.handler.hasAnnouncedStep() || !task.wasStepRefused()
         : decision.announcesStep()) {
       handlerHolders.put(task, nowNanos);
     } else {

@@ -152,11 +152,13 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
-      if (assignment != null && assignment.session().isSilent() && task.hasUnrecordedWork()) {
+      boolean isNodeSilent = assignment != null && assignment.session().isSilent();
+      if (isNodeSilent && task.hasUnrecordedWork()) {
         reclaimer.add(task);
       }
-      // A reclaim has no timeout, and must not take handlers from other partitions.
-      if (reclaimer.contains(task) && scheduler.freeOverdueHandler(task, loop.getNanoTime())) {
+      // A wait for a node or a reclaim must not take handlers from other partitions.
+      if ((isNodeSilent || reclaimer.contains(task))
+          && scheduler.freeOverdueHandler(task, loop.getNanoTime())) {
         turns.requestTurn();
       }
     }

@@ -51,6 +51,20 @@ final class HandlerSchedulerTest {
   }
 
   @Test
+  void replayKeepsItsHandlerWhileItReadsAPage() {
+    scheduler.enqueue(first, 0);
+    scheduler.onHandlerStarting(first, 0);
+    scheduler.onHandlerStopped(first, new Decision(List.of(), 0, false), 0);
+    scheduler.enqueue(second, 0);
+    assertThat(scheduler.findStartableTask(0)).isNull();
+
+    scheduler.enqueue(first, 0);
+    commitInFirstTask(STEP);
+
+    assertThat(scheduler.findStartableTask(0)).isSameAs(second);
+  }
+
+  @Test
   void taskThatEndsAfterAnAnnouncementFreesItsHandler() {
     scheduler.enqueue(first, 0);
     commitInFirstTask(ANNOUNCEMENT);
@@ -92,7 +106,9 @@ final class HandlerSchedulerTest {
 
     assertThat(scheduler.findStartableTask(nowNanos)).isNull();
     assertThat(scheduler.listOverdueTasks(2 * nowNanos)).containsExactly(third);
-    scheduler.onHandlerStopped(second, new Decision(List.of(), 0, false), nowNanos);
+    Command commit =
+        Command.newBuilder().setCommit(CommitTask.newBuilder().addEntries(STEP)).build();
+    scheduler.onHandlerStopped(second, new Decision(List.of(commit), 0, false), nowNanos);
     commitInFirstTask(STEP);
     assertThat(scheduler.findStartableTask(nowNanos)).isSameAs(third);
   }
