@@ -2,7 +2,7 @@
 """HANDLER-10, HANDLER-8: the runs of every node reach a busy worker whose handlers keep becoming free.
 
 NODE_COUNT nodes and one worker with TASK_COUNT tasks. EXPORT_COUNT runs execute consecutive steps of STEP_MILLIS each.
-Meanwhile eight runs that only return start one after another. CONTROL=1 starts only one export.
+Meanwhile eight runs that only return start one after another. CONTROL=1 starts only one export. AT_MOST_ONCE=1 makes the steps at-most-once.
 Exit status: 0 if the promise held, 1 if the bug showed, 2 if undecided.
 """
 import http.client
@@ -120,9 +120,10 @@ public class TestWorker {
 
   static Object handleRun(WorkflowContext context, Input input) {
     for (int index = 0; input.stepMillis() > 0 && index < 1_000; index++) {
-      context.step("page", step -> {
+      context.step("page", Integer.class, "1".equals(System.getenv("AT_MOST_ONCE")) ? StepOptions.DEFAULT.atMostOnce() : StepOptions.DEFAULT, step -> {
         System.out.println("STEP " + input.name());
         Thread.sleep(input.stepMillis());
+        return 0;
       });
     }
     return 0;
