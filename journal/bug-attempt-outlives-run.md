@@ -18,5 +18,6 @@ Each attempt names the retention that its expiry needs. A node whose setting is 
 a run's retention.
 
 **Still open.** The validity is at least 1 s, or ordinary latency would fail every command; its test is expected to fail.
-A released SDK sets no expiry on these commands, so a node cannot tell a delayed attempt from a new one.
+A released SDK sets no expiry on these commands, so a node cannot tell a delayed attempt from a new one: a client that is idle for 3 s and
+then starts a run delivers the same bytes at the same time, and must be served. So no fix can make this test pass:
 `ClientSessionTest.startOfAnEarlierSdkThatIsDelayedBeyondTheRetentionIsRefused` is expected to fail.

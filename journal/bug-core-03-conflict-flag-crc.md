@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: SEND-4, SEND-9.
 
-Status: fixed
+Status: fixed, except for a purged payload of an earlier release
 
 ## How it showed
 

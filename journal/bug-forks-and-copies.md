@@ -34,4 +34,4 @@ The first case of `ConnectionMessengerTest.fencesACopyOfARunningNodeOfAnyRelease
 address must not fence, since the sender may be the original behind a one-way fault. So `ORIGINAL_DOWN=1` still exits with 1. The client
 port cannot refuse those requests. In 7311692, `Node` and the SDK's `ClusterSession` use the same `ClusterClient`, whose hello has only
 the token and the cluster ID. Without tokens, an SDK of 0.1.0 on the copy's machine sends the same bytes from the same address, and must be served.
-Expected to fail: `ForkTest.requestForwardedWithoutANodeHelloIsRefused`.
+Expected to fail: `ForkTest.requestForwardedWithoutANodeHelloIsRefused`, which therefore cannot pass while that SDK is supported.

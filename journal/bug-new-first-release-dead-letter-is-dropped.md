@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at bf3837bc.
 
-Status: fixed
+Status: fixed, except for the case under "What remains"
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075. It remains of [an earlier bug](bug-new-stuck-deliveries-exhaust-read-budget.md).
 
-Status: fixed
+Status: fixed, except for very many unavailable partitions
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promises: LIMIT-4, STEP-8 and STEP-3.
 
-Status: fixed
+Status: fixed, except for workers of earlier SDKs
 
 ## How it showed
 
@@ -39,4 +39,5 @@ Both tests of `QuotaParkingTest` failed without the fix.
 ## Cost
 
 A history can exceed the quota by one round of parallel steps. Workers of earlier SDKs mark no commit as partial, and nothing else tells a node that more results follow.
-`TaskTest.parallelResultsOfAnEarlierSdkAreRecordedAtTheQuota` is expected to fail.
+`TaskTest.parallelResultsOfAnEarlierSdkAreRecordedAtTheQuota` is expected to fail. Its commit is so large that an earlier SDK may have split a round there.
+A fix would let such a task continue, and so let a run whose rounds all have that size exceed the quota further. That was not built.

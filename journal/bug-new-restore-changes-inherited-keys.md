@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: fixed
+Status: fixed, except for the cases at the end
 
 ## Promise
 
@@ -57,3 +57,10 @@ position keys to the descendants that the source executed with occurrence keys.
 No fix is possible. Two clusters have the same history up to a backup under 0.1.0, so their files are equal. One is then
 upgraded to the second release, whose child charges with occurrence keys. The other stays on 0.1.0, whose child charges with
 position keys. A restore has only the file, and must repeat different keys.
+
+Two more cases of docs/backup.md break BACKUP-5. Both tests in `KeySchemeRestoreTest` are expected to fail, and no restore can pass them.
+
+- `childThatVersion1StartsAfterTheBackupKeepsItsInstanceId`: version 1 does not derive a child's instance ID from its parent's, so the
+  file does not determine it.
+- `runThatAReturnedWorkerOfTheFirstReleaseBeginsKeepsItsScheme`: the file equals that of `backupOfANewCluster`, which needs occurrence keys.
+  Giving such a run to no 0.1.0 worker would avoid the case, but stop a workflow that has only those (UPGRADE-1).

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6, and repeated at 67377057.
 
-Status: fixed
+Status: fixed, except for commits that become slow for good
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: UPGRADE-1.
 
-Status: fixed
+Status: fixed, except for a re-send to two runs while a node runs 0.1.0
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # While a node runs 0.1.0, a dead letter from another run cannot be re-sent under its reference ID
 
-Found by an independent tester, a model, from reading. Status: fixed
+Found by an independent tester, a model, from reading. Status: fixed, except for a request to a node of 0.1.0
 
 **How it showed.** In a unit test, `CommandValidator` refuses the send of `Version1Resend`. Nothing is stored.
 
@@ -18,4 +18,5 @@ and clears the field before its proposal. A leader of 0.1.0 ignores the field, a
 
 **What remains.** A request to a node of 0.1.0 gets 400 if a later release leads the target: 6 of 16 in that run. That node
 submits the same bytes as for a client's send with a reserved ID, which SEND-10 refuses. A leader of the second release
-refuses either form. Nothing is stored. `ClientSessionTest.resendOfAFirstReleaseNodeKeepsAReservedReferenceId` is expected to fail.
+refuses either form. Nothing is stored. `ClientSessionTest.resendOfAFirstReleaseNodeKeepsAReservedReferenceId` is expected to fail,
+and cannot pass while SEND-10 holds.

@@ -123,6 +123,32 @@ class KeySchemeRestoreTest {
         .isEqualTo(commitScheme(source.getRun("child")));
   }
 
+  @Test
+  @ExpectedToFail("Version 1 does not derive the instance ID of a child from that of its parent")
+  void childThatVersion1StartsAfterTheBackupKeepsItsInstanceId() {
+    source = new TestPartition(InlineLimits.DEFAULT, 1);
+    TestPartition restored = startRunAndRestore();
+
+    for (TestPartition partition : List.of(source, restored)) {
+      partition.getRun("order").startChild("child");
+      partition.getRun("order").deliverNext();
+    }
+
+    assertThat(restored.getRun("child").buildTask(0, 0).getInstanceId())
+        .isEqualTo(source.getRun("child").buildTask(0, 0).getInstanceId());
+  }
+
+  @Test
+  @ExpectedToFail("A backup does not show which SDK will execute the first task of a run")
+  void runThatAReturnedWorkerOfTheFirstReleaseBeginsKeepsItsScheme() {
+    TestPartition restored = startRunAndRestore();
+    setReleasedBuildActive(true);
+    source.getRun("order").commit(createCommit().addEntries(Commands.createStep("quote", "1")));
+
+    assertThat(commitScheme(restored.getRun("order")))
+        .isIn(KeyScheme.KEY_SCHEME_POSITION, KEY_SCHEME_INHERITED_POSITION);
+  }
+
   private void setReleasedBuildActive(boolean active) {
     var build = BuildRecord.newBuilder().setWorkflow("leg").setActive(active);
     source.engine.beginBatch(

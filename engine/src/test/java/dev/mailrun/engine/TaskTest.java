@@ -179,7 +179,10 @@ class TaskTest extends EngineTestBase {
   void parallelResultsOfAnEarlierSdkAreRecordedAtTheQuota() {
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(100));
 
-    CommandResult result = run.commit(createCommit(createStep("first", "x".repeat(200))));
+    // With a third result of this size, an earlier SDK splits the round after these two.
+    String output = "x".repeat(700_000);
+    CommandResult result =
+        run.commit(createCommit(createStep("first", output), createStep("second", output)));
 
     assertThat(result.getTaskContinues()).isTrue();
   }

@@ -34,7 +34,7 @@ final class IdleReleaseTest {
       if (stepFinishes) {
         stepResult.complete(0);
       }
-      stopped.join();
+      harness.waitUntil(stopped::isDone);
 
       harness.waitUntil(
           () -> harness.getFrames().stream().anyMatch(frame -> frame.getReleasedTasksCount() > 0));
