@@ -4,7 +4,7 @@ Found by an independent tester, a model, at 92c3e99d. It remains of
 [graceful-deploy-parks-caught-decode-error](bug-new-graceful-deploy-parks-caught-decode-error.md) after 20dd2bd2, with the current SDK and no fault.
 A build from before ad26115c has it too, and ea95f00 does not.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,8 +27,24 @@ By the code: a stopping worker calls `closeAllSessions` as soon as it has no unf
 takes no more. It never receives, and so never releases, a task that the node has assigned meanwhile. `AssignmentTable.onWorkerLost` revokes
 that task, which records a loss for every runnable run of the workflow in that partition.
 
-## Proposed fix
+A session that retires, because the worker no longer selects its node, closed in the same way.
 
-Let the last frame of a closing session state that the worker has started no task that it has not released. The node then unassigns the rest as idle.
+## Fix
 
-That has not been tried. `FailedBuildsTest.taskInTransitToAClosingWorkerIsNotLost` is expected to fail.
+Both close only once `NodeFrame.acknowledged_nanos` covers their last revocation of credits and their last release (`NodeSession.tryDrain`).
+Tasks precede that acknowledgement on the connection, so the worker has released each as idle. The exception was a task that waits on the
+node for its build's record. The node now unassigns that one if its credit has been revoked. The protocol is unchanged, and so is
+the rule that a task which was sent and not released as idle is lost.
+
+The tester proposed a last frame that declares all unreleased tasks idle. It was not built. A socket that closes with an unread task is reset, so
+the node may not read that frame. And `ActiveTask.markSuperseded` drops an assignment without a release, so the declaration could be false.
+
+## Test
+
+The first two tests of `SessionDrainTest` and `FailedBuildsTest.taskThatAwaitsItsBuildRecordIsNotSentAfterARevocation` failed without the fix.
+They replace `taskInTransitToAClosingWorkerIsNotLost`, which was wrong: it expected no loss after a revocation and a disconnection,
+which is also what a node sees of a full worker that crashes in a step.
+
+## Cost
+
+`Worker.close` takes one or two round trips more, and up to 2.25 s more if a connected node does not answer. Tasks of that node still count as lost.

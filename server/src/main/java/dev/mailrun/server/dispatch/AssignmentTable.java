@@ -105,8 +105,14 @@ final class AssignmentTable {
     return assignment;
   }
 
-  /** The run may have been cancelled or terminated while the task waited for its build's record. */
+  /**
+   * While the task waited for its build's record, the run may have been cancelled or terminated, or
+   * the worker may have revoked the credit, after whose acknowledgement it may close.
+   */
   private void sendTask(Assignment assignment, Task task) {
+    if (assignment.isHeld() && assignment.worker.hasNegativeCredits()) {
+      unassign(assignment);
+    }
     if (!assignment.isHeld()) {
       assignment.worker.chargeTasks(
           assignment.workflow, -1, -HistoryBlocks.computeExpandedSize(task));

@@ -108,6 +108,10 @@ public final class WorkerSession {
     creditBytes = Math.clamp(creditBytes + bytes, -MAX_CREDIT_BYTES, MAX_CREDIT_BYTES);
   }
 
+  boolean hasNegativeCredits() {
+    return credits < 0;
+  }
+
   void setWorkflowLimits(Map<String, Integer> taskCounts) {
     workflowLimits = new HashMap<>(taskCounts);
     workflowLimits.keySet().retainAll(getWorkflows());

@@ -179,16 +179,20 @@ class FailedBuildsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "A closing worker cannot release a task that it has not received")
-  void taskInTransitToAClosingWorkerIsNotLost() {
-    harness.advanceMillis(50);
-    oldWorker.addCredits(-1);
-    harness.dispatcher.detach(oldWorker.session);
+  void taskThatAwaitsItsBuildRecordIsNotSentAfterARevocation() {
+    var leader = new LeaderHarness();
+    var closingWorker = new TestWorker(leader, "old", 0);
+    leader.submit(createStart("run"));
+    leader.advanceMillis(5_000);
+    leader.setCommitDelayMillis(80);
+    closingWorker.addCredits(1);
+    assertThat(closingWorker.takeTasksAfter(50)).isEmpty();
 
-    Task task = new TestWorker(harness, "new", 1).takeTasksAfter(500).getFirst();
+    closingWorker.addCredits(-1);
 
+    assertThat(closingWorker.takeTasksAfter(50)).isEmpty();
+    leader.dispatcher.detach(closingWorker.session);
+    Task task = new TestWorker(leader, "new", 1).takeTasksAfter(500).getFirst();
     assertThat(task.hasEarlierBuilds()).isFalse();
   }
 

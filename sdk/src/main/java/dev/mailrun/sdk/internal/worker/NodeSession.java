@@ -17,6 +17,7 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.NodeConnection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class NodeSession implements NodeConnection.Listener {
 
   /** A node might process a credit and its revocation in one turn, and so never send a task. */
   private static final long MIN_OFFER_NANOS = MILLISECONDS.toNanos(50);
+
+  /** How long a closing session waits for the acknowledgement of a revocation or a release. */
+  private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
 
   private static final int PING_AFTER_TICKS = 1;
   private static final int SILENT_AFTER_TICKS = 3;
@@ -75,6 +79,11 @@ final class NodeSession implements NodeConnection.Listener {
   private boolean hasNewRequests;
   private boolean accepted;
   private boolean retiring;
+
+  /** The time of the last revocation of credits or release, until the node acknowledges it. */
+  private OptionalLong unacknowledgedNanos = OptionalLong.empty();
+
+  private boolean hasRequestedAcknowledgement;
 
   NodeSession(
       String address,
@@ -209,11 +218,44 @@ final class NodeSession implements NodeConnection.Listener {
 
   void releaseTask(TaskToken token) {
     connection.editNextFrame().addReleasedTasks(token);
+    expectAcknowledgement();
   }
 
   /** Releases a task that has no uncommitted step and can start none, so it is no lost task. */
   void releaseIdleTask(TaskToken token) {
-    connection.editNextFrame().addReleasedTasks(token).addIdleReleasedTasks(token);
+    releaseTask(token);
+    connection.editNextFrame().addIdleReleasedTasks(token);
+  }
+
+  private void expectAcknowledgement() {
+    unacknowledgedNanos = OptionalLong.of(loop.getNanoTime());
+    hasRequestedAcknowledgement = false;
+  }
+
+  /** Call it once each task of {@code frame} is accepted or released. */
+  void recordAcknowledgement(NodeFrame frame) {
+    if (unacknowledgedNanos.isPresent()
+        && frame.hasAcknowledgedNanos()
+        && frame.getAcknowledgedNanos() - unacknowledgedNanos.getAsLong() >= 0) {
+      unacknowledgedNanos = OptionalLong.empty();
+    }
+  }
+
+  /**
+   * Returns false, and pings the node, while a task or a release may be in transit. The node would
+   * count that task as lost if the session closed now. The credits must have been revoked.
+   */
+  boolean tryDrain() {
+    if (!connection.isReady()
+        || unacknowledgedNanos.isEmpty()
+        || loop.getNanoTime() - unacknowledgedNanos.getAsLong() >= DRAIN_TIMEOUT_NANOS) {
+      return true;
+    }
+    if (!hasRequestedAcknowledgement) {
+      hasRequestedAcknowledgement = true;
+      connection.ping();
+    }
+    return false;
   }
 
   /** Writes at once, since the task may kill the process before the next turn. */
@@ -240,6 +282,9 @@ final class NodeSession implements NodeConnection.Listener {
           takesTasks && !retiring
               ? taskCredits.adjustTo(computeShare(freeTaskCount), hasNewRequests)
               : taskCredits.revokeAll();
+      if (taskChange < 0) {
+        expectAcknowledgement();
+      }
       long byteChange = byteCredits.adjustTo(computeShare(freeBytes), hasNewRequests);
       if (taskChange != 0 || byteChange != 0) {
         ClientFrame.Builder frame = connection.editNextFrame();
@@ -248,7 +293,7 @@ final class NodeSession implements NodeConnection.Listener {
       }
     }
     hasNewRequests = false;
-    if (retiring && taskCount == 0 && openRequestCount == 0) {
+    if (retiring && taskCount == 0 && openRequestCount == 0 && tryDrain()) {
       close();
     }
   }

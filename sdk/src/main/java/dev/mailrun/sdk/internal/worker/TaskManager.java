@@ -201,6 +201,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       return;
     }
     frame.getTasksList().forEach(task -> addTask(session, task));
+    session.recordAcknowledgement(frame);
     if (frame.getTaskNoticesCount() > 0) {
       handleNotices(session, frame.getTaskNoticesList());
     }
@@ -209,7 +210,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     }
     reclaimer.sendReports();
     startHandlers();
-    if (frame.getTasksCount() > 0 && creditAllocator.hasLimits()) {
+    if (stopping
+        || session.isRetiring()
+        || (frame.getTasksCount() > 0 && creditAllocator.hasLimits())) {
       turns.requestTurn();
     }
   }

@@ -171,13 +171,21 @@ public final class WorkerCore {
   }
 
   private boolean hasStopped() {
-    return tasks.isStopping() && !tasks.hasUnfinishedTasks();
+    return tasks.isStopping() && stopListeners.isEmpty();
+  }
+
+  private boolean tryDrainSessions() {
+    boolean areDrained = true;
+    for (NodeSession session : sessions.values()) {
+      areDrained &= session.tryDrain();
+    }
+    return areDrained;
   }
 
   private void prepareFrames() {
     boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= MIN_STATE_MACHINE_VERSION;
     tasks.getCreditAllocator().prepareFrames(List.copyOf(sessions.values()), takesTasks);
-    if (hasStopped() && !stopListeners.isEmpty()) {
+    if (!stopListeners.isEmpty() && !tasks.hasUnfinishedTasks() && tryDrainSessions()) {
       closeAllSessions();
       stopListeners.forEach(Runnable::run);
       stopListeners.clear();
