@@ -49,3 +49,10 @@ failed without it.
 
 A getter that computes or formats its result keeps the first rules. Comparing it would park recorded values whenever a deploy changes
 its formula. `DecodingCheckTest.valueForAFormulaOfAnUnassignedFieldIsRefused` is expected to fail.
+
+## Failed attempt
+
+Every scalar getter that reads an unassigned field, and no clock, was compared with its JSON. That test passed, but a class whose creator
+computes a list from its only property no longer decoded, although no state was lost. Its `getGross()` was refused after a change of
+the tax rate, and its `getLabel()` if the writer had another locale. Both decode today, so the attempt was undone.
+Comparing only fields that some method outside the constructors assigns would need an analysis of the whole class. It was not tried.

@@ -39,8 +39,13 @@ Inside a class initializer, no run selects the rules. The stack is inspected onl
 ## Still open
 
 A set that the application decodes outside a handler, or in a class initializer, has another order than under ea95f00, also for
-that release's open runs. One shared object cannot have an order for each run. The remaining fix is hash order for every decoding that the
-application starts, also in clients and steps. It was not built, because those sets would lose their order again in all new runs.
-`CodecVersionTest.setThatIsDecodedOutsideAHandlerKeepsItsOrderInAnEarlierRun` is expected to fail.
-
+that release's open runs. `CodecVersionTest.setThatIsDecodedOutsideAHandlerKeepsItsOrderInAnEarlierRun` is expected to fail.
 From reading, a cache that handlers fill still gets the rules of the first run.
+
+**Failed attempt.** Decoded sets were of a subclass of `LinkedHashSet` that iterates in hash order on the thread of an earlier run.
+That test passed, but 10 other cases of `CodecVersionTest` failed, such as those in which an earlier run reads a value of this release.
+Restricting the subclass to the application's decodings was not built, because the attempt also failed for `List.copyOf` of the set.
+
+**No complete fix exists.** Let a static field hold that list, which is an immutable object of the JDK. A run of ea95f00 has iterated over it in
+hash order, and a run of 8bf1b795 in the stored order. One worker must replay both. Hash order for all would also break the documented
+rule that sets keep their order.
