@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. ea95f00 has it too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -25,6 +25,10 @@ If the run completes (`CONTROL=1`), the event is not marked.
 
 `describeEvent` in `timeline.js` takes every state but `read` for unread.
 
-## Proposed fix
+## Fix
 
-Also require `(event.cause ?? 'unread') === 'unread'`.
+A dead letter is marked only if its cause is `unread`.
+
+## Test
+
+`ConsoleTest.deadLetterThatALaterWaitHasReadIsNotLate` failed without the fix. The script exits with 0.

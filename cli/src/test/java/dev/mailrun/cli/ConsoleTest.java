@@ -185,6 +185,26 @@ final class ConsoleTest {
   }
 
   @Test
+  void deadLetterThatALaterWaitHasReadIsNotLate() throws Exception {
+    http.startWaits(
+        "order-19",
+        "{'name': 'payment', 'timeoutMs': 1}",
+        "{'name': 'reminder'}",
+        "{'name': 'payment'}",
+        "{'name': ''}");
+    TestCluster.waitUntil(
+        "the payment has timed out",
+        () -> http.describeRun("order-19").at("/openWait/names/0").asText().equals("reminder"));
+    http.send("order-19", "reminder", "r1", "{}");
+    http.send("order-19", "payment", "r2", "{}");
+    http.waitForClose("order-19");
+    signIn("#/run?id=order-19");
+
+    browser.waitForText(".timeline", "failed or was terminated after reading it");
+    assertThat(browser.readTexts(".late")).isEmpty();
+  }
+
+  @Test
   void sendsAndCancels() throws Exception {
     http.startWaits("manual", "{'name': 'approval'}", "{'name': 'never'}");
     http.waitForOpenWait("manual");

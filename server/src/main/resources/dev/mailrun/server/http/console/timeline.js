@@ -114,6 +114,7 @@ function describeEvent(run, event, entries, reload) {
   const state = event.acknowledged ? 'acknowledged' : event.state;
   const missedWait =
     event.state !== 'read' &&
+    (event.cause ?? 'unread') === 'unread' &&
     entries.findLast(
       (entry) =>
         entry.outcome === 'timeout' &&
