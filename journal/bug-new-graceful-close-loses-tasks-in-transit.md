@@ -45,6 +45,9 @@ The first two tests of `SessionDrainTest` and `FailedBuildsTest.taskThatAwaitsIt
 They replace `taskInTransitToAClosingWorkerIsNotLost`, which was wrong: it expected no loss after a revocation and a disconnection,
 which is also what a node sees of a full worker that crashes in a step.
 
+The script passed 20 of 20 deploys, but so did 8bf1b795 beside it. With the new `DELAY_MILLIS=3`, 8bf1b795 parked runs in 1 of 20 deploys,
+and the fix in none. That difference is small, so the tests are the evidence.
+
 ## Cost
 
 `Worker.close` takes one or two round trips more, and up to 2.25 s more if a connected node does not answer. Tasks of that node still count as lost.

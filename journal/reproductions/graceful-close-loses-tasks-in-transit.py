@@ -2,12 +2,14 @@
 """A graceful deploy under steady sends parks runs whose handlers catch a decoding error.
 
 With CONTROL=1 the sends pause while the first worker closes.
+With DELAY_MILLIS the workers connect through a proxy that adds this delay each way.
 """
 import http.client
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -18,6 +20,8 @@ from pathlib import Path
 HOME = Path(os.environ["MAILRUN_HOME"]).resolve()
 BASE_PORT = int(os.environ.get("BASE_PORT", "21000"))
 IS_CONTROL = os.environ.get("CONTROL") == "1"
+DELAY_MILLIS = float(os.environ.get("DELAY_MILLIS", "0"))
+WORKER_PORT = BASE_PORT + (9 if DELAY_MILLIS else 1)
 DIRECTORY = Path(tempfile.mkdtemp(prefix="mailrun-reproduction-"))
 JAVA_BIN = Path(subprocess.check_output([HOME / "lib/find-jdk"], text=True).strip()) / "bin"
 CLASS_PATH = f"{DIRECTORY}:{HOME}/lib/*"
@@ -75,7 +79,7 @@ def read_log(name):
 
 def start_worker(name, *arguments, heap="512m"):
     process = start_process(name, [JAVA_BIN / "java", f"-Xmx{heap}", "-cp", CLASS_PATH, "TestWorker",
-                                   f"127.0.0.1:{BASE_PORT + 1}", *arguments])
+                                   f"127.0.0.1:{WORKER_PORT}", *arguments])
     wait_until(lambda: "ATTACHED" in read_log(name), 60, f"attachment of {name}")
     return process
 
@@ -153,9 +157,30 @@ def start_threads(action, run_ids):
     return threads
 
 
+def forward_bytes(source, target):
+    try:
+        while data := source.recv(1 << 20):
+            time.sleep(DELAY_MILLIS / 1000)
+            target.sendall(data)
+        target.shutdown(socket.SHUT_WR)
+    except OSError:
+        target.close()
+
+
+def run_proxy(listener):
+    while True:
+        sockets = [listener.accept()[0], socket.create_connection(("127.0.0.1", BASE_PORT + 1))]
+        for source, target in (sockets, reversed(sockets)):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            threading.Thread(target=forward_bytes, args=(source, target), daemon=True).start()
+
+
 def check_promise():
     compile_worker(SOURCE)
     start_cluster(1)
+    if DELAY_MILLIS:
+        listener = socket.create_server(("127.0.0.1", WORKER_PORT))
+        threading.Thread(target=run_proxy, args=(listener,), daemon=True).start()
     worker = start_worker("build-0", "build-0")
     may_send = threading.Event()
     may_send.set()

@@ -181,10 +181,11 @@ public final class RunHandle {
     return Retention.estimateItemCount(requireNonNull(getRun()));
   }
 
-  /** Returns whether the last task of the run failed. */
+  /** Returns whether a task has failed since the run last suspended, also if it was resumed. */
   public boolean hasTaskFailure() {
     Run decoded = getRun();
-    return decoded != null && decoded.record.getTaskFailureCount() > 0;
+    return decoded != null
+        && (decoded.record.getTaskFailureCount() > 0 || decoded.record.getRunnableSince() != 0);
   }
 
   /** Returns the builds whose workers have died on the loaded run since its last progress. */

@@ -97,6 +97,13 @@ final class Assignment {
     return state == State.EXECUTING || state == State.COMMITTING;
   }
 
+  /** A loss concerns all runnable runs, and is needless if this run can get no further task. */
+  void recordTaskLoss() {
+    if (!run.isClosed()) {
+      build.onTaskLost();
+    }
+  }
+
   boolean hasSubmittedCommand() {
     return commandCount > 0;
   }

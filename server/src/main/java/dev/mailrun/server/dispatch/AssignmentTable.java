@@ -259,7 +259,7 @@ final class AssignmentTable {
     if (continues) {
       assignment.markResumed(getNanoTime());
     } else if (result.getCode() != ResultCode.RESULT_CODE_OK) {
-      assignment.build.onTaskLost();
+      assignment.recordTaskLoss();
     }
     transition(assignment, continues ? State.EXECUTING : State.ENDED);
   }
@@ -363,7 +363,7 @@ final class AssignmentTable {
   /** Takes the task from its worker without a final command. */
   private void revoke(Assignment assignment) {
     if (assignment.isHeld()) {
-      assignment.build.onTaskLost();
+      assignment.recordTaskLoss();
       unassign(assignment);
     }
   }
@@ -375,7 +375,7 @@ final class AssignmentTable {
 
   /** Takes the task from its worker, and frees the run once {@code commands} have results. */
   private void fail(Assignment assignment, List<Command> commands) {
-    assignment.build.onTaskLost();
+    assignment.recordTaskLoss();
     transition(assignment, State.REVOKED);
     for (Command command : commands.subList(0, commands.size() - 1)) {
       leadership.submit(command, _ -> {});

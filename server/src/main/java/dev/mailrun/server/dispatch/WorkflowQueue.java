@@ -373,7 +373,8 @@ final class WorkflowQueue {
     ParkedSweep sweep = candidate.sweep();
     Predicate<WorkerSession> sweepFilter = sweep == null ? null : sweep.filter;
     Table index = getIndex(run);
-    if (run.getDueTime(index) > (sweepFilter == null ? leadership.getTime() : END_OF_TIME)
+    boolean ignoresRetryTime = sweep != null && index == Table.PARKED;
+    if (run.getDueTime(index) > (ignoresRetryTime ? END_OF_TIME : leadership.getTime())
         || !run.getWorkflow().equals(pool.workflow)
         || awaitAssignment(candidate)) {
       return null;

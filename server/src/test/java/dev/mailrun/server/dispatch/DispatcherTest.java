@@ -960,6 +960,46 @@ class DispatcherTest {
   }
 
   @Test
+  void sweepKeepsTheBackoffOfARunThatIsNoLongerParked() {
+    harness.submit(createStart("run"));
+    var first = new TestWorker(harness, "first", 2);
+    first.commit(createParking(first.takeTasksAfter(50).getFirst(), false));
+    harness.advanceMillis(1_000);
+    var second = new TestWorker(harness, "second", 0);
+    harness.advanceMillis(1_000);
+    resumeRun();
+    Request.Builder failure = createParking(first.takeTasksAfter(50).getFirst(), false).toBuilder();
+    failure.getCommandBuilder().getFailTaskBuilder().setPark(false);
+    first.commit(failure.build());
+    harness.advanceMillis(10);
+
+    second.addCredits(1);
+
+    assertThat(second.takeTasksAfter(50)).isEmpty();
+    assertThat(second.takeTasksAfter(100)).hasSize(1);
+  }
+
+  @Test
+  void retryOfAParkedRunIsReclaimedAfterAResume() {
+    parkRunBesideItsBuild();
+    var holder = new TestWorker(harness, "fixed", 1);
+    Task task = holder.takeTasksAfter(500).getFirst();
+    var other = new TestWorker(harness, "fixed", 1);
+    harness.reelect();
+    harness.advanceMillis(50);
+
+    resumeRun();
+
+    assertThat(other.takeTasksAfter(100)).isEmpty();
+    assertThat(reclaim(holder, task).getResult().getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
+  }
+
+  private void resumeRun() {
+    harness.submit(
+        Command.newBuilder().setRunId("run").setResume(ResumeRun.getDefaultInstance()).build());
+  }
+
+  @Test
   void newBuildGetsTheParkedRunThatKilledAnother() {
     harness.submit(createStart("run"));
     while (getStatus() != RunStatus.RUN_STATUS_PARKED) {

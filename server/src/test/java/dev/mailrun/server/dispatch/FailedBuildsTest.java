@@ -14,6 +14,7 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,6 +194,28 @@ class FailedBuildsTest {
     assertThat(closingWorker.takeTasksAfter(50)).isEmpty();
     leader.dispatcher.detach(closingWorker.session);
     Task task = new TestWorker(leader, "new", 1).takeTasksAfter(500).getFirst();
+    assertThat(task.hasEarlierBuilds()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationRecordsNoLossForOtherRuns(boolean isCommitting) {
+    Task terminated = oldWorker.takeTasksAfter(50).getFirst();
+    harness.submit(createStart("other"));
+    harness.submit(
+        Command.newBuilder()
+            .setRunId("run")
+            .setTerminate(TerminateRun.getDefaultInstance())
+            .build());
+    if (isCommitting) {
+      oldWorker.commit(createWait(terminated, harness.getTime() + 60_000));
+    }
+    harness.advanceMillis(50);
+    harness.dispatcher.onStopRequested(harness.getLeadership(), "run");
+
+    Task task = new TestWorker(harness, "new", 1).takeTasksAfter(500).getFirst();
+
+    assertThat(task.getRunId()).isEqualTo("other");
     assertThat(task.hasEarlierBuilds()).isFalse();
   }
 

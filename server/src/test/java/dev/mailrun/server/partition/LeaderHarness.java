@@ -204,7 +204,7 @@ public final class LeaderHarness implements Replica {
     machine.onLeadershipStart(term);
   }
 
-  private Leadership getLeadership() {
+  public Leadership getLeadership() {
     return partitions.getLeaderships().getFirst();
   }
 
