@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. Release ea95f00 passed the case with 64 tasks.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -27,6 +27,16 @@ With ordinary steps, all eight runs completed in both cases.
 From reading: the commit of each result also announces the next step, so the task stays in `HandlerScheduler.handlerHolders`.
 It never enters a queue that `listOverdueTasks` examines, and the worker grants no credit until an export ends or waits.
 
-## Proposed fix
+## Fix
 
-Once a task has used its time slice, commit a step's result without the next announcement, so that the task is queued like any other.
+If a task has used its time slice and the worker can accept no further task of its workflow, it commits a result without the next
+announcement. That frees its handler, and it is queued or released like any other task.
+
+## Test
+
+`CreditTest.consecutiveAtMostOnceStepsLeaveACreditForAnotherNode` failed without the fix. In one run of the script each, all eight runs
+completed, the slowest after 11 s with 1 task and after 1.5 s with 64.
+
+## Cost
+
+Such a step takes two commits instead of one. The effect on throughput was not measured.

@@ -100,6 +100,10 @@ final class HandlerGate {
     return Objects.requireNonNull(owner).isStopping();
   }
 
+  boolean mustYieldHandler() {
+    return Objects.requireNonNull(owner).mustYieldHandler();
+  }
+
   boolean expectsResumption() {
     return Objects.requireNonNull(owner).expectsResumption();
   }

@@ -70,6 +70,9 @@ record StepRunner(
           throw gate.unwind(cursor.createFailure(cause, true));
         }
         if (announcedIndexes.isEmpty() && !gate.isStopping()) {
+          if (gate.mustYieldHandler() && cursor.commitBeforeStep(remaining.size() > 1)) {
+            continue;
+          }
           announceAtMostOnceSteps(remaining, announcedIndexes);
         }
         // While this handler waits for a commit, another worker may record the steps.

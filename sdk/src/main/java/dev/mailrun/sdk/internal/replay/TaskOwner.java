@@ -23,6 +23,11 @@ public interface TaskOwner {
     return false;
   }
 
+  /** Returns whether results must be committed without an announcement, which keeps the handler. */
+  default boolean mustYieldHandler() {
+    return false;
+  }
+
   /**
    * Returns false if {@code step} must wait for memory. The handler is then started again. The
    * answer is constant until the next decision, and an admission outlasts the step's announcement.

@@ -93,6 +93,7 @@ final class ActiveTask implements TaskOwner {
   private long largeOutcomeBytes;
   private boolean hasSentFailure;
   private volatile boolean hasUncommittedStep;
+  private volatile boolean mustYieldHandler;
 
   /** Written by the handler's thread, and published with its decision. */
   private boolean stepRefused;
@@ -229,6 +230,15 @@ final class ActiveTask implements TaskOwner {
   boolean hasUsedTimeSlice(long nowNanos) {
     return firstCommitNanos.isPresent()
         && nowNanos - firstCommitNanos.getAsLong() > TIME_SLICE_NANOS;
+  }
+
+  void setMustYieldHandler(boolean mustYieldHandler) {
+    this.mustYieldHandler = mustYieldHandler;
+  }
+
+  @Override
+  public boolean mustYieldHandler() {
+    return mustYieldHandler;
   }
 
   void markFailureSent() {

@@ -288,6 +288,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       if (task.hasLease()) {
         task.transitionTo(State.EXECUTING);
         scheduler.onHandlerStarting(task, nowNanos);
+        task.setMustYieldHandler(
+            task.hasUsedTimeSlice(nowNanos) && !scheduler.canAcceptTask(task.workflow));
         task.handler.start(task);
       } else {
         awaitLease(task);

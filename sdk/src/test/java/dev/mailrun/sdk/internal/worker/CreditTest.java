@@ -129,12 +129,22 @@ class CreditTest {
     verifyOtherNodeGetsACredit(100, 1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {200, 1_000})
+  void consecutiveAtMostOnceStepsLeaveACreditForAnotherNode(long stepMillis) {
+    verifyOtherNodeGetsACredit(2, stepMillis, StepOptions.DEFAULT.atMostOnce());
+  }
+
   private void verifyOtherNodeGetsACredit(int taskCount, long stepMillis) {
+    verifyOtherNodeGetsACredit(taskCount, stepMillis, StepOptions.DEFAULT);
+  }
+
+  private void verifyOtherNodeGetsACredit(int taskCount, long stepMillis, StepOptions options) {
     List<Runnable> executions = new ArrayList<>();
     Workflow<Integer, ?> handler =
         (context, input) -> {
           for (int count = 0; count < 100; count++) {
-            context.step("work", step -> {});
+            context.step("work", Integer.class, options, step -> 0);
           }
           return 0;
         };
