@@ -28,8 +28,21 @@ partition, which is purged too. The earlier releases have stored nothing of eith
 the second release documents that B resumes. Recording deliveries of version 2 now would pass the test below and change nothing, because
 those releases wrote the copies. Refusing only copies of running nodes is no way out either: a directory has no mark of a clean stop.
 
-What remains possible is partial, and was not built: a scan of the retained histories for a delivery that is later than the receiver's last log time.
-The fork would read all histories before it serves.
+That needs no purge. A sender that continues as new leaves equal rows and metadata whether its send was accepted or refused, as
+`IndistinguishableHistoriesTest.acceptedAndRefusedSendsBeforeANewGeneration` shows.
+
+**Attempt at a partial scan.** A prototype compared each accepted send in a retained history with the event count of its receiver, through the fork's HTTP API.
+Four nodes of ea95f00 were copied in turn, and 40 orders sent one entry each to a ledger before the last copy. Half of them then continued as new.
+
+| The orders send | Lost deliveries | Detected |
+|---|---|---|
+| Before the last copy, and complete | 16 | 16 |
+| Before the last copy, and continue as new | 19 | 0 |
+| Before the first copy | 0 | 0 |
+
+The scan would have refused this fork, but passes one whose senders all continue as new. Nor can it look up a sender that is behind its receiver, since
+an event names only the sender's instance ID. To refuse, each partition would have to read all its records before it serves, also in the move of a stopped
+cluster, which loses nothing. It was therefore not built into the nodes.
 
 **Test.** The scenario `fork-across-deliveries`. The tester's script: exit status 2, which its description gives for a refusal.
 Expected to fail: `DeliveryDependenciesTest.forkMustVerifyADeliveryOfVersion2`.
