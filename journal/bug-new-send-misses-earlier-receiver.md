@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 5edcf149. It is a regression of 9cdf18ad.
 
-Status: open
+Status: fixed if a node that kept running sets the sender's partition back, and otherwise open
 
 ## Promise
 
@@ -25,7 +25,7 @@ So are they without the last pause, presumably because attempts from before the 
 
 ## Cause
 
-From reading: `Rewinds.findEpochAfterDelivery` assumes that a commit before its partition's rewind precedes the new epoch everywhere. But two nodes hold the old time
+From reading: `Rewinds` assumed that a commit before its partition's rewind precedes the new epoch everywhere. But two nodes hold the old time
 and keep committing after the epoch has begun on the others. `Rewinds.isStartedInEpoch` then refuses every receiver of that epoch.
 
 ## Failed attempt
@@ -37,4 +37,41 @@ With that comparison, all 8 seeds of `SendAcrossCorrectionTest` failed. A pendin
 rewind follows the epoch's start in the documented correction too. The attempt was reverted. 9cdf18ad stays, because the bug that it fixed
 needs no mistake of the operator.
 
+## Fix
+
+A node that kept running can measure the correction, which the rewind only bounds: `NodeTime` carries its last time forward on the monotonic clock.
+A leader logs that decrease with the new epoch, and the send carries it. A receiver of that epoch is then refused only if it started after the stamp less
+the correction. The measurement is a lower bound, so an error favours delivery. In the documented correction no process survives, and nothing changes.
+
+A first prototype named no epoch at all if the leader had kept running. The script passed in 2 of 2 runs, but a send from before the correction would
+have reached later runs again.
+
+## Test
+
+`SendAcrossCorrectionTest.sendOfNodesThatMissedTheCorrectionFindsAnEarlierReceiver` failed with 16 of 20 seeds without the logged correction, among them
+all 8 that it keeps, and passed with 120 of 120. `DeliveryFenceTest.measuredCorrectionOrdersASendAndAStart` has a start on each side of the commit.
+The script exits with 0 in 2 of 2 runs.
+
+## Cost
+
+About 5 bytes in the first entries of such an epoch, in the partition's metadata, and in each send that was pending.
+
+## Still open
+
+A restarted leader has measured nothing. With the prototype, all 22 sends were refused if the script restarted the two nodes in place of their last resumption.
 `DeliveryFenceTest.sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver` is expected to fail.
+
+If the machines reboot, no rule at the delivery can be right. Take these histories of five nodes:
+
+| | A | B |
+|---|---|---|
+| Time is ahead by | 105 s | 45 s |
+| Three nodes stop | at 0 s | at 60 s |
+| The other two commit the send, and stop | at 30 s | at 90 s |
+| The three start with right clocks, and the receiver starts | at 70 s | at 70 s, out of reach of the two |
+| The two start with right clocks | at 100 s | at 100 s |
+
+Each node reads the same clock values and stores the same bytes in both. A follows the documented correction and needs `run_not_found`, and B needs the delivery.
+Only refusing the commit would avoid that, and with it the work of partitions that have a majority of replicas while half of all nodes are down.
+
+Two cases have evidence that is not used: a peer of the restarted leader kept running, or a machine's uptime spans the correction. Entries have no uptimes until time may lag.

@@ -151,12 +151,11 @@ final class Outbox {
   }
 
   private static Command.Builder buildSend(Run run, SendEventEntry entry, LogContext context) {
-    return Command.newBuilder()
-        .setRunId(entry.getRunId())
-        .setSend(
-            createSend(run, entry.getName(), entry.getPayload())
-                .setPrecedesTimeEpoch(Rewinds.findEpochAfterDelivery(run, context))
-                .setDeliveryStamp(run.record.getDeliveryStamp()));
+    SendEvent.Builder send =
+        createSend(run, entry.getName(), entry.getPayload())
+            .setDeliveryStamp(run.record.getDeliveryStamp());
+    Rewinds.addEpochAfterDelivery(send, run, context);
+    return Command.newBuilder().setRunId(entry.getRunId()).setSend(send);
   }
 
   private static Command.Builder buildParentNotification(Run run) {

@@ -132,7 +132,7 @@ public final class PartitionEngine {
       now = batch.getEarliest();
       rewinds = Rewinds.addRewind(context, now, upperBound);
     }
-    rewinds = Rewinds.recordEpoch(rewinds, batch.getTimeEpoch(), context.now(), now);
+    rewinds = Rewinds.recordEpoch(rewinds, batch, context.now(), now);
     if (restore.isInProgress()) {
       rewinds = Rewinds.excludeEarlierRuns(rewinds, now);
     }

@@ -2,6 +2,8 @@ package dev.mailrun.engine;
 
 import dev.mailrun.engine.format.RewindState;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.WaitEntry;
 
 /**
@@ -36,13 +38,16 @@ final class Rewinds {
         .build();
   }
 
-  /** Records the {@code timeEpoch}, or 0, of an entry that sets log time to {@code now}. */
-  static RewindState recordEpoch(RewindState rewinds, long timeEpoch, long previousNow, long now) {
+  /** Records the epoch, if any, of a {@code batch} that sets log time to {@code now}. */
+  static RewindState recordEpoch(
+      RewindState rewinds, CommandBatch batch, long previousNow, long now) {
+    long timeEpoch = batch.getTimeEpoch();
     if (timeEpoch == 0 || timeEpoch == rewinds.getTimeEpoch()) {
       return rewinds;
     }
     return rewinds.toBuilder()
         .setTimeEpoch(timeEpoch)
+        .setTimeCorrectionMs(batch.getTimeCorrectionMs())
         .setEpochStartTotalMs(rewinds.getTotalMs())
         .setEpochStartTime(now == previousNow ? now + 1 : now)
         .build();
@@ -58,19 +63,29 @@ final class Rewinds {
         : rewinds.toBuilder().setEpochStartTime(now + 1).build();
   }
 
-  /** Returns the current epoch if a rewind lies between the open delivery and its start, or 0. */
-  static long findEpochAfterDelivery(Run run, LogContext context) {
+  /** Adds the current epoch to {@code send} if a rewind lies between its commit and that epoch. */
+  static void addEpochAfterDelivery(SendEvent.Builder send, Run run, LogContext context) {
     long commitTotalMillis = run.record.getTotalRewindMs() - run.record.getDeliveryRewindMs();
     RewindState rewinds = context.rewinds();
-    return commitTotalMillis < rewinds.getEpochStartTotalMs() ? rewinds.getTimeEpoch() : 0;
+    if (commitTotalMillis < rewinds.getEpochStartTotalMs()) {
+      send.setPrecedesTimeEpoch(rewinds.getTimeEpoch())
+          .setTimeCorrectionMs(rewinds.getTimeCorrectionMs());
+    }
   }
 
-  /** Returns false unless {@code timeEpoch} is the current one, since no other is stored. */
-  static boolean isStartedInEpoch(Run run, long timeEpoch, LogContext context) {
+  /**
+   * Returns whether {@code run} started in the epoch that {@code send} names, and after its commit.
+   * That must be the current epoch, since no other is stored.
+   */
+  static boolean isStartedInEpoch(Run run, SendEvent send, LogContext context) {
+    long timeEpoch = send.getPrecedesTimeEpoch();
+    long correctionMillis = send.getTimeCorrectionMs();
+    long startedAt = run.record.getStartedAt();
     return timeEpoch != 0
         && timeEpoch == context.rewinds().getTimeEpoch()
         && !run.record.getPrecedesRewind()
-        && run.record.getStartedAt() >= context.rewinds().getEpochStartTime();
+        && startedAt >= context.rewinds().getEpochStartTime()
+        && (correctionMillis == 0 || startedAt > send.getDeliveryStamp() - correctionMillis);
   }
 
   /** Converts a log time of {@code run} to index time. */

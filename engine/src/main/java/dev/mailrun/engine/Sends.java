@@ -124,7 +124,7 @@ final class Sends {
   private static @Nullable CommandResult checkAdmission(
       Run run, SendEvent send, LogContext context) {
     RunRecord.Builder record = run.record;
-    if (isRunToRun(send) && Rewinds.isStartedInEpoch(run, send.getPrecedesTimeEpoch(), context)) {
+    if (isRunToRun(send) && Rewinds.isStartedInEpoch(run, send, context)) {
       // An attempt with another precedesTimeEpoch must not store the event after this answer.
       record.setDeliveryFence(Math.max(record.getDeliveryFence(), send.getDeliveryStamp()));
       return RunResults.RUN_NOT_FOUND;

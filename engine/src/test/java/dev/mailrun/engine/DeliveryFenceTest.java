@@ -11,6 +11,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.StartChildEntry;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -243,8 +244,26 @@ class DeliveryFenceTest extends EngineTestBase {
         .isEqualTo(expected);
   }
 
+  /** In corrected time, the send is committed at 2,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"2000, RESULT_CODE_ACCEPTED", "2001, RESULT_CODE_RUN_NOT_FOUND"})
+  void measuredCorrectionOrdersASendAndAStart(long startMillis, ResultCode expected) {
+    TestPartition destination = mode.createPartition();
+    destination.timeEpoch = partition.timeEpoch + 1;
+    destination.now += startMillis;
+    destination.startRun("receiver");
+    partition.now += 47_000;
+    run.sendToRun("receiver", "a");
+    restartCluster(-40_000);
+    partition.timeCorrectionMillis = 45_000;
+    partition.beginBatch();
+    partition.restart(SlotRange.ALL);
+
+    assertThat(destination.apply(run.getNextDelivery().command()).getCode()).isEqualTo(expected);
+  }
+
   @Test
-  @ExpectedToFail("A commit before the rewind of its partition counts as preceding the epoch")
+  @ExpectedToFail("Without a measured correction, a commit before a rewind precedes the epoch")
   void sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver() {
     TestPartition destination = mode.createPartition();
     destination.timeEpoch = partition.timeEpoch + 1;

@@ -47,6 +47,7 @@ final class TestPartition {
   long uncertaintyMillis;
   long possibleLagMillis;
   long timeEpoch;
+  long timeCorrectionMillis;
   long deadLetterCount;
 
   /** Replaces the engine before each command, so that all state must come from the store. */
@@ -113,6 +114,7 @@ final class TestPartition {
             .setLatest(now + uncertaintyMillis)
             .setPossibleLagMs(possibleLagMillis)
             .setTimeEpoch(timeEpoch)
+            .setTimeCorrectionMs(timeCorrectionMillis)
             .build());
   }
 

@@ -3,19 +3,24 @@ package dev.mailrun.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.cluster.SimulatedCluster;
+import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.workload.Operator;
 import dev.mailrun.simulator.workload.OrderWorkflows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +66,78 @@ class SendAcrossCorrectionTest {
     assertThat(acceptedSendTimes)
         .hasSizeGreaterThanOrEqualTo(SENDER_IDS.size())
         .allMatch(sendTime -> sendTime <= simulation.scheduler.getNowMillis());
+  }
+
+  /** Two nodes keep the earlier time, and commit the send after the others have restarted. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void sendOfNodesThatMissedTheCorrectionFindsAnEarlierReceiver(long seed) {
+    Simulation simulation = Simulation.start(Scenario.LOST_MAJORITY, seed, null);
+    SimulatedCluster cluster = simulation.cluster;
+    var operator = new Operator(simulation.scheduler, cluster, simulation.random);
+    cluster.addWorker(
+        List.of(
+            WorkflowDefinition.of(
+                SENDER,
+                Void.class,
+                (context, _) -> {
+                  context.send(context.runId() + "-target", EventKey.of("scan", Long.class), 0L);
+                  return 0L;
+                })));
+    Duration wallError = Duration.ofSeconds(45);
+    ClockScenarios.restartWithWallError(simulation, wallError);
+    // The next epoch is then the higher one.
+    simulation.scheduler.runFor(wallError.plusSeconds(5));
+    String senderId =
+        SENDER_IDS.stream()
+            .filter(
+                runId ->
+                    !listReplicaNodes(cluster, runId)
+                        .equals(listReplicaNodes(cluster, runId + "-target")))
+            .findFirst()
+            .orElseThrow();
+    String receiverId = senderId + "-target";
+    List<SimulatedNode> minority =
+        listReplicaNodes(cluster, senderId).stream()
+            .sorted(Comparator.comparing(listReplicaNodes(cluster, receiverId)::contains))
+            .limit(2)
+            .toList();
+    List<SimulatedNode> majority =
+        cluster.getNodes().stream().filter(node -> !minority.contains(node)).toList();
+
+    minority.forEach(node -> node.getProcess().pause(false));
+    majority.forEach(SimulatedNode::kill);
+    ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
+    majority.forEach(SimulatedNode::start);
+    operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, 600_000)));
+    majority.forEach(node -> node.getProcess().pause(false));
+    minority.forEach(node -> node.getProcess().resume());
+    operator.executeCommands(Stream.of(createSenderStart(senderId)));
+    cluster.waitUntil(
+        "the send is committed",
+        () -> operator.describeRun(senderId).getHistoryLength() > 0,
+        Operator.TIMEOUT);
+    minority.forEach(node -> node.getProcess().pause(false));
+    // Attempts from before the rewind would reach the receiver.
+    majority.forEach(node -> node.getProcess().resetConnections());
+    majority.forEach(node -> node.getProcess().resume());
+    simulation.scheduler.runFor(Duration.ofSeconds(4));
+    minority.forEach(node -> node.getProcess().resume());
+    cluster.waitUntil(
+        "the sender closes",
+        () -> operator.describeRun(senderId).getClosedAt() != 0,
+        Operator.TIMEOUT);
+
+    assertThat(operator.describeRun(receiverId).getEventCount()).isEqualTo(1);
+  }
+
+  private static List<SimulatedNode> listReplicaNodes(SimulatedCluster cluster, String runId) {
+    int slot = Slots.computeSlot(runId);
+    return cluster.getNodes().stream()
+        .filter(
+            node ->
+                node.listReplicas().stream().anyMatch(replica -> replica.slots().contains(slot)))
+        .toList();
   }
 
   private long sendUntilAccepted(WorkflowContext context) {

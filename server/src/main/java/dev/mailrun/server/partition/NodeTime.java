@@ -19,6 +19,7 @@ public final class NodeTime {
   private static final long MAX_ALARM_DELAY_MILLIS = 200;
 
   private static final long UNCONFIRMED_RETRY_MILLIS = 20;
+  private static final long CORRECTION_THRESHOLD_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final TurnScheduler turns;
@@ -28,6 +29,8 @@ public final class NodeTime {
   private long sampleEndNanos;
   private ClusterClock.@Nullable Interval interval;
   private long earliest;
+  private long confirmedNanos;
+  private long correctionMillis;
   private EventLoop.@Nullable ScheduledTask alarm;
   private long alarmNanos;
 
@@ -43,10 +46,13 @@ public final class NodeTime {
     interval = clock.getInterval();
     sampleEndNanos = readMonotonicNanos();
     if (interval != null) {
-      earliest =
-          Math.max(
-              Math.min(earliest, interval.latest() + interval.possibleLagMillis()),
-              interval.earliest());
+      long upperBound = interval.latest() + interval.possibleLagMillis();
+      long decreaseMillis = earliest + getMillisSince(confirmedNanos) - upperBound;
+      if (earliest != 0 && decreaseMillis > CORRECTION_THRESHOLD_MILLIS) {
+        correctionMillis = decreaseMillis;
+      }
+      earliest = Math.max(Math.min(earliest, upperBound), interval.earliest());
+      confirmedNanos = sampleEndNanos;
     }
   }
 
@@ -80,6 +86,11 @@ public final class NodeTime {
   long getMillisSince(long startNanos) {
     long elapsedNanos = Math.max(sampleNanos - startNanos, 0);
     return NANOSECONDS.toMillis(elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos));
+  }
+
+  /** Returns a lower bound on the last backward step of cluster time in this process, or 0. */
+  long getCorrectionMillis() {
+    return correctionMillis;
   }
 
   long getEpoch() {

@@ -203,6 +203,7 @@ final class Proposer {
     if (context.time().getEpoch() != engine.getTimeEpoch()
         && policy.getStateMachineVersion() >= 3) {
       builder.setTimeEpoch(context.time().getEpoch());
+      builder.setTimeCorrectionMs(context.time().getCorrectionMillis());
     }
     CommandBatch batch =
         builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
