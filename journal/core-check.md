@@ -82,3 +82,21 @@ IDs of receivers and children under a short retention. The two checkers reported
 
 All 11 repeats followed two restarts of all seven nodes on eight shared cores, as in run 6 above. Their cause was not isolated.
 During a storm of 300,000 waits whose handlers each started a child, no live send was refused or took over 225 ms.
+
+## Chains of steps on full workers
+
+A fourth independent tester, a model, added a worker with four handlers (`SMALL_WORKER_TASKS`) to each worker process. Every 20 s, 24 runs fill
+these workers with 60 rounds of ordinary, parallel, retried and at-most-once steps, which outlast a time slice. `check.py` compares the checksum
+of earlier results that each step saw with the history. It reported a step result that was altered in one record. All checks held, with TLS.
+
+| Script | Commit | Nodes, replicas, workers of the default size | Load and faults |
+|---|---|---|---|
+| `record.py` | 8bf1b795 | 6, 5, 4 | 8,266 runs, 26 faults |
+| `record.py` | 8bf1b795 | 5 to 7, 5, 60 | 4,499 runs, 16 faults, a surge |
+| `record_storms.py` | 8bf1b795 | 5, 5, 3 | 153,788 waits, storms of 30,000, a retention of 6 s, 7 faults, no chains |
+| `record_power_loss.py` | 8bf1b795 | 3 to 5, 3, 4 | 6,225 runs, 8 faults |
+| `record.py` | a44c2e72 | 6, 5, 4 | 8,271 runs, 22 faults |
+| `record.py` | 853808b7 | 5, 5, 100 | 3,451 runs, 19 faults, overload |
+| `record.py` | f0b90f57 | 6, 5, 4 | 5,394 runs, 14 faults |
+
+The first version of the new check wrongly added the results of a round whose at-most-once step had ended as unknown, and reported one such run.
