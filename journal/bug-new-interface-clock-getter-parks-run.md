@@ -37,14 +37,10 @@ or an object with only final scalar fields. Like a final scalar, such a strategy
 
 `DecodingCheckTest.elementsFromAnInterfaceAreIgnoredOnlyIfItsImplementationCannotStoreThem` failed without the fix.
 
-## Second fix
-
-For any other strategy, `GetterCode` reads the abstract method in the class of the field's object. If that reads a clock, the JSON is ignored,
-as it is if the field has that class as its type. `DecodingCheckTest.elementsFromAClockWithAListFieldAreIgnored` failed without it.
-
 ## What remains
 
-A lambda has no class file, so one that captures an object, or whose field is not final, still parks the run. So does a strategy that reaches
-the clock through a further interface, or whose getter reads another unmapped field. Ignoring every field that is no container
-would silently [lose the elements](bug-new-interface-call-hides-lost-elements.md) of the test's `StoredTimes`.
-`DecodingCheckTest.elementsFromAClockInALambdaOfAMutableFieldAreIgnored` is expected to fail.
+A strategy with any other field, or in a field that is not final, still parks the run. Ignoring every field that is no container
+was not built: the test's `StoredTimes` has the same interface and getter code, and would silently
+[lose its elements](bug-new-interface-call-hides-lost-elements.md). An analysis of the implementation's class was built in 5e7407f8 and
+[undone](bug-new-clock-strategy-hides-lost-elements.md), because a store can read a clock too.
+`DecodingCheckTest.elementsFromAClockWithAListFieldAreIgnored` is expected to fail.

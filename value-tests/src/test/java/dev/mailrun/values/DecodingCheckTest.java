@@ -459,27 +459,36 @@ final class DecodingCheckTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bug-new-interface-clock-getter-parks-run.md")
   void elementsFromAClockWithAListFieldAreIgnored() throws IOException {
     assertThat(decodeJson("{\"id\": \"17\", \"retries\": [1]}", PickupSchedule.class).getRetries())
         .hasSize(1);
   }
 
+  static final class TimedStore implements TimeProvider {
+    private final List<Long> times = new ArrayList<>();
+
+    @Override
+    public List<Long> listTimes() {
+      return System.currentTimeMillis() > 0 ? List.copyOf(times) : List.of();
+    }
+  }
+
   static final class ReminderSchedule {
-    TimeProvider reminder = () -> List.of(System.currentTimeMillis());
+    private final TimeProvider reminders = new TimedStore();
 
     @JsonCreator
     ReminderSchedule(@JsonProperty("id") String unused) {}
 
     public List<Long> getTimes() {
-      return reminder.listTimes();
+      return reminders.listTimes();
     }
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-interface-clock-getter-parks-run.md")
-  void elementsFromAClockInALambdaOfAMutableFieldAreIgnored() throws IOException {
-    assertThat(decodeJson("{\"id\": \"17\", \"times\": [1]}", ReminderSchedule.class).getTimes())
-        .hasSize(1);
+  void elementsThatAStoreLosesAreRefusedAlthoughItReadsAClock() {
+    assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"times\": [1]}", ReminderSchedule.class))
+        .hasMessageContaining("times");
   }
 
   interface NoteFormatter {

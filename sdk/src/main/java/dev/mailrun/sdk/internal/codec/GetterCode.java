@@ -8,12 +8,9 @@ import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -58,11 +55,9 @@ final class GetterCode {
   private final Class<?> beanClass;
   private final List<Call> calls = new ArrayList<>();
   private final Set<FieldRead> fieldReads = new HashSet<>();
-  private final Map<Call, Class<?>> ownersByAbstractCall = new HashMap<>();
-  // The number of classes in the program bounds the cache.
-  private final Map<Class<?>, Boolean> nondeterminismByReceiver = new ConcurrentHashMap<>();
   private boolean isComplete = true;
   private boolean isNondeterministic;
+  private boolean callsAbstractMethod;
   private boolean mayPassBean;
 
   /** Whether the getter does more than wrap or copy a field. */
@@ -73,12 +68,13 @@ final class GetterCode {
   }
 
   static GetterCode analyzeGetter(Class<?> beanClass, Method getter) {
-    return analyzeMethod(beanClass, getter.getName(), Type.getMethodDescriptor(getter));
-  }
-
-  private static GetterCode analyzeMethod(Class<?> beanClass, String name, String descriptor) {
     var code = new GetterCode(beanClass);
-    code.calls.add(new Call(Type.getInternalName(beanClass), name, descriptor, true));
+    code.calls.add(
+        new Call(
+            Type.getInternalName(beanClass),
+            getter.getName(),
+            Type.getMethodDescriptor(getter),
+            true));
     for (int index = 0; index < code.calls.size(); index++) {
       try {
         code.readCallee(code.calls.get(index));
@@ -92,7 +88,7 @@ final class GetterCode {
 
   /** Returns whether the getter gets a result from an abstract method, which may read a clock. */
   boolean callsAbstractMethod() {
-    return !ownersByAbstractCall.isEmpty();
+    return callsAbstractMethod;
   }
 
   /** Returns whether a parameter of such a method can hold the getter's object. */
@@ -103,22 +99,6 @@ final class GetterCode {
   /** Returns whether the getter reads a clock or a random number. */
   boolean isNondeterministic() {
     return isNondeterministic;
-  }
-
-  /** Returns whether it does so if its abstract methods are those of {@code receiver}. */
-  boolean isNondeterministicWith(@Nullable Object receiver) {
-    return receiver != null
-        && nondeterminismByReceiver.computeIfAbsent(
-            receiver.getClass(), this::hasNondeterministicImplementation);
-  }
-
-  private boolean hasNondeterministicImplementation(Class<?> receiverClass) {
-    return ownersByAbstractCall.entrySet().stream()
-        .filter(entry -> entry.getValue().isAssignableFrom(receiverClass))
-        .map(Map.Entry::getKey)
-        .anyMatch(
-            call ->
-                analyzeMethod(receiverClass, call.name(), call.descriptor()).isNondeterministic);
   }
 
   boolean mayReadField(Field field) {
@@ -149,7 +129,7 @@ final class GetterCode {
       }
     }
     if (visitor.isDeclared && !visitor.hasCode && !call.descriptor().endsWith(")V")) {
-      ownersByAbstractCall.put(call, owner);
+      callsAbstractMethod = true;
       List<Type> parameterTypes = List.of(Type.getArgumentTypes(call.descriptor()));
       mayPassBean |=
           parameterTypes.contains(Type.getType(Object.class))

@@ -199,7 +199,7 @@ final class SetterlessProperties {
         (context, property, bean, json) -> {
           if (!readFields.isEmpty()
               && !(code.callsAbstractMethod()
-                  && (stateFields.stream().allMatch(field -> yieldsDerivedValues(field, bean, code))
+                  && (stateFields.stream().allMatch(field -> hasOnlyFinalScalars(field, bean))
                       || mayBeFiltered(context, bean, readFields, json)))
               && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
             checkView(context, property, bean, json, returnedField);
@@ -217,15 +217,6 @@ final class SetterlessProperties {
                 accessor.getMember() instanceof Method getter
                     && GetterCode.analyzeGetter(description.getBeanClass(), getter)
                         .returnsField(field));
-  }
-
-  /**
-   * Returns whether {@code field} holds no state, or a strategy that reads a clock for the getter.
-   */
-  private static boolean yieldsDerivedValues(Field field, Object bean, GetterCode code) {
-    return isFinalScalar(field)
-        || hasOnlyFinalScalars(field, bean)
-        || code.isNondeterministicWith(InstanceFields.getValue(field, bean));
   }
 
   private static boolean isFinalScalar(Field field) {
