@@ -35,8 +35,13 @@ The tokens replace `hasCommonPeer` and the map in the answer to `identify`. `has
 but not which one yields. Without it, two admitted nodes would stop the emptied founder.
 
 **Test.** `RestoredFounderTest.admittedNodeWithAnUnassignedIdDoesNotReplaceTheMap`, `founderThatReusedTheIdOfARemovedNodeStops` and
-`ClusterClientTest.adoptsADivergedMapOnlyFromMostSeeds` failed without the fix. `GrowthTokenTest` covers the comparison. The worker's check has no test.
+`ClusterClientTest.adoptsADivergedMapOnlyFromMostSeeds` failed without the fix. `GrowthTokenTest` covers the comparison. `WorkerMapTest` covers the worker, and
+`ClientSessionTest.leaderWithADivergedMapRefusesTheHelloOfARelay` the relay.
 
 **Cost.** 14 bytes in the map, and about as many in each hello, per growth from one node. A map gets at most 256 tokens, so that a hello stays within its limit.
 
+**A node of an earlier release** could pass a diverged map on. `MapHistory` now ignores one from any source, and a controller overwrites one in its log.
+`MapHistoryTest.ignoresADivergedMapAndItsDeltas` failed without that. The overwrite has no test, and no mixed cluster was run.
+
 **Still open.** Nodes and clients of earlier releases neither state nor check tokens, and two maps that both grew under those releases have none.
+Expected to fail: `GrowthTokenTest.separateGrowthsUnderAnEarlierReleaseDiverge`. Comparing the peer addresses of equal node IDs was not tried.

@@ -40,6 +40,9 @@ final class Controller {
 
   private static final int MAX_PENDING_APPLICANTS = 4096;
 
+  /** A recovery can lose map versions that clients hold, and they adopt only a higher one. */
+  private static final long BAN_VERSION_INCREMENT = 1_000_000;
+
   private final MemberEnvironment environment;
   private final ClusterTimeouts timeouts;
   private final MapStateMachine machine;
@@ -115,7 +118,9 @@ final class Controller {
   /** Commits {@code next} as the following version. */
   void proposeMap(ClusterMap next, Runnable onCommitted) {
     Topology before = getTopology();
-    ClusterMap versioned = next.toBuilder().setVersion(before.getVersion() + 1).build();
+    boolean addsBan = next.getBannedNodeIdsCount() > before.getMap().getBannedNodeIdsCount();
+    long version = before.getVersion() + (addsBan ? BAN_VERSION_INCREMENT : 1);
+    ClusterMap versioned = next.toBuilder().setVersion(version).build();
     machine.propose(
         MapUpdate.newBuilder()
             .addDeltas(MapDeltas.computeDelta(before.getMap(), versioned))
@@ -229,8 +234,9 @@ final class Controller {
 
   /** After a forced recovery or a fork, the nodes' map may differ from the committed one. */
   private void adoptNewerMap() {
-    ClusterMap.Builder map =
-        getTopology().getMap().toBuilder().setVersion(history.getVersion() + 1);
+    // The committed map is ahead if a leader of an earlier release adopted a diverged one.
+    long version = Math.max(history.getVersion(), machine.getMap().getVersion()) + 1;
+    ClusterMap.Builder map = getTopology().getMap().toBuilder().setVersion(version);
     machine.propose(MapUpdate.newBuilder().setMap(map).build(), () -> {});
   }
 

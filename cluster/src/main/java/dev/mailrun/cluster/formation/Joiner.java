@@ -9,7 +9,9 @@ import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,10 @@ public final class Joiner {
   private static final long POLL_INTERVAL_NANOS_PER_APPLICANT = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long MEMBER_CONTACT_TTL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Outlasts an election of a controller and the reconnection of its nodes. */
+  private static final long ADMISSION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
 
   private final EventLoop loop;
@@ -33,8 +39,10 @@ public final class Joiner {
   private final List<String> seedAddresses;
   private final Runnable onAdmitted;
   private final List<String> addressesInFlight = new ArrayList<>();
+  private final Set<String> unansweredSeeds;
   private @Nullable String memberAddress;
   private long memberContactNanos;
+  private long firstMemberContactNanos;
   private int pollCount;
   private int applicantCount;
   private int lastNodeId;
@@ -53,6 +61,7 @@ public final class Joiner {
     this.store = store;
     this.self = self;
     this.seedAddresses = seedAddresses;
+    this.unansweredSeeds = new HashSet<>(seedAddresses);
     this.onAdmitted = onAdmitted;
   }
 
@@ -76,6 +85,9 @@ public final class Joiner {
 
   /** Records a member that expects this node. It is polled too, in case no seed is a member. */
   void addMemberAddress(String address) {
+    if (!isExpectedByCluster()) {
+      firstMemberContactNanos = loop.getNanoTime();
+    }
     memberAddress = address;
     memberContactNanos = loop.getNanoTime();
   }
@@ -124,15 +136,26 @@ public final class Joiner {
         response -> {
           addressesInFlight.remove(address);
           if (response != null) {
-            handleResponse(response);
+            handleResponse(address, response);
           }
         });
   }
 
-  private void handleResponse(SeedResponse response) {
+  /**
+   * After the restore of a founder, two sides of one cluster can expect this node. The side of the
+   * seeds takes precedence, and then a side that has a controller.
+   */
+  private boolean mayJoinThrough(String address, SeedResponse response) {
+    return seedAddresses.contains(address)
+        || (unansweredSeeds.isEmpty() && response.getMapCurrent())
+        || loop.getNanoTime() - firstMemberContactNanos >= ADMISSION_DELAY_NANOS;
+  }
+
+  private void handleResponse(String address, SeedResponse response) {
+    unansweredSeeds.remove(address);
     applicantCount = response.getApplicantCount();
     lastNodeId = Math.max(lastNodeId, response.getLastNodeId());
-    if (response.hasAdmission()) {
+    if (response.hasAdmission() && mayJoinThrough(address, response)) {
       acceptAdmission(response.getAdmission(), () -> {});
     } else if (!response.getRefusal().isEmpty() && !response.getRefusal().equals(lastRefusal)) {
       lastRefusal = response.getRefusal();

@@ -3,6 +3,7 @@ package dev.mailrun.cluster.map;
 import dev.mailrun.cluster.wire.MapDelta;
 import dev.mailrun.cluster.wire.MapUpdate;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.MapLineages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,7 +36,9 @@ public final class MapHistory {
 
   public void apply(MapUpdate update) {
     ClusterMap map = MapDeltas.applyUpdate(topology.getMap(), update);
-    if (map.getVersion() == getVersion()) {
+    // A node of an earlier release does not compare lineages, and so can pass on a diverged map.
+    if (map.getVersion() == getVersion()
+        || MapLineages.hasDiverged(topology.getMap(), MapLineages.getLineage(map))) {
       return;
     }
     // The controller's log in a forked directory may be ahead of the map that was forked.

@@ -2,6 +2,7 @@ package dev.mailrun.cluster.peer;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.mailrun.cluster.wire.BannedNodes;
 import dev.mailrun.cluster.wire.Envelope;
 import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
@@ -174,6 +175,8 @@ public final class ConnectionMessenger implements PeerMessenger {
           identity
               .newHello()
               .setLineage(MapLineages.getLineage(directory.getMap()))
+              .setBannedNodes(
+                  BannedNodes.newBuilder().addAllIds(directory.getMap().getBannedNodeIdsList()))
               .setReceiverNodeId(nodeId)
               .setReceiverName(node.getName())
               .setReceiverForkToken(node.getForkToken());

@@ -4,6 +4,7 @@ import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.Connection;
@@ -51,7 +52,7 @@ final class HelloVerifier {
             && areConflictingTokens(sender.getForkToken(), hello.getSenderForkToken()))) {
       return Handshakes.createRefusal("it belongs to another fork with the same name");
     }
-    if (directory.isBanned(senderId)) {
+    if (directory.isBanned(senderId) || wasAdmittedByLostController()) {
       return createFence(FencedException.describeBan(senderId));
     }
     // Otherwise the dial back decides whether the sender is also fenced.
@@ -105,6 +106,15 @@ final class HelloVerifier {
           }
           onDone.run();
         });
+  }
+
+  /** A node that joined after this map was committed would have all of its bans. */
+  private boolean wasAdmittedByLostController() {
+    ClusterMap map = directory.getMap();
+    return hello.getSenderNodeId() > map.getLastNodeId()
+        && hello.hasBannedNodes()
+        && !hello.getBannedNodes().getIdsList().containsAll(map.getBannedNodeIdsList())
+        && !hasDiverged();
   }
 
   /** A copy states the listed address, unless it runs the first release. */

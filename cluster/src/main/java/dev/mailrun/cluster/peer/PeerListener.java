@@ -57,7 +57,10 @@ public final class PeerListener {
               .setMapCurrent(messenger.getDirectory().isMapCurrent());
       onResponse.accept(response.build());
     } else {
-      seedHandler.onSeedRequest(request, onResponse);
+      boolean isMapCurrent = messenger.getDirectory().isMapCurrent();
+      seedHandler.onSeedRequest(
+          request,
+          response -> onResponse.accept(response.toBuilder().setMapCurrent(isMapCurrent).build()));
     }
   }
 

@@ -318,7 +318,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
         onReply(nodeId, message, PeerSample.fromReply(message, now));
       }
     }
-    steadyClock.mergeEpoch(message.getEpoch());
+    steadyClock.mergeEpoch(message);
   }
 
   private boolean hasPeerJumpedAhead(int nodeId, ClockMessage message, long now) {

@@ -92,11 +92,25 @@ final class SteadyClock {
     epoch = wallAgreement.time() + wallAgreement.range().upper();
   }
 
-  /** Nodes that establish time at the same moment converge on one epoch. */
-  void mergeEpoch(long peerEpoch) {
-    if (hasSynchronized()) {
-      epoch = Math.max(epoch, peerEpoch);
+  /**
+   * Nodes that establish time at the same moment converge on one epoch. Nodes whose times differ
+   * keep theirs, because one of them may have missed a correction.
+   */
+  void mergeEpoch(ClockMessage reading) {
+    long now = getMonotonicTime();
+    long tolerance =
+        settings.maxSkew().toNanos() + getUncertainty(now) + reading.getUncertaintyNanos();
+    if (hasSynchronized() && Math.abs(reading.getSteadyTimeNanos() - now - offset) <= tolerance) {
+      epoch = Math.max(epoch, reading.getEpoch());
     }
+  }
+
+  /** A clock that is set back has left its epoch, and takes that of its peers. */
+  private void stepTo(long newOffset) {
+    if (hasSynchronized() && offset - newOffset > settings.maxSkew().toNanos()) {
+      epoch = 0;
+    }
+    offset = newOffset;
   }
 
   boolean hasSynchronized() {
@@ -260,7 +274,7 @@ final class SteadyClock {
   /** Applies an agreement that a majority has just voted for. */
   void onVote(Agreement agreement) {
     if (mayLag() && agreement.range().equals(agreement.wallRange())) {
-      offset = agreement.range().clamp(wallOffset.lower());
+      stepTo(agreement.range().clamp(wallOffset.lower()));
     }
     restarted = false;
     wallGain = 0;
@@ -286,7 +300,7 @@ final class SteadyClock {
             && wallRange != null
             && wallRange.contains(offset);
     if (!othersLag && !range.contains(offset)) {
-      offset = chooseOffsetIn(range);
+      stepTo(chooseOffsetIn(range));
     }
     setUncertainty(range);
     status = CLOCK_STATUS_SYNCHRONIZED;

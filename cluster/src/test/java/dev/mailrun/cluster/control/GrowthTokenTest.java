@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GrowthTokenTest {
   private static final ClusterMap FOUNDING_MAP =
@@ -45,6 +46,15 @@ class GrowthTokenTest {
 
     verifyDivergence(map, addNode(FOUNDING_MAP), true);
     verifyDivergence(map, addNode(removeNode(map)), false);
+  }
+
+  @Test
+  @ExpectedToFail("An earlier release adds no growth token")
+  void separateGrowthsUnderAnEarlierReleaseDiverge() {
+    ClusterMap first = addNode(FOUNDING_MAP).toBuilder().clearGrowthTokens().build();
+    ClusterMap second = first.toBuilder().setNodes(1, createNode("other").setId(2)).build();
+
+    verifyDivergence(first, second, true);
   }
 
   @Test

@@ -35,6 +35,21 @@ class MapHistoryTest {
     assertThat(history.getTopology().getMap()).isEqualTo(current);
   }
 
+  /** A node of an earlier release passes on any map that has a higher version than its own. */
+  @Example
+  void ignoresADivergedMapAndItsDeltas() {
+    ClusterMap current =
+        ClusterMap.newBuilder().setVersion(5).setLastNodeId(3).putGrowthTokens(2, 7).build();
+    ClusterMap diverged = current.toBuilder().putGrowthTokens(2, 8).build();
+    ClusterMap next = diverged.toBuilder().setVersion(6).build();
+    var history = new MapHistory(new Topology(current));
+
+    history.apply(createDeltaUpdate(diverged, next));
+    history.apply(MapUpdate.newBuilder().setMap(next).build());
+
+    assertThat(history.getTopology().getMap()).isEqualTo(current);
+  }
+
   @Example
   void forkAdoptsARetentionThatWasRaisedAfterItsMapWasCopied() {
     var settings = ClusterSettings.newBuilder().setRunRetentionMs(30).setRevision(1);

@@ -171,6 +171,24 @@ class WitnessTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 5, 9})
+  void nodeThatMissedACorrectionDoesNotRestoreItsEpoch(int nodeCount) {
+    for (long seed = 1; seed <= 10; seed++) {
+      ClockSimulation cluster = correctTimeWithoutFirstNode(nodeCount, seed, ZERO);
+      long oldEpoch = cluster.getNode(0).clock.getEpoch();
+      long newEpoch = cluster.getNode(2).clock.getEpoch();
+      cluster.getNode(1).startProcess();
+      cluster.advance(ofSeconds(10));
+
+      cluster.nodes.forEach(node -> node.stepWallClock(ofHours(1)));
+      cluster.nodes.forEach(node -> node.receiveWitnessedTime(ofHours(1), oldEpoch));
+
+      cluster.assertSafeFor(ofSeconds(5));
+      assertThat(cluster.nodes).allMatch(node -> node.clock.getEpoch() == newEpoch);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"20, 950", "100, 850", "100, 900", "300, 700", "450, 900"})
   void restartedNodesThatPauseFollowTheRunningNodeThatTheyReached(
       int startMillis, int pauseMillis) {

@@ -27,8 +27,11 @@ import dev.mailrun.server.StubClusterClock;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import dev.mailrun.server.partition.TestWorker;
+import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.ManualConnection;
+import dev.mailrun.transport.Network;
+import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,6 +39,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,6 +216,42 @@ class ClientSessionTest {
     harness.advanceMillis(50);
 
     assertThat(harness.appliedCommands.stream().anyMatch(Command::hasStart)).isEqualTo(isServed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "8, true"})
+  void leaderWithADivergedMapRefusesTheHelloOfARelay(long leaderGrowthToken, boolean isRefused)
+      throws Exception {
+    map.setClusterId("cluster").setVersion(1).setLastNodeId(2).putGrowthTokens(2, 7);
+    map.addNodesBuilder().setId(2).setClientAddress("leader:1");
+    List<ClientFrame> relayFrames = new ArrayList<>();
+    service.enableRelaying(
+        new Network() {
+          @Override
+          public Connection connect(String address, ConnectionHandler handler) {
+            return new ManualConnection(harness.partitions.getContext().loop(), handler) {
+              @Override
+              public void send(MessageLite frame) {
+                relayFrames.add((ClientFrame) frame);
+              }
+            };
+          }
+
+          @Override
+          public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory) {
+            throw new UnsupportedOperationException("A relay does not listen");
+          }
+        });
+    ((ClientSession) service.createSession())
+        .relayRequest(Request.newBuilder().setUnreachableNodeId(2).build());
+    harness.advanceMillis(50);
+
+    // From here on, the service stands for the leader.
+    map.putGrowthTokens(2, leaderGrowthToken);
+    sendFrame(relayFrames.getFirst().toBuilder());
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames.getFirst().getOtherCluster()).isEqualTo(isRefused);
   }
 
   @Test

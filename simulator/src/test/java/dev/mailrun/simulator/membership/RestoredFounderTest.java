@@ -183,6 +183,58 @@ class RestoredFounderTest {
     assertThat(cluster.getNode(1).isUp()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedFounderPrefersItsSeedsAndThenAMapWithAController(boolean hasObsoleteMajority) {
+    verifyEmptiedFounderJoinsTheNewNodes(hasObsoleteMajority, hasObsoleteMajority);
+  }
+
+  @Test
+  @ExpectedToFail("Only the seeds tell which of two sides with a controller the operator intends")
+  void emptiedFounderWithoutSeedsIgnoresAnObsoleteMajority() {
+    verifyEmptiedFounderJoinsTheNewNodes(true, false);
+  }
+
+  /** The obsolete nodes reach the emptied founder first. */
+  private void verifyEmptiedFounderJoinsTheNewNodes(boolean hasObsoleteMajority, boolean hasSeeds) {
+    growAndRestore(2);
+    cluster.listUpNodes().forEach(MemberNode::losePower);
+    founder.start();
+    cluster.runSeconds(10);
+    cluster.addNodes(2);
+    cluster.waitUntilSettled();
+    List<MemberNode> newNodes = cluster.nodes.subList(3, 5);
+    founder.losePower();
+    founder.emptyDisk();
+    if (hasSeeds) {
+      founder.seedAddresses = newNodes.stream().map(MemberNode::getPeerAddress).toList();
+    }
+    cluster.nodes.subList(1, hasObsoleteMajority ? 3 : 2).forEach(MemberNode::start);
+    cluster.runSeconds(10);
+
+    Runnable endPartition = cluster.isolate(newNodes);
+    founder.start();
+    cluster.runSeconds(3);
+    endPartition.run();
+    cluster.runSeconds(20);
+
+    assertThat(newNodes).allMatch(MemberNode::isUp);
+    assertThat(founder.member.getMap().getGrowthTokensMap())
+        .isEqualTo(newNodes.getFirst().member.getMap().getGrowthTokensMap());
+  }
+
+  @Test
+  void emptiedFounderJoinsAMemberWithoutAControllerIfNoOtherReachesIt() {
+    growAndRestore(2);
+    cluster.getNode(2).losePower();
+    cluster.runSeconds(10);
+    founder.emptyDisk();
+    founder.start();
+    cluster.runSeconds(15);
+
+    assertThat(founder.member.getNodeId()).isEqualTo(1);
+  }
+
   @Test
   void emptiedFounderFencesTheNodeThatItAdmitted() {
     admitNodeToIsolatedFounder();

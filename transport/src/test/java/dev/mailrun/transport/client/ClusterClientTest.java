@@ -518,6 +518,33 @@ class ClusterClientTest {
     assertThat(client.getRoutingTable().getMap().getVersion()).isEqualTo(expectedVersion);
   }
 
+  @ParameterizedTest
+  @CsvSource({"killed", "paused", "removed", "reused"})
+  void idleClientReturnsToItsSeedsAfterAllNodesWereReplaced(String oldNodeState) {
+    cluster.map = FakeCluster.createMap(1, List.of(3, 4));
+    connect();
+    for (FakeCluster.Node node : List.of(third, cluster.getNode(4))) {
+      node.map = cluster.map;
+      node.answerWith(ResultCode.RESULT_CODE_SLOT_MOVED);
+      switch (oldNodeState) {
+        case "killed" -> node.kill();
+        case "paused" -> node.paused = true;
+        case "reused" -> {
+          node.map = cluster.map.toBuilder().setClusterId("other").build();
+          node.dropConnections();
+        }
+        default -> {}
+      }
+    }
+    cluster.map = FakeCluster.createMap(2, List.of(1, 2));
+    cluster.advanceMillis(60_000);
+
+    submit(SEND);
+    cluster.advanceMillis(4_000);
+
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
   @Test
   void followsItsSeedsToARestoredCluster() {
     connect();
