@@ -29,3 +29,17 @@ The control with all exclusions passed 250 seeds.
 | A backward step that cancels a suspension | 500 pass, but the coincidence is rare. If it is forced once per seed, 1 of 250 is 66 ms early: 7100085 | The only worker restarted and the third node was cut off, as in [the second pair of executions](bug-replication-08-early-after-suspension.md) that look alike | Left out |
 
 With the two narrower exclusions, 2,000 such seeds from 7,200,000 pass at 636db9f8.
+
+## Exclusions that the list lacked
+
+An independent checker, a model, found four more in the code. Each ran at 8bf1b795, in a build that drew those faults more often.
+
+| Combination | Result | Now |
+|---|---|---|
+| Two destroyed nodes with five replicas | 400 seeds of `mixed` pass | Injected |
+| The removal of several nodes | 400 of `mixed` and 700 of `reconfiguration` pass | Injected |
+| Damage to the disk of a node that is down or starting | 800 of `mixed` pass | Injected |
+| Faults of up to 5 s during a recovery | 100 of `lost-majority` pass. 1 of 600 of `damaged-majority-with-faults` shows [a bug](bug-new-recovery-ignores-replaying-survivor.md) | Left out |
+
+With the first three together, 80 seeds of `large-cluster` pass. Two clock combinations were tried again, and are still unsafe:
+any number of wrong wall clocks breaks P6 in 3 of 150 seeds, and a persistent error stops progress in 2 of 150.

@@ -37,3 +37,20 @@ By reading, no new test depends on timing. The threaded cases of `QuotaParkingTe
 One lead was false. The SDK sets `key_index` and `earlier_step_counts` without a version check, and `CommandVersions` refuses them
 below version 3, as a test with a version 2 engine showed. But `TaskRouter.supportsWorker` gives this SDK no task there (UPGRADE-3),
 so that test and its fix were discarded.
+
+## Later changes, up to 8bf1b795
+
+Another independent checker, a model, read these, and ran none against broken code.
+
+| Change | Verdict |
+|---|---|
+| `RestoredFounderTest` (d8e2c47c) | Stricter. One case lost its `@ExpectedToFail` mark and kept its assertion. |
+| `FakeCluster` (d8e2c47c) | As strict. It refuses a diverged hello as a node does, and a map without tokens never diverges. |
+| `ClockSimulation` | As strict. `pause` takes the same three steps through `pauseNodes`. |
+| `HttpHarness` (b2a74283) | As strict. A flag became the version, with the same default. |
+| `CreditTest` | Accepted. The new cases stop executing steps only once their assertion holds. |
+| `IdleReleaseTest` | The only new test with threads. Futures order them, but one wait had no timeout. It now has. |
+| `TaskTest.parallelResultsOfAnEarlierSdk*` | It required that any commit above the quota continues, which LIMIT-4 forbids. Its commit now has the size of a split round. |
+
+No code of the engine changed. `ClaimedOutcome.codec_version` is set only from version 3. `ClusterMap.growth_tokens` can enter the controller's log
+at any version, but `MapDeltas` copies the whole header of a map, so earlier releases retain the field.

@@ -31,7 +31,7 @@ final class ClockBudget {
   private final Map<SimulatedNode, Suspension> unconfirmedSuspensions = new HashMap<>();
   private final List<Suspension> suspensionsWithWrongWall = new ArrayList<>();
   private boolean faultsOverlapped;
-  private boolean isRemovalPlanned;
+  private int plannedRemovalCount;
   private int suspensionCount;
   private long suspensionStartNanos;
   private long suspendedNanos;
@@ -42,7 +42,7 @@ final class ClockBudget {
   }
 
   void recordPlannedRemoval() {
-    isRemovalPlanned = true;
+    plannedRemovalCount++;
   }
 
   /** Returns whether the wall clock of {@code node} may become wrong, and if so records that. */
@@ -51,7 +51,7 @@ final class ClockBudget {
         cluster.getNodes().stream()
             .filter(other -> other.equals(node) || !isWallCorrect(other))
             .count();
-    int minNodeCount = cluster.getShape().nodeCount() - (isRemovalPlanned ? 1 : 0);
+    int minNodeCount = cluster.getShape().nodeCount() - plannedRemovalCount;
     if (wrongCount > 1 && 2 * wrongCount >= minNodeCount) {
       return false;
     }

@@ -1,6 +1,5 @@
 package dev.mailrun.simulator.fault;
 
-import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
@@ -23,10 +22,9 @@ final class DataLossBudget {
     this.cluster = cluster;
   }
 
-  /** Returns whether the running {@code node} may lose its data now, and if so charges for it. */
+  /** Returns whether {@code node} may lose its data now, and if so charges for it. */
   boolean tryCharge(SimulatedNode node) {
-    ClusterMember member = node.getMember();
-    if (member == null || member.getNodeId() == 0) {
+    if (node.getLastNodeId() == 0) {
       return false;
     }
     releaseRecoveredNodes();
@@ -34,7 +32,7 @@ final class DataLossBudget {
         && nodeIdsByDamagedNode.size() >= cluster.getShape().replicationFactor() / 2) {
       return false;
     }
-    nodeIdsByDamagedNode.put(node, member.getNodeId());
+    nodeIdsByDamagedNode.put(node, node.getLastNodeId());
     return true;
   }
 

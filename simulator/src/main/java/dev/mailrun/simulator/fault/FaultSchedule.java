@@ -109,9 +109,6 @@ public final class FaultSchedule {
     Stream.generate(() -> faults.draw(List.of(FaultKind.values())))
         .limit(random.nextInt(2, 8))
         .forEach(kinds::add);
-    if (kinds.contains(FaultKind.REMOVE_NODE)) {
-      faults.recordPlannedRemoval();
-    }
     Latency time = new Latency(0, period.toNanos());
     for (FaultKind kind :
         List.of(FaultKind.RESTORED_FILES, FaultKind.RESTORED_VOLUME, FaultKind.RESTORED_STORE)) {
@@ -123,6 +120,9 @@ public final class FaultSchedule {
     }
     for (int count = random.nextInt(2, MAX_FAULT_COUNT + 1); count > 0; count--) {
       FaultKind kind = faults.draw(kinds);
+      if (kind == FaultKind.REMOVE_NODE) {
+        faults.recordPlannedRemoval();
+      }
       scheduler.schedule(time.draw(random), () -> injectRandomly(kind));
     }
   }

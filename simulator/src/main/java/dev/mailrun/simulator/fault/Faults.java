@@ -334,7 +334,7 @@ final class Faults {
   }
 
   private Runnable destroy(SimulatedNode node) {
-    if (hasDestroyedNode() || !dataLossBudget.tryCharge(node)) {
+    if (!dataLossBudget.tryCharge(node)) {
       return SKIPPED;
     }
     destroyWithoutBudget(node);
@@ -381,9 +381,6 @@ final class Faults {
   }
 
   private Runnable remove(SimulatedNode node) {
-    if (!removedNodes.isEmpty()) {
-      return SKIPPED;
-    }
     removedNodes.add(node);
     setIntent(node, NodeIntent.NODE_INTENT_REMOVE);
     return Faults::keepFault;
