@@ -1,0 +1,26 @@
+# An annotation that omits a map's entry hides a change of the other entries
+
+Found by an independent tester, a model, at 925af896. By the code it is a regression of 464b1635. 8bf1b795 parks the sender. ea95f00 changes the value too.
+
+Status: open
+
+## Promise
+
+VALUE-1. By docs/values.md, a run parks if it sends an object that would decode as its own class with other fields.
+
+## How it showed
+
+In [annotated-map-hides-changed-value.py](reproductions/annotated-map-hides-changed-value.py), a child's input has a
+`@JsonIgnoreProperties("draft") Map<String, Pickup>`, and a pickup's time has the pattern `hh:mm`. The parent sends 15:30, and the child gets 03:30 (2 of 2).
+
+## Control
+
+Without the annotation (`CONTROL=1`), or with 8bf1b795, the parent parks, and its failure names `pickups[depot].time`.
+
+## Cause
+
+`PropertyMapping.of` marks such a map as `isConverted`, so `ValueComparison` compares only its JSON.
+
+## Proposed fix
+
+Do not mark it. For a transfer, let `compareMaps` skip the keys that `enclosingProperty.omittedNames()` accepts, and compare the other entries.
