@@ -17,3 +17,7 @@ Found by an independent tester, a model. Promises: STORE-4, STORE-1.
 **Still open** if even an unthrottled transfer is too slow. Stopping the sends until it ends would be worse than a missing replica. Spooling the entries on the receiver was not built: a replica keeps all unapplied entries in memory. Expected to fail: `RefillTest.nodeIsRefilledAlthoughAnUnthrottledSnapshotOutlastsTheLog`.
 
 One approach is left, and was not built: the receiver spools the leader's checkpoints to `CheckpointFiles` during the transfer, and fast-forwards through them. It needs snapshots that end at a checkpoint, and flow control that does not depend on the applied index.
+
+**Failed attempt: backpressure.** `Applier.acceptsProposal` refused entries once those after the snapshot took half of their limit. The node of the
+expected failure was then refilled, but its healthy majority acknowledged nothing for 6.5 s of simulated time, in one run. Timeouts are entries
+too, so that breaks P7. It was reverted. Refusing only sends was not tried; the other groups on the shared WAL would have to refuse them too.
