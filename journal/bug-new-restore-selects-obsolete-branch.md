@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. ea95f00 does not have it.
 
-Status: open
+Status: fixed if the backup names only the build that restores the run, and otherwise open
 
 **Promise.** A run that has not passed a `getVersion` call records the latest version, and no run executes both branches (DEPLOY-2, DEPLOY-3).
 After a restore, a step runs again with the same idempotency key (BACKUP-5).
@@ -22,6 +22,11 @@ The script stops the worker during the backup. With a running worker and about 3
 `BuildLedger.findEarlierBuilds` reports earlier builds without change IDs for every run that is runnable in the backup.
 The record's `backup_builds` names the builds that may have had its task, but decides only `allows_decode_error`.
 
-**Proposed fix.** While `isUnknownOnlyByRestore` holds, derive the earlier builds from `backup_builds` and the later losses: none if all are the current
-build, and otherwise those builds with their change IDs, which the export must keep. A backup of version 1 or 2 has no `backup_builds`, so either
-choice can be wrong for it. ea95f00 chose the latest version, which is right unless the change was deployed around or after the backup.
+**Fix.** A restored run has no earlier builds if `backup_builds` and the later losses name the current build and no other.
+
+**Test.** `BuildLedgerTest.restoredRunHasEarlierBuildsUnlessTheBackupNamesOnlyTheCurrentOne` failed without the fix. The script exits with 0,
+and so does that of the opposite case.
+
+**Still open.** A backup of version 1 or 2 names no build, and neither does one that is taken while no build is active. Either choice can be wrong
+for it, and it keeps version 0. Expected to fail: `BuildLedgerTest.restoredRunHasNoEarlierBuildsIfTheOnlyBuildWasInactive`.
+A backup also lacks the change IDs of its builds, so another build that has the same change gets version 0. Exporting them was not tried.

@@ -203,12 +203,18 @@ public final class BuildLedger {
     Stream<BuildRecord> laterBuilds =
         streamRecords(current.getWorkflow())
             .filter(build -> build.getTaskLostAt() >= runnableSince);
+    List<BuildRecord> backupBuilds = record.getBackupBuilds().getBuildsList();
+    List<BuildRecord> otherBuilds =
+        Stream.concat(backupBuilds.stream(), laterBuilds)
+            .filter(build -> !isSameBuild(build, current))
+            .map(BuildLedger::toIdentity)
+            .toList();
+    // If no build was active at the backup, any build may have executed the run after it.
+    if (otherBuilds.isEmpty() && !backupBuilds.isEmpty() && !earlierBuilds.getPositionKeys()) {
+      return null;
+    }
     return earlierBuilds.toBuilder()
-        .setAllowsDecodeError(
-            Stream.concat(record.getBackupBuilds().getBuildsList().stream(), laterBuilds)
-                .filter(build -> !isSameBuild(build, current))
-                .map(BuildLedger::toIdentity)
-                .allMatch(record.getDecodeFailureBuildsList()::contains))
+        .setAllowsDecodeError(record.getDecodeFailureBuildsList().containsAll(otherBuilds))
         .build();
   }
 

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.EarlierBuilds;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BuildLedgerTest {
   private final BuildLedger ledger =
@@ -35,6 +38,35 @@ class BuildLedgerTest {
     assertThat(ledger.listRecords()).hasSize(BuildLedger.MAX_INACTIVE_BUILDS);
     assertThat(ledger.findEarlierBuilds(current, 1).getChangeIdsList()).isEmpty();
     assertThat(ledger.findEarlierBuilds(current, 2).getChangeIdsList()).containsExactly("a");
+  }
+
+  @Test
+  void restoredRunHasEarlierBuildsUnlessTheBackupNamesOnlyTheCurrentOne() {
+    assertThat(findEarlierBuildsAfterRestore(true, "current")).isNull();
+    assertThat(findEarlierBuildsAfterRestore(true, "current", "other")).isNotNull();
+    assertThat(findEarlierBuildsAfterRestore(false, "other")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("A backup does not name a build that has stopped without losing a task")
+  void restoredRunHasNoEarlierBuildsIfTheOnlyBuildWasInactive() {
+    assertThat(findEarlierBuildsAfterRestore(false, "current")).isNull();
+  }
+
+  private static EarlierBuilds findEarlierBuildsAfterRestore(boolean isActive, String... buildIds) {
+    var source = new TestPartition(InlineLimits.DEFAULT);
+    source.startRun("run");
+    BuildRecord.Builder build = createBuild("", 0).setWorkflow("shipment").setActive(isActive);
+    for (String buildId : buildIds) {
+      source.engine.beginBatch(
+          CommandBatch.newBuilder().addBuilds(build.setBuildId(buildId)).build());
+    }
+    var target = new TestPartition(InlineLimits.DEFAULT);
+    target.restoreRows(source.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
+    return target.callPinned(
+        "run",
+        run ->
+            target.engine.getBuilds().findEarlierBuilds(build.setBuildId("current").build(), run));
   }
 
   private static BuildRecord.Builder createBuild(String buildId, long taskLostAt) {
