@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A short run of {@code mailrun verify faults}. It judges answers, and no delay. */
+/** Short runs of {@code mailrun verify faults}. */
 class FaultRunnerTest {
+  private static final Map<String, String> ENVIRONMENT =
+      Map.of("MAILRUN_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m -Xmx384m");
+
   @Test
   void promisesHoldWhileNodesFail(@TempDir Path directory) throws Exception {
     Path output = directory.resolve("output");
@@ -18,9 +22,7 @@ class FaultRunnerTest {
     TestInstallation.Result result =
         new TestInstallation(directory)
             .run(
-                Map.of(
-                    "MAILRUN_JAVA_OPTS",
-                    "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m -Xmx384m"),
+                ENVIRONMENT,
                 "verify",
                 "faults",
                 "--output-dir=" + output,
@@ -52,5 +54,40 @@ class FaultRunnerTest {
             "SEND_ORDER")) {
       assertThat(result.output()).containsPattern("\n" + promise + " +[1-9][0-9,]* +0 ");
     }
+  }
+
+  /** {@code -Xint} holds the nodes in the state of a JVM whose compilers get no CPU. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-k20-limits-without-spare-cpu.md",
+      withExceptions = AssertionError.class)
+  void timeoutsAreOnTimeBeforeTheNodesHaveCompiledTheirCode(@TempDir Path directory)
+      throws Exception {
+    TestInstallation.Result result =
+        new TestInstallation(directory)
+            .run(
+                ENVIRONMENT,
+                "verify",
+                "faults",
+                "--output-dir=" + directory.resolve("output"),
+                "--base-port=" + TestPorts.findFreePorts(30),
+                "--faults=kill-workers",
+                "--fault-interval=15s",
+                "--scale=0.01",
+                "--rate=hot=0",
+                "--rate=storm=400",
+                "--storm-period=5s",
+                "--workers=1",
+                "--server-option=-J-Xint",
+                "--server-option=--warm-up=0s");
+
+    String verdict =
+        result
+            .output()
+            .lines()
+            .filter(line -> line.startsWith("TIMER_LATENESS"))
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("no verdict in " + result));
+    assertThat(verdict).containsPattern("^TIMER_LATENESS +[1-9][0-9,]* +0 ");
   }
 }
