@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 925af896. By the code it is a regression of 5e7407f8. 8bf1b795 reports the error. ea95f00 loses the elements too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -23,7 +23,11 @@ Without these two calls (`CONTROL=1`), or with 8bf1b795, the handler gets an err
 
 `SetterlessProperties.yieldsDerivedValues` takes any object for which `GetterCode.isNondeterministicWith` holds as one without stored elements.
 
-## Proposed fix
+## Fix
 
-Remove `isNondeterministicWith`, and keep the `stateFields` of that commit. It replaced a [parked run](bug-new-interface-clock-getter-parks-run.md),
-which `@JsonIgnore` repairs, with a silent loss.
+That half of 5e7407f8 is undone, since a silently lost element is worse than [the parked run](bug-new-interface-clock-getter-parks-run.md) that it prevented.
+The first revert also dropped the exemption of final scalar fields, which the tester noticed.
+
+## Test
+
+`DecodingCheckTest.elementsThatAStoreLosesAreRefusedAlthoughItReadsAClock` failed before. The script exits with 0.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at f0b90f57. It is a regression of 0222082d: 8bf1b795 and ea95f00 pass.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -30,6 +30,10 @@ Without the pause (`CONTROL=1`), or after one loss (`LOSS_COUNT=1`), both runs c
 With its lease, it enters the `SuspectQueue` again. `onHandlerStarting` returns early for a holder, so the task stays in that queue and
 starts twice. If it holds the last handler, it waits for itself. Before 0222082d each holder had committed, and so was no suspect.
 
-## Proposed fix
+## Fix
 
-Let `dequeue` free the handler of a task that has no announced step. With that change the script passed 3 of 3 times, one of them with one handler.
+`dequeue` frees the handler of a task that has no announced step. With that change the script passed 3 of 3 times, one of them with one handler.
+
+## Test
+
+`HandlerSchedulerTest.suspectThatAwaitsALeaseBetweenPagesStartsOnce` failed without the fix.

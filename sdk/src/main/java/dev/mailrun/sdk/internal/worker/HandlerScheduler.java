@@ -176,9 +176,7 @@ final class HandlerScheduler {
 
   void onTaskEnded(ActiveTask task) {
     dequeue(task);
-    if (handlerHolders.remove(task) != null) {
-      addRunningCount(task.workflow, -1);
-    }
+    freeKeptHandler(task);
     task.finishSteps(List.of());
     taskCount--;
     taskCountByWorkflow.computeIfPresent(
@@ -218,6 +216,9 @@ final class HandlerScheduler {
     announcedTasks.remove(task);
     readyHandlerHolders.remove(task);
     suspects.remove(task);
+    if (!task.handler.hasAnnouncedStep()) {
+      freeKeptHandler(task);
+    }
   }
 
   private static void removeTask(
@@ -342,9 +343,14 @@ final class HandlerScheduler {
         || readyHandlerHolders.contains(task)) {
       return false;
     }
-    handlerHolders.remove(task);
-    addRunningCount(task.workflow, -1);
+    freeKeptHandler(task);
     return true;
+  }
+
+  private void freeKeptHandler(ActiveTask task) {
+    if (handlerHolders.remove(task) != null) {
+      addRunningCount(task.workflow, -1);
+    }
   }
 
   private void addRunningCount(HostedWorkflow workflow, int count) {

@@ -65,6 +65,23 @@ final class HandlerSchedulerTest {
   }
 
   @Test
+  void suspectThatAwaitsALeaseBetweenPagesStartsOnce() {
+    long nowNanos = SECONDS.toNanos(1);
+    ActiveTask suspect = createTask(Task.newBuilder().setWorkerLossCount(2).build());
+    scheduler.enqueue(suspect, 0);
+    scheduler.onHandlerStarting(suspect, nowNanos);
+    scheduler.onHandlerStopped(suspect, new Decision(List.of(), 0, false), nowNanos);
+    scheduler.enqueue(suspect, nowNanos);
+
+    scheduler.dequeue(suspect);
+    scheduler.enqueue(suspect, nowNanos);
+
+    assertThat(scheduler.findStartableTask(2 * nowNanos)).isSameAs(suspect);
+    scheduler.onHandlerStarting(suspect, 2 * nowNanos);
+    assertThat(scheduler.getSuspectDelayNanos(2 * nowNanos)).isZero();
+  }
+
+  @Test
   void taskThatEndsAfterAnAnnouncementFreesItsHandler() {
     scheduler.enqueue(first, 0);
     commitInFirstTask(ANNOUNCEMENT);
@@ -124,7 +141,10 @@ final class HandlerSchedulerTest {
   }
 
   private ActiveTask createTask() {
-    Task task = Task.getDefaultInstance();
+    return createTask(Task.getDefaultInstance());
+  }
+
+  private ActiveTask createTask(Task task) {
     var handler = new TaskHandler(task, workflow, new HandlerCache(0, 0));
     var active =
         new ActiveTask(null, task, workflow, handler, new HistoryPager(task, new Semaphore(0)), 0);
