@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 925af896. By the code it is a regression of 464b1635. 8bf1b795 parks the sender. ea95f00 changes the value too.
 
-Status: open
+Status: fixed
 
 ## Promise
 
@@ -21,6 +21,10 @@ Without the annotation (`CONTROL=1`), or with 8bf1b795, the parent parks, and it
 
 `PropertyMapping.of` marks such a map as `isConverted`, so `ValueComparison` compares only its JSON.
 
-## Proposed fix
+## Fix
 
-Do not mark it. For a transfer, let `compareMaps` skip the keys that `enclosingProperty.omittedNames()` accepts, and compare the other entries.
+The map is no longer marked. `compareMaps` already checks each value by itself if the copy has other string keys.
+
+## Test
+
+`OmittedFieldTest.changeBesideAnOmittedEntryIsFound` failed without the fix. The script exits with 0.

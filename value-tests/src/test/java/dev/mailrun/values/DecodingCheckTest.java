@@ -498,6 +498,7 @@ final class DecodingCheckTest {
   static final class Inspection {
     private final transient List<String> notes = new ArrayList<>();
     private final NoteFormatter formatter;
+    final String kind = "customs";
 
     @JsonCreator
     Inspection(@JsonProperty("id") String unused) {

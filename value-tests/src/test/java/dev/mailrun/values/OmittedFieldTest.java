@@ -121,6 +121,19 @@ final class OmittedFieldTest {
     assertThat(findTransferDifference(new Route(pickup))).contains(".pickup.time");
   }
 
+  record Tour(@JsonIgnoreProperties("draft") Map<String, Pickup> pickups) {}
+
+  @Test
+  void changeBesideAnOmittedEntryIsFound() {
+    var morning = new Pickup(null, Date.from(Instant.parse("2027-01-01T03:30:00Z")));
+    var afternoon = new Pickup(null, Date.from(Instant.parse("2027-01-01T15:30:00Z")));
+
+    assertThat(findTransferDifference(new Tour(Map.of("draft", morning, "depot", morning))))
+        .isNull();
+    assertThat(findTransferDifference(new Tour(Map.of("draft", morning, "depot", afternoon))))
+        .contains(".pickups[].time");
+  }
+
   static final class Label {
     public String text = "fragile";
     private int hash;

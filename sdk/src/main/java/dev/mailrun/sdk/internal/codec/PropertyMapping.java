@@ -49,17 +49,13 @@ record PropertyMapping(
     Set<String> ignoredNames = annotations.findPropertyIgnoralByName(config, accessor).getIgnored();
     Set<String> includedNames =
         annotations.findPropertyInclusionByName(config, accessor).getIncluded();
-    boolean omitsEntries =
-        omitsValues(inclusion.getContentInclusion())
-            || !ignoredNames.isEmpty()
-            || includedNames != null;
     return new PropertyMapping(
         property.getName(),
         accessor,
         FormatPrecision.computePrecision(format),
         format.getTimeZone(),
         omitsValues(inclusion.getValueInclusion()),
-        (omitsEntries && accessor.getType().isMapLikeType())
+        (omitsValues(inclusion.getContentInclusion()) && accessor.getType().isMapLikeType())
             || annotations.findSerializer(accessor) != null
             || annotations.findNullSerializer(accessor) != null
             || annotations.findContentSerializer(accessor) != null

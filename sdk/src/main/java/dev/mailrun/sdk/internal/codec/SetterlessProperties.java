@@ -199,7 +199,9 @@ final class SetterlessProperties {
         (context, property, bean, json) -> {
           if (!readFields.isEmpty()
               && !(code.callsAbstractMethod()
-                  && (stateFields.stream().allMatch(field -> hasOnlyFinalScalars(field, bean))
+                  && (stateFields.stream()
+                          .allMatch(
+                              field -> isFinalScalar(field) || hasOnlyFinalScalars(field, bean))
                       || mayBeFiltered(context, bean, readFields, json)))
               && hasUnassignedField(bean, unmappedFields, unmappedAccessors)) {
             checkView(context, property, bean, json, returnedField);
