@@ -24,7 +24,7 @@ this `StepKeys` and with that of ea95f00.
 **Fix for alternating builds.** If the new build recorded the step that adds the 65th name, and the old build then ended that iteration,
 the two gave the next step different keys. Now a handler starts no step while the last context lists a loop or scope that it has not entered.
 The run parks with a divergence, as it does at the loop's first record, and goes on under the new build. The cost is that a rollback without
-the `loop` parks such a run up to one iteration earlier. `AddedScopeKeysTest.oldBuildParksAfterTheNewBuildHasAddedThe65thName` failed without it.
+the `loop` or `scope` parks such a run, even if its state was too large to be recorded and the old build could have completed it. `AddedScopeKeysTest.oldBuildParksAfterTheNewBuildHasAddedThe65thName` failed without it.
 
 A context in every step entry was rejected without building it. A loop that is rewritten after a single step would then never restart
 its counts, and a restored run that executes only the new code would give its steps other keys than its source.

@@ -18,3 +18,10 @@ exceeds the noise.
 |---|---|---|
 | fdc94c25, before them | 44,023, 56,710, 64,583 | 2,146, 152, 150 |
 | 6952bd7f | 63,256, 57,693, 64,867 | 147, 183, 151 |
+
+The reservation of credits, the paged replay and the draining of sessions, by the first method. No difference exceeds the noise.
+
+| Commit | Node CPU per send, µs | Worker CPU per send, µs | Ack p99, ms |
+|---|---|---|---|
+| 8bf1b795, before them | 139, 123, 110 | 44, 47, 37 | 46, 33, 31 |
+| 72549402 | 126, 105, 127 | 46, 36, 40 | 32, 25, 41 |
