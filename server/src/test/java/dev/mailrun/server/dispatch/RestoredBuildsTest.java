@@ -22,21 +22,27 @@ class RestoredBuildsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"old, true", "new, false"})
+  @CsvSource({"old, false", "new, true"})
   void backupTellsWhetherAnotherBuildHadTheRun(String buildId, boolean expected) {
     startRunAndRestore();
     harness.reelect();
 
-    assertThat(takeTask(buildId).getEarlierBuilds().getAllowsDecodeError()).isEqualTo(expected);
+    Task task = takeTask(buildId);
+
+    assertThat(task.hasEarlierBuilds()).isEqualTo(expected);
+    assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"old, true", "new, false"})
+  @CsvSource({"old, false", "new, true"})
   void backupOfARestoredClusterKeepsTheBuilds(String buildId, boolean expected) {
     startRunAndRestore();
     restoreIntoNewCluster();
 
-    assertThat(takeTask(buildId).getEarlierBuilds().getAllowsDecodeError()).isEqualTo(expected);
+    Task task = takeTask(buildId);
+
+    assertThat(task.hasEarlierBuilds()).isEqualTo(expected);
+    assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isFalse();
   }
 
   @Test
