@@ -29,4 +29,6 @@ and so does that of the opposite case.
 
 **Still open.** A backup of version 1 or 2 names no build, and neither does one that is taken while no build is active. Either choice can be wrong
 for it, and it keeps version 0. Expected to fail: `BuildLedgerTest.restoredRunHasNoEarlierBuildsIfTheOnlyBuildWasInactive`.
-A backup also lacks the change IDs of its builds, so another build that has the same change gets version 0. Exporting them was not tried.
+
+**Second fix.** Another build with the same change got version 0 too. A backup now lists the changes that all its builds are known to have,
+up to 2,048 characters in each runnable run. `BuildLedgerTest.restoredRunListsTheChangesThatAllBuildsOfTheBackupHave` failed without it.

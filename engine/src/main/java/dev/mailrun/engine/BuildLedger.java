@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class BuildLedger {
   static final int MAX_INACTIVE_BUILDS = 64;
 
+  /** Bounds the total length of the change IDs in one exported record. */
+  private static final int MAX_EXPORTED_CHANGE_ID_LENGTH = 2_048;
+
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
 
   /** A run that was runnable at this index time may have lost a task on any build. */
@@ -172,21 +175,18 @@ public final class BuildLedger {
           .setPositionKeys(!unknownBuildsUseOccurrenceKeys || runnableSince <= protocol1ActiveAt)
           .build();
     }
-    List<String> changeIds = null;
+    List<List<String>> changeIdsByBuild = new ArrayList<>();
     int minProtocolVersion = Integer.MAX_VALUE;
     for (BuildRecord other : recordsByWorkflow.getOrDefault(current.getWorkflow(), List.of())) {
       if (other.getTaskLostAt() >= runnableSince && !isSameBuild(other, current)) {
-        changeIds =
-            changeIds == null
-                ? other.getChangeIdsList()
-                : changeIds.stream().filter(other.getChangeIdsList()::contains).toList();
+        changeIdsByBuild.add(other.getChangeIdsList());
         minProtocolVersion = Math.min(minProtocolVersion, Math.max(1, other.getProtocolVersion()));
       }
     }
-    return changeIds == null
+    return changeIdsByBuild.isEmpty()
         ? null
         : EarlierBuilds.newBuilder()
-            .addAllChangeIds(changeIds)
+            .addAllChangeIds(intersectChangeIds(changeIdsByBuild.stream()))
             .setPositionKeys(minProtocolVersion < 2)
             .setMinProtocolVersion(minProtocolVersion)
             .build();
@@ -200,12 +200,13 @@ public final class BuildLedger {
     if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
       return earlierBuilds;
     }
-    Stream<BuildRecord> laterBuilds =
+    List<BuildRecord> laterBuilds =
         streamRecords(current.getWorkflow())
-            .filter(build -> build.getTaskLostAt() >= runnableSince);
+            .filter(build -> build.getTaskLostAt() >= runnableSince && !isSameBuild(build, current))
+            .toList();
     List<BuildRecord> backupBuilds = record.getBackupBuilds().getBuildsList();
     List<BuildRecord> otherBuilds =
-        Stream.concat(backupBuilds.stream(), laterBuilds)
+        Stream.concat(backupBuilds.stream(), laterBuilds.stream())
             .filter(build -> !isSameBuild(build, current))
             .map(BuildLedger::toIdentity)
             .toList();
@@ -214,6 +215,8 @@ public final class BuildLedger {
       return null;
     }
     return earlierBuilds.toBuilder()
+        .clearChangeIds()
+        .addAllChangeIds(listCommonChangeIds(record, laterBuilds))
         .setAllowsDecodeError(record.getDecodeFailureBuildsList().containsAll(otherBuilds))
         .build();
   }
@@ -231,16 +234,41 @@ public final class BuildLedger {
       record.setBackupBuilds(BackupBuilds.newBuilder().addBuilds(BuildRecord.getDefaultInstance()));
       return;
     }
+    List<BuildRecord> builds =
+        streamRecords(record.getWorkflow())
+            .filter(build -> build.getActive() || build.getTaskLostAt() >= runnableSince)
+            .toList();
     BackupBuilds.Builder exported = BackupBuilds.newBuilder();
-    Stream.concat(
-            record.getBackupBuilds().getBuildsList().stream(),
-            streamRecords(record.getWorkflow())
-                .filter(build -> build.getActive() || build.getTaskLostAt() >= runnableSince))
+    Stream.concat(record.getBackupBuilds().getBuildsList().stream(), builds.stream())
         .map(BuildLedger::toIdentity)
         .distinct()
         .limit(2)
         .forEach(exported::addBuilds);
+    int totalLength = 0;
+    for (String changeId : listCommonChangeIds(record, builds)) {
+      totalLength += changeId.length();
+      if (totalLength > MAX_EXPORTED_CHANGE_ID_LENGTH) {
+        break;
+      }
+      exported.addChangeIds(changeId);
+    }
     record.setBackupBuilds(exported);
+  }
+
+  /** Returns the changes that {@code builds} have, and the builds before this ledger's records. */
+  private List<String> listCommonChangeIds(RunRecord.Builder record, List<BuildRecord> builds) {
+    Stream<List<String>> changeIdsByBuild = builds.stream().map(BuildRecord::getChangeIdsList);
+    return intersectChangeIds(
+        Tasks.getRunnableSince(record) > unknownUntil
+            ? changeIdsByBuild
+            : Stream.concat(
+                changeIdsByBuild, Stream.of(record.getBackupBuilds().getChangeIdsList())));
+  }
+
+  private static List<String> intersectChangeIds(Stream<List<String>> changeIdsByBuild) {
+    return changeIdsByBuild
+        .reduce((common, changeIds) -> common.stream().filter(changeIds::contains).toList())
+        .orElse(List.of());
   }
 
   /** Ignores the builds of a backup's cluster that the backup does not name. */

@@ -53,11 +53,21 @@ class BuildLedgerTest {
     assertThat(findEarlierBuildsAfterRestore(false, "current")).isNull();
   }
 
+  @Test
+  void restoredRunListsTheChangesThatAllBuildsOfTheBackupHave() {
+    assertThat(findEarlierBuildsAfterRestore(true, "first").getChangeIdsList())
+        .containsExactlyInAnyOrder("common", "first-change");
+    assertThat(findEarlierBuildsAfterRestore(true, "first", "second", "third").getChangeIdsList())
+        .containsExactly("common");
+    assertThat(findEarlierBuildsAfterRestore(false, "first").getChangeIdsList()).isEmpty();
+  }
+
   private static EarlierBuilds findEarlierBuildsAfterRestore(boolean isActive, String... buildIds) {
     var source = new TestPartition(InlineLimits.DEFAULT);
     source.startRun("run");
     BuildRecord.Builder build = createBuild("", 0).setWorkflow("shipment").setActive(isActive);
     for (String buildId : buildIds) {
+      build.clearChangeIds().addChangeIds("common").addChangeIds(buildId + "-change");
       source.engine.beginBatch(
           CommandBatch.newBuilder().addBuilds(build.setBuildId(buildId)).build());
     }
