@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. Release ea95f00 has it too.
 
-Status: fixed
+Status: fixed between workflows, and open within one
 
 ## Promise
 
@@ -37,3 +37,10 @@ The share of bytes applies to all held tasks. Only the estimated share of tasks 
 ## Test
 
 `CreditSharingTest.committingTasksCountAgainstTheShareOfBytes` failed without the fix. In the script, the timeout now reached its handler after 51 ms.
+
+## What remains
+
+Long runs that hold their workflow's whole share delay its other runs until one of them waits or ends. A second tester, a model, ran 30 with
+900 KB each on a heap of 512 MB: 0 and 8 of 12 small runs completed. Before the fix 12 did with steps of 1 ms, and 7 with steps of 200 ms.
+The time slice applies only to handlers. Extending it to memory was not tried.
+`HandlerSchedulerTest.taskThatHoldsAllMemoryBecomesOverdueAfterItsTimeSlice` is expected to fail.

@@ -3,12 +3,14 @@ package dev.mailrun.sdk.internal.worker;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The worker has one handler, and a second task arrives while the first commits. */
 final class HandlerSchedulerTest {
@@ -82,6 +85,21 @@ final class HandlerSchedulerTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bug-new-committing-tasks-exceed-byte-share.md")
+  void taskThatHoldsAllMemoryBecomesOverdueAfterItsTimeSlice() {
+    var input = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+    ActiveTask large = createTask(Task.newBuilder().setInput(input).build());
+    scheduler.enqueue(large, 0);
+    commitEntry(large, STEP);
+    large.markStepsCommitted(0);
+    long nowNanos = SECONDS.toNanos(60);
+
+    scheduler.enqueue(large, nowNanos);
+
+    assertThat(scheduler.listOverdueTasks(nowNanos)).containsExactly(large);
+  }
+
+  @Test
   void taskThatEndsAfterAnAnnouncementFreesItsHandler() {
     scheduler.enqueue(first, 0);
     commitInFirstTask(ANNOUNCEMENT);
@@ -131,13 +149,17 @@ final class HandlerSchedulerTest {
   }
 
   private void commitInFirstTask(HistoryEntry entry) {
-    assertThat(scheduler.findStartableTask(0)).isSameAs(first);
-    scheduler.onHandlerStarting(first, 0);
+    commitEntry(first, entry);
+  }
+
+  private void commitEntry(ActiveTask task, HistoryEntry entry) {
+    assertThat(scheduler.findStartableTask(0)).isSameAs(task);
+    scheduler.onHandlerStarting(task, 0);
     var command = Command.newBuilder().setCommit(CommitTask.newBuilder().addEntries(entry));
     var decision = new Decision(List.of(command.build()), 0, false);
-    scheduler.onHandlerStopped(first, decision, 0);
-    first.handler.acceptDecision(decision, () -> 1);
-    first.handler.onCommitted(CommandResult.getDefaultInstance(), true);
+    scheduler.onHandlerStopped(task, decision, 0);
+    task.handler.acceptDecision(decision, () -> 1);
+    task.handler.onCommitted(CommandResult.getDefaultInstance(), true);
   }
 
   private ActiveTask createTask() {
