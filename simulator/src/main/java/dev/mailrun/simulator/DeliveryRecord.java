@@ -11,6 +11,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.raft.Membership;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.proto.EntryType;
 import dev.mailrun.replication.proto.GroupMessage;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -48,6 +50,9 @@ final class DeliveryRecord {
 
   /** By the first slots of the sender and the receiver. */
   private final Map<List<Integer>, Position> lastReceptions = new HashMap<>();
+
+  /** By group ID and log index. */
+  private final Map<List<Long>, Membership> loggedMemberships = new HashMap<>();
 
   private List<ReplicaStatus> copiedReplicas = List.of();
 
@@ -71,7 +76,7 @@ final class DeliveryRecord {
     if (copiedReplicas.isEmpty()) {
       simulation.scheduler.runUntil(
           () -> fork.stream().allMatch(DeliveryRecord::hasReplayed), Simulation.PROGRESS_TIMEOUT);
-      List<ReplicaStatus> copies = streamReplicas(fork).toList();
+      List<ReplicaStatus> copies = fork.stream().flatMap(this::streamVoterCopies).toList();
       copiedReplicas = copies.stream().filter(copy -> !lacksSibling(copy, copies)).toList();
     }
     long elapsedNanos = simulation.scheduler.getNowNanos() - startNanos;
@@ -81,6 +86,23 @@ final class DeliveryRecord {
   private static boolean hasReplayed(SimulatedNode node) {
     ClusterMember member = node.getMember();
     return member != null && !member.isReplaying();
+  }
+
+  /** A fork discards a copy whose node is no voter in the copy's own log. */
+  private Stream<ReplicaStatus> streamVoterCopies(SimulatedNode node) {
+    int nodeId = Objects.requireNonNull(node.getMember()).getNodeId();
+    return node.listReplicas().stream().filter(copy -> findLoggedVoters(copy).contains(nodeId));
+  }
+
+  /** A membership takes effect when it is logged, but {@code copy.voters()} is the applied one. */
+  private List<Integer> findLoggedVoters(ReplicaStatus copy) {
+    for (long index = copy.lastIndex(); index > copy.appliedIndex(); index--) {
+      Membership membership = loggedMemberships.get(List.of((long) copy.groupId(), index));
+      if (membership != null) {
+        return membership.voters();
+      }
+    }
+    return copy.voters();
   }
 
   /** A fork cannot use one half of a split if only an unsplit copy has the other half. */
@@ -138,7 +160,9 @@ final class DeliveryRecord {
     long index = message.getAppend().getPreviousIndex();
     for (LogEntry entry : message.getAppend().getEntriesList()) {
       index++;
-      if (groupId != Topology.CONTROLLER_GROUP_ID
+      if (entry.getType() == EntryType.ENTRY_TYPE_MEMBERSHIP) {
+        loggedMemberships.put(List.of((long) groupId, index), Membership.decode(entry.getData()));
+      } else if (groupId != Topology.CONTROLLER_GROUP_ID
           && entry.getType() == EntryType.ENTRY_TYPE_COMMAND
           && recordedEntryIds.add(List.of((long) groupId, index, entry.getTerm()))) {
         for (Command command : EntryCompression.parseEntry(entry.getData()).getCommandsList()) {

@@ -4,6 +4,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +32,7 @@ final class ForkDeliveryScenario {
   private static final List<String> ORDER_IDS =
       IntStream.range(0, 16).mapToObj(index -> "order-" + index).toList();
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_QUERY_ATTEMPTS = 3;
 
   private final Simulation simulation;
   private final List<SimulatedNode> fork = new ArrayList<>();
@@ -154,16 +157,8 @@ final class ForkDeliveryScenario {
     Map<String, QueryResult> resultsByRunId = new TreeMap<>();
     Query.Builder describe = Query.newBuilder().setDescribe(DescribeRun.getDefaultInstance());
     List<Query> queries = runIds.map(runId -> describe.setRunId(runId).build()).toList();
-    for (Query query : queries) {
-      fork.getFirst()
-          .execute(
-              node ->
-                  node.getClient()
-                      .query(
-                          query,
-                          QUERY_TIMEOUT.toNanos(),
-                          result -> resultsByRunId.put(query.getRunId(), result)));
-    }
+    long deadlineNanos = simulation.scheduler.getNowNanos() + QUERY_TIMEOUT.toNanos();
+    queries.forEach(query -> submitQuery(query, deadlineNanos, 1, resultsByRunId));
     simulation.cluster.waitUntil(
         "the fork answers", () -> resultsByRunId.size() == queries.size(), Operator.TIMEOUT);
     fork.forEach(SimulatedNode::kill);
@@ -174,5 +169,22 @@ final class ForkDeliveryScenario {
           }
         });
     return resultsByRunId;
+  }
+
+  /** Retries after OVERLOADED, since the concurrent queries can exceed {@code maxQueryCount}. */
+  private void submitQuery(
+      Query query, long deadlineNanos, int attemptCount, Map<String, QueryResult> resultsByRunId) {
+    long timeoutNanos = deadlineNanos - simulation.scheduler.getNowNanos();
+    Consumer<QueryResult> onResult =
+        result -> {
+          if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED
+              && attemptCount < MAX_QUERY_ATTEMPTS
+              && simulation.scheduler.getNowNanos() < deadlineNanos) {
+            submitQuery(query, deadlineNanos, attemptCount + 1, resultsByRunId);
+          } else {
+            resultsByRunId.put(query.getRunId(), result);
+          }
+        };
+    fork.getFirst().execute(node -> node.getClient().query(query, timeoutNanos, onResult));
   }
 }

@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.map.Topology;
@@ -180,6 +181,26 @@ class ForkTest {
     }
 
     assertThat(forkCounts).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_122_837, 20_155_063, 20_187_945})
+  void forkMayRefuseIfOnlyALearnerHasTheOtherHalfOfADelivery(long seed) {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_DELIVERIES, seed, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 17, 30})
+  void forkMayRefuseIfOnlyAVoterWithAnUnappliedPromotionHasADelivery(long seed) {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_TRANSFER, seed, null));
+  }
+
+  @Test
+  void forkServesAQueryThatIsRetriedAfterAnOverload() {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_DELIVERIES, 126, null));
   }
 
   @Test
