@@ -125,7 +125,7 @@ final class ControllerRecovery extends GroupRecovery {
     inspectionsByNodeId.clear();
     replies.forEach((id, reply) -> inspectionsByNodeId.put(id, reply.getSurvey().getController()));
     inspectionsByNodeId.keySet().retainAll(survivorIds);
-    if (refuseIfMajorityExists()) {
+    if (refuseIfMajorityExists() || refuseIfReplaying()) {
       return;
     }
     List<Integer> silentIds = survivorIds.stream().filter(id -> !replies.containsKey(id)).toList();

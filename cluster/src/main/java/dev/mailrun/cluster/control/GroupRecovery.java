@@ -131,6 +131,20 @@ abstract sealed class GroupRecovery permits ControllerRecovery, PartitionRecover
     return exists;
   }
 
+  /** Refuses the request and returns true if an inspection may omit a replica or a voter. */
+  final boolean refuseIfReplaying() {
+    List<Integer> nodeIds =
+        inspectionsByNodeId.keySet().stream()
+            .filter(id -> getInspection(id).getReplaying())
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      refuse(
+          UNAVAILABLE,
+          "Nodes %s are still replaying their logs; repeat the command".formatted(nodeIds));
+    }
+    return !nodeIds.isEmpty();
+  }
+
   final void rebuildGroup() {
     int survivorId = chooseSurvivor();
     if (survivorId == 0) {

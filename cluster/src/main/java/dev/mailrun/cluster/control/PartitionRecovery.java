@@ -64,7 +64,7 @@ final class PartitionRecovery extends GroupRecovery {
       refuse(UNAVAILABLE, "The partition changed during the inspection; check it again");
       return;
     }
-    if (refuseIfMajorityExists()) {
+    if (refuseIfMajorityExists() || refuseIfReplaying()) {
       return;
     }
     String obstacle = findObstacle();

@@ -58,7 +58,7 @@ final class KeyWriter implements StateMachine.Reloadable {
   public boolean apply(long index, long term, ByteString key) {
     long remainingNanos =
         appendNanosByIndex.get(index) + node.applyDelay.toNanos() - node.process.getNanoTime();
-    if (remainingNanos > 0) {
+    if (remainingNanos > 0 && node.isApplyDelayed.test(replica.getGroupId())) {
       node.process.schedule(remainingNanos, replica::resumeApply);
       return false;
     }

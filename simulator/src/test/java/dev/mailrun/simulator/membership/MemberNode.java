@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 
 /** A machine that runs a {@link ClusterMember} and its replicas, without the rest of the server. */
 final class MemberNode {
@@ -48,6 +49,12 @@ final class MemberNode {
 
   /** The minimum time between the announcement of an entry and its execution. */
   Duration applyDelay = Duration.ZERO;
+
+  /** Selects the IDs of the groups to which {@link #applyDelay} applies. */
+  IntPredicate isApplyDelayed = _ -> true;
+
+  /** A flush of the store that starts while this is set never ends. */
+  boolean flushBlocked;
 
   private final MemberCluster cluster;
 
@@ -143,7 +150,7 @@ final class MemberNode {
     return (nodeId, messenger, stateMachines) -> {
       var executors =
           new HostExecutors(
-              createThread(), createThread(), createThread(), createThread(), createThread());
+              createThread(), createThread(), createThread(), createFlusher(), createThread());
       var hostEnvironment =
           new HostEnvironment(
               process,
@@ -168,6 +175,15 @@ final class MemberNode {
 
   private Executor createThread() {
     return process.createThread(() -> Latency.ofMicros(200, 3_000));
+  }
+
+  private Executor createFlusher() {
+    Executor thread = createThread();
+    return task -> {
+      if (!flushBlocked) {
+        thread.execute(task);
+      }
+    };
   }
 
   private void fail(Throwable failure) {
