@@ -19,3 +19,6 @@ MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/suspended-sender-reaches
 After the rewind, the correction that `NodeTime` measures would also be too small by the suspension.
 
 **Proposed fix.** Store the epoch of the commit with the send, so that the receiver can defer an attempt from another epoch.
+That was not tried.
+
+**Test.** `SendAcrossCorrectionTest.sendOfSuspendedNodesMissesALaterReceiver` is expected to fail.

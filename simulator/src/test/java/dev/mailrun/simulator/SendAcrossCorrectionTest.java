@@ -21,8 +21,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Run-to-run sends are pending while the cluster restarts with corrected clocks. */
 class SendAcrossCorrectionTest {
@@ -72,6 +75,84 @@ class SendAcrossCorrectionTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void sendOfNodesThatMissedTheCorrectionFindsAnEarlierReceiver(long seed) {
+    Fixture fixture = createFixture(seed);
+    Simulation simulation = fixture.simulation();
+    SimulatedCluster cluster = simulation.cluster;
+    Operator operator = fixture.operator();
+    String senderId = fixture.senderId();
+    String receiverId = senderId + "-target";
+    List<SimulatedNode> minority = fixture.minority();
+    List<SimulatedNode> majority = fixture.majority();
+
+    minority.forEach(node -> node.getProcess().pause(false));
+    majority.forEach(SimulatedNode::kill);
+    ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
+    majority.forEach(SimulatedNode::start);
+    operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, 600_000)));
+    majority.forEach(node -> node.getProcess().pause(false));
+    minority.forEach(node -> node.getProcess().resume());
+    operator.executeCommands(Stream.of(createSenderStart(senderId)));
+    cluster.waitUntil(
+        "the send is committed",
+        () -> operator.describeRun(senderId).getHistoryLength() > 0,
+        Operator.TIMEOUT);
+    minority.forEach(node -> node.getProcess().pause(false));
+    // Attempts from before the rewind would reach the receiver.
+    majority.forEach(node -> node.getProcess().resetConnections());
+    majority.forEach(node -> node.getProcess().resume());
+    simulation.scheduler.runFor(Duration.ofSeconds(4));
+    minority.forEach(node -> node.getProcess().resume());
+    cluster.waitUntil(
+        "the sender closes",
+        () -> operator.describeRun(senderId).getClosedAt() != 0,
+        Operator.TIMEOUT);
+
+    assertThat(operator.describeRun(receiverId).getEventCount()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-new-suspended-sender-reaches-later-receiver.md",
+      withExceptions = AssertionFailedError.class)
+  void sendOfSuspendedNodesMissesALaterReceiver() {
+    for (long seed = 1; seed <= 8; seed++) {
+      Fixture fixture = createFixture(seed);
+      SimulatedCluster cluster = fixture.simulation().cluster;
+      Operator operator = fixture.operator();
+      String senderId = fixture.senderId();
+      String receiverId = senderId + "-target";
+      fixture.majority().forEach(SimulatedNode::kill);
+      operator.executeCommands(Stream.of(createSenderStart(senderId)));
+      cluster.waitUntil(
+          "the send is committed",
+          () -> operator.describeRun(senderId).getHistoryLength() > 0,
+          Operator.TIMEOUT);
+      fixture.simulation().scheduler.runFor(Duration.ofSeconds(2));
+
+      fixture.minority().forEach(node -> node.getProcess().pause(true));
+      ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
+      fixture.majority().forEach(SimulatedNode::start);
+      operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, 600_000)));
+      fixture.minority().forEach(node -> node.getProcess().resume());
+      cluster.waitUntil(
+          "the sender closes",
+          () -> operator.describeRun(senderId).getClosedAt() != 0,
+          Operator.TIMEOUT);
+
+      assertThat(operator.describeRun(receiverId).getEventCount()).as("seed %d", seed).isZero();
+    }
+  }
+
+  /** The two nodes of {@code minority} are a majority of the sender's replicas. */
+  private record Fixture(
+      Simulation simulation,
+      Operator operator,
+      String senderId,
+      List<SimulatedNode> minority,
+      List<SimulatedNode> majority) {}
+
+  /** Starts a cluster whose clocks are 45 s ahead. */
+  private static Fixture createFixture(long seed) {
     Simulation simulation = Simulation.start(Scenario.LOST_MAJORITY, seed, null);
     SimulatedCluster cluster = simulation.cluster;
     var operator = new Operator(simulation.scheduler, cluster, simulation.random);
@@ -104,31 +185,7 @@ class SendAcrossCorrectionTest {
             .toList();
     List<SimulatedNode> majority =
         cluster.getNodes().stream().filter(node -> !minority.contains(node)).toList();
-
-    minority.forEach(node -> node.getProcess().pause(false));
-    majority.forEach(SimulatedNode::kill);
-    ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
-    majority.forEach(SimulatedNode::start);
-    operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, 600_000)));
-    majority.forEach(node -> node.getProcess().pause(false));
-    minority.forEach(node -> node.getProcess().resume());
-    operator.executeCommands(Stream.of(createSenderStart(senderId)));
-    cluster.waitUntil(
-        "the send is committed",
-        () -> operator.describeRun(senderId).getHistoryLength() > 0,
-        Operator.TIMEOUT);
-    minority.forEach(node -> node.getProcess().pause(false));
-    // Attempts from before the rewind would reach the receiver.
-    majority.forEach(node -> node.getProcess().resetConnections());
-    majority.forEach(node -> node.getProcess().resume());
-    simulation.scheduler.runFor(Duration.ofSeconds(4));
-    minority.forEach(node -> node.getProcess().resume());
-    cluster.waitUntil(
-        "the sender closes",
-        () -> operator.describeRun(senderId).getClosedAt() != 0,
-        Operator.TIMEOUT);
-
-    assertThat(operator.describeRun(receiverId).getEventCount()).isEqualTo(1);
+    return new Fixture(simulation, operator, senderId, minority, majority);
   }
 
   private static List<SimulatedNode> listReplicaNodes(SimulatedCluster cluster, String runId) {
