@@ -17,3 +17,8 @@ that call starts the old branch. The first build serves the restored cluster, an
 
 **No rule fixes both.** The backup and the restoring build are equal in the two cases, and only what followed the backup differs.
 Restore with the build that ran last.
+
+**A second case.** Another tester, a model, showed it at 99ac4f21 for a source with `getVersion(change, 2)` and a restoring build with
+`getVersion(change, 1)`, because a backup's change IDs carry no version. Exporting the versions was not tried.
+
+**Test.** `BuildLedgerTest.restoredRunHasTheEarlierBuildsOfItsSourceAfterARollback` is expected to fail.

@@ -6,6 +6,7 @@ import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.EarlierBuilds;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -60,6 +61,29 @@ class BuildLedgerTest {
     assertThat(findEarlierBuildsAfterRestore(true, "first", "second", "third").getChangeIdsList())
         .containsExactly("common");
     assertThat(findEarlierBuildsAfterRestore(false, "first").getChangeIdsList()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-rollback-after-backup-switches-branch.md")
+  void restoredRunHasTheEarlierBuildsOfItsSourceAfterARollback() {
+    var source = new TestPartition(InlineLimits.DEFAULT);
+    source.startRun("run");
+    BuildRecord current = createBuild("current", 0).setWorkflow("shipment").setActive(true).build();
+    source.engine.beginBatch(CommandBatch.newBuilder().addBuilds(current).build());
+    var target = new TestPartition(InlineLimits.DEFAULT);
+    target.restoreRows(source.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
+    source
+        .engine
+        .getBuilds()
+        .update(createBuild("old", source.now + 1_000).setWorkflow("shipment").build());
+
+    assertThat(List.of(source, target))
+        .map(
+            partition ->
+                partition.callPinned(
+                    "run",
+                    run -> partition.engine.getBuilds().findEarlierBuilds(current, run) != null))
+        .containsExactly(true, true);
   }
 
   private static EarlierBuilds findEarlierBuildsAfterRestore(boolean isActive, String... buildIds) {

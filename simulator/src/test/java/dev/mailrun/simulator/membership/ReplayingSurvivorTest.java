@@ -36,6 +36,8 @@ class ReplayingSurvivorTest {
     restartWithSlowReplay(survivor, flushedStore);
     cluster.runSeconds(15);
     lagging.start();
+    cluster.waitUntil(
+        "the lagging node has replayed", () -> lagging.host != null && !lagging.host.isReplaying());
     assertThat(survivor.host.getStatus(childId)).isNull();
 
     MemberNode operatorNode = cluster.getNodeById(3);
@@ -45,7 +47,9 @@ class ReplayingSurvivorTest {
         .as("%s", response)
         .startsWith("Nodes [%d] are still replaying".formatted(nodeCount));
     survivor.applyDelay = Duration.ZERO;
-    cluster.runSeconds(120);
+    cluster.waitUntil("the log is replayed", () -> !survivor.host.isReplaying());
+    // A cluster of three cannot settle without its third node.
+    lost.start();
     cluster.waitUntilSettled();
     cluster.verifyKeys();
   }
