@@ -2,7 +2,9 @@
 
 Found by the simulator at 8bf1b795, with seeds 20122837, 20155063, 20187945 and 20194915.
 
-Status: fixed. The check was wrong, and the refusals right.
+Status: open. The refusals are right for the copies that the fork uses, but it could use more. An independent tester, a model, judged the
+changed check looser in that case, so `ForkTest.forkServesARunWhoseDeliveryOnlyALearnerHas` keeps the earlier demand and is expected to fail.
+Using a learner's copy was not tried.
 
 **How it showed.** `fork: order-1 is not served, although no delivery is lost or repeated`.
 

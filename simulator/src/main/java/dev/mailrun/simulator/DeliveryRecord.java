@@ -55,6 +55,8 @@ final class DeliveryRecord {
   private final Map<List<Long>, Membership> loggedMemberships = new HashMap<>();
 
   private List<ReplicaStatus> copiedReplicas = List.of();
+  private List<ReplicaStatus> copiesWithLearners = List.of();
+  private final Set<String> avoidablyRefusedRunIds = new HashSet<>();
 
   private DeliveryRecord(Simulation simulation) {
     this.simulation = simulation;
@@ -76,6 +78,7 @@ final class DeliveryRecord {
     if (copiedReplicas.isEmpty()) {
       simulation.scheduler.runUntil(
           () -> fork.stream().allMatch(DeliveryRecord::hasReplayed), Simulation.PROGRESS_TIMEOUT);
+      copiesWithLearners = streamReplicas(fork).toList();
       List<ReplicaStatus> copies = fork.stream().flatMap(this::streamVoterCopies).toList();
       copiedReplicas = copies.stream().filter(copy -> !lacksSibling(copy, copies)).toList();
     }
@@ -125,18 +128,35 @@ final class DeliveryRecord {
 
   /** Throws unless the partition of {@code runId} has only its own half of a delivery. */
   void checkRefusal(String runId) {
-    int slot = Slots.computeSlot(runId);
-    for (Dependency dependency : dependencies) {
-      if (streamCopiesWith(dependency.effect()).anyMatch(copy -> copy.slots().contains(slot))
-          && streamCopiesWith(dependency.cause()).findAny().isEmpty()) {
-        return;
-      }
+    if (!lacksCause(runId, copiedReplicas)) {
+      throw new Violation(
+          "fork", runId + " is not served, although no delivery is lost or repeated");
     }
-    throw new Violation("fork", runId + " is not served, although no delivery is lost or repeated");
+    if (!lacksCause(runId, copiesWithLearners)) {
+      avoidablyRefusedRunIds.add(runId);
+    }
   }
 
-  private Stream<ReplicaStatus> streamCopiesWith(Position entry) {
-    return copiedReplicas.stream()
+  /** Returns the refused runs that the fork could serve if it used the copies of learners. */
+  Set<String> getAvoidablyRefusedRunIds() {
+    return avoidablyRefusedRunIds;
+  }
+
+  private boolean lacksCause(String runId, List<ReplicaStatus> copies) {
+    int slot = Slots.computeSlot(runId);
+    for (Dependency dependency : dependencies) {
+      if (streamCopiesWith(copies, dependency.effect())
+              .anyMatch(copy -> copy.slots().contains(slot))
+          && streamCopiesWith(copies, dependency.cause()).findAny().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Stream<ReplicaStatus> streamCopiesWith(
+      List<ReplicaStatus> copies, Position entry) {
+    return copies.stream()
         .filter(copy -> copy.slots().overlaps(entry.slots()) && copy.lastIndex() >= entry.index());
   }
 

@@ -198,6 +198,14 @@ class ForkTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bug-new-fork-check-counts-learner.md")
+  void forkServesARunWhoseDeliveryOnlyALearnerHas() {
+    Simulation simulation = Simulation.start(Scenario.FORK_ACROSS_DELIVERIES, 20_122_837, null);
+
+    assertThat(ForkDeliveryScenario.run(simulation).getAvoidablyRefusedRunIds()).isEmpty();
+  }
+
+  @Test
   void forkServesAQueryThatIsRetriedAfterAnOverload() {
     assertThatNoException()
         .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_DELIVERIES, 126, null));

@@ -15,6 +15,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SimulationTest {
@@ -133,5 +134,12 @@ class SimulationTest {
     assertThat(summary.failures()).map(SeedRunner.Failure::describe).isEmpty();
     assertThat(summary.passedCount()).isEqualTo(seedCount);
     return summary.counters();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-new-recovered-partition-needs-both-voters.md")
+  void recoveredPartitionServesAfterItsSecondVoterFails() {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 9_100_236, null));
   }
 }
