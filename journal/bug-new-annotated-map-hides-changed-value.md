@@ -28,3 +28,9 @@ The map is no longer marked. `compareMaps` already checks each value by itself i
 ## Test
 
 `OmittedFieldTest.changeBesideAnOmittedEntryIsFound` failed without the fix. The script exits with 0.
+
+## What remains
+
+Another tester, a model, found that a map with enum keys parks its sender if the annotation omits an entry. So does one with string keys if only
+the omitted entry would change. ea95f00 sends both. Skipping the omitted keys in `compareMaps` was not tried.
+`OmittedFieldTest.mapThatOmitsAnEnumKeyIsSent` is expected to fail.

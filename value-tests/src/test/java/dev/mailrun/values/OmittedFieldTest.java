@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import java.io.IOException;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The check for changed values skips caches and the fields that annotations omit, but no others.
@@ -132,6 +134,16 @@ final class OmittedFieldTest {
         .isNull();
     assertThat(findTransferDifference(new Tour(Map.of("draft", morning, "depot", afternoon))))
         .contains(".pickups[].time");
+  }
+
+  record Week(@JsonIgnoreProperties("SUNDAY") Map<DayOfWeek, String> hours) {}
+
+  @Test
+  @ExpectedToFail("journal/bug-new-annotated-map-hides-changed-value.md")
+  void mapThatOmitsAnEnumKeyIsSent() {
+    var week = new Week(Map.of(DayOfWeek.SUNDAY, "closed", DayOfWeek.MONDAY, "open"));
+
+    assertThat(findTransferDifference(week)).isNull();
   }
 
   static final class Label {
