@@ -29,7 +29,7 @@ class ReleasedVersionsTest {
   private record Generation(String runId, long instanceId, int number) {}
 
   static Stream<Arguments> listVersionsAndSeeds() {
-    return Stream.of(1, 2)
+    return Stream.of(1, 2, 3)
         .flatMap(
             version ->
                 IntStream.range(0, SeededWorkload.SEED_COUNT)
