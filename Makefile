@@ -7,12 +7,12 @@ AOT_CACHES ?= client server
 .PHONY: build demo dist test format clean
 
 build:
-	rm -rf cli/target/lib cli/target/*.jar
-	$(MAVEN) -q -Dquick -Dmaven.test.skip -Pdistribution -pl cli -am package
+	rm -rf clients/cli/target/lib clients/cli/target/*.jar
+	$(MAVEN) -q -Dquick -Dmaven.test.skip -Pdistribution -pl clients/cli -am package
 	rm -rf lib
 	mkdir -p bin lib
-	cp cli/target/*.jar cli/target/lib/*.jar scripts/find-jdk scripts/create-aot-cache lib/
-	install cli/src/main/bash/mailrun bin/mailrun
+	cp clients/cli/target/*.jar clients/cli/target/lib/*.jar scripts/find-jdk scripts/create-aot-cache lib/
+	install clients/cli/src/main/bash/mailrun bin/mailrun
 	-lib/create-aot-cache $(AOT_CACHES)
 
 demo: build
@@ -20,7 +20,7 @@ demo: build
 
 dist: build
 	rm -rf dist
-	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl testkit -am deploy
+	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/testkit -am deploy
 	mkdir dist/$(ARCHIVE)
 	cp -R bin lib docs README.md CHANGELOG.md LICENSE dist/maven dist/$(ARCHIVE)
 	rm -f dist/$(ARCHIVE)/lib/*.aot

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.mailrun</groupId>
   <artifactId>mailrun-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>${project.artifactId}</name>
   <description>A durable workflow engine in which every run owns a durable mailbox</description>
@@ -15,22 +15,22 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>transport</module>
-    <module>raft</module>
-    <module>store-api</module>
-    <module>engine</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>cluster</module>
-    <module>server</module>
-    <module>sdk</module>
-    <module>testkit</module>
-    <module>examples</module>
-    <module>bench</module>
-    <module>simulator</module>
-    <module>verification</module>
-    <module>cli</module>
+    <module>api/protocol</module>
+    <module>node/transport</module>
+    <module>core/raft</module>
+    <module>api/store-api</module>
+    <module>core/engine</module>
+    <module>node/storage</module>
+    <module>node/replication</module>
+    <module>node/cluster</module>
+    <module>node/server</module>
+    <module>clients/sdk</module>
+    <module>clients/testkit</module>
+    <module>tools/examples</module>
+    <module>tools/bench</module>
+    <module>tools/simulator</module>
+    <module>tools/verification</module>
+    <module>clients/cli</module>
   </modules>
 
   <properties>
@@ -276,7 +276,7 @@
         </property>
       </activation>
       <modules>
-        <module>value-tests</module>
+        <module>tools/value-tests</module>
       </modules>
       <build>
         <plugins>

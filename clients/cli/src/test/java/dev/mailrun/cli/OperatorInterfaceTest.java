@@ -1,0 +1,255 @@
+package dev.mailrun.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.cli.TestInstallation.Result;
+import dev.mailrun.protocol.HistoryEntry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's commands, the OpenAPI document and the metrics, against a real node. */
+class OperatorInterfaceTest {
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static TestHttp http;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(directory, 1, 1);
+    http = cluster.getHttp(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void commandsDriveAShipment() throws Exception {
+    assertThat(run("start", "cli", "shipment", "{\"paymentTimeoutMs\": 600000}"))
+        .isEqualTo("Started cli");
+    assertThat(run("start", "cli", "shipment"))
+        .startsWith("cli already exists")
+        .contains("Conflict");
+    http.waitForOpenWait("cli");
+    assertThat(run("describe", "cli")).contains("running", "payment until 2");
+
+    assertThat(run("send", "cli", "payment", "{}", "--reference-id=p"))
+        .isEqualTo("Accepted as event 1");
+    assertThat(run("send", "cli", "payment", "[]", "--reference-id=p"))
+        .contains("Duplicate", "differs");
+    run("send", "cli", "customs");
+    Path file = Files.write(directory.resolve("photo"), new byte[] {0, -1});
+    run("send", "cli", "delivered", "--file=" + file, "--content-type=image/png");
+
+    JsonNode run = cluster.runCommand("describe", "cli", "--wait=90s", "--json").json();
+    assertThat(run.at("/result/outcome").asText()).isEqualTo("delivered");
+    assertThat(run("history", "cli").lines())
+        .hasSize(7)
+        .anyMatch(line -> line.contains("book-carrier"));
+    assertThat(run("events", "cli", "--limit=2"))
+        .contains("customs", "--page-token")
+        .doesNotContain("delivered");
+    assertThat(run("list", "--workflow=shipment", "--status=completed", "--newer-than=1h"))
+        .contains("cli");
+    assertThat(run("list", "--older-than=1h").lines()).hasSize(1);
+
+    JsonNode export = cluster.runCommand("history", "cli", "--export").json();
+    HistoryEntry entry = HistoryEntry.parseFrom(export.at("/entries/4/encoded").binaryValue());
+    assertThat(entry.getWait().getEvents(0).getPayload().getData().toByteArray())
+        .containsExactly(0, -1);
+  }
+
+  @Test
+  void describeAndHistoryShowTheStateOfALoop() throws Exception {
+    String scan = "{\"sentAtMicros\": 0, \"delivered\": %s, \"parcels\": []}";
+    run("send", "parcel", "scan", scan.formatted(false), "--start-workflow=journey");
+    run("send", "parcel", "scan", scan.formatted(true));
+    assertThat(run("describe", "parcel", "--wait=90s"))
+        .contains("scans after iteration 2: {\"scanCount\":2");
+    assertThat(run("history", "parcel").lines())
+        .hasSize(7)
+        .anyMatch(line -> line.matches("2 +loop +scans after iteration 1 +continued .*"));
+    JsonNode history = cluster.runCommand("history", "parcel", "--json", "--payloads").json();
+    assertThat(history.at("/entries/2/state/scanCount").asInt()).isEqualTo(1);
+    assertThat(run("history", "parcel", "--json")).doesNotContain("scanCount");
+  }
+
+  @Test
+  void commandsCloseRunsAndHandleDeadLetters() throws Exception {
+    run("send", "letters", "a", "1", "--start-workflow=idle");
+    run("send", "letters", "a", "2");
+    assertThat(run("resume", "letters")).isEqualTo("Resumed runs: 1");
+    assertThat(run("resume", "--all")).isEqualTo("Resumed runs: 0");
+    assertThat(run("terminate", "letters", "--reason=test")).isEqualTo("Terminated letters");
+    assertThat(run("dead-letters", "list").lines().filter(line -> line.startsWith("letters")))
+        .hasSize(2);
+    run("dead-letters", "acknowledge", "letters", "1");
+    run("dead-letters", "resend", "letters", "2", "--to=refund", "--start-workflow=idle");
+    assertThat(run("dead-letters", "list")).doesNotContain("letters");
+    assertThat(run("cancel", "refund")).isEqualTo("Cancelling refund");
+    assertThat(run("cluster", "status", "--wait=90s")).contains("node1", "4 of 4 healthy");
+  }
+
+  @Test
+  void failuresHaveDistinctExitCodes() throws Exception {
+    Result refusal = cluster.runCommand("send", "missing", "a", "--json");
+    assertThat(refusal.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(refusal.json().path("code").asText()).isEqualTo("run_not_found");
+    assertThat(refusal.error()).startsWith("mailrun: ").hasLineCount(1);
+    assertThat(cluster.runCommand("send", "missing", "a", "{x}").exitCode())
+        .isEqualTo(ExitCode.USAGE);
+    assertThat(cluster.runCommand("cluster", "init").error()).contains("already_initialized");
+
+    String closedPort = "--url=http://127.0.0.1:" + (cluster.getLayout().basePort() + 9);
+    assertThat(TestCluster.runInProcess("send", "missing", "a", closedPort).exitCode())
+        .isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(cluster.runCommand("describe", "missing", closedPort).error())
+        .contains("run_not_found");
+  }
+
+  @Test
+  void usersTextCannotControlTheTerminal() throws Exception {
+    String runId = "@a\u001b[2J\n\u009b../b";
+    assertThat(run("start", runId, "idle", "1234567890.12345678901234567890"))
+        .isEqualTo("Started @a\\u001b[2J\\u000a\\u009b../b");
+    String json = run("describe", runId, "--json");
+    assertThat(json + run("list") + run("describe", runId)).doesNotContain("\u001b", "\u009b");
+    assertThat(json).contains("1234567890.12345678901234567890");
+    assertThat(cluster.runCommand("describe", runId, "--json").json().path("runId").asText())
+        .isEqualTo(runId);
+  }
+
+  @Test
+  void theLauncherWorksThroughALinkAndKeepsUtf8InTheCLocale() throws Exception {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("a link"), cluster.getInstallation().getLauncher());
+    // The shell produces the bytes, which this JVM's own locale might not.
+    ProcessBuilder builder =
+        cluster
+            .getInstallation()
+            .createProcess()
+            .command("bash", "-c", "\"$0\" start $'\\xe4\\xb8\\x96' idle", link.toString());
+    builder
+        .environment()
+        .putAll(Map.of("LC_ALL", "C", "MAILRUN_URL", cluster.getLayout().getHttpUrl(0)));
+    assertThat(builder.start().waitFor()).isZero();
+    assertThat(http.get(TestHttp.getRunPath("世")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void theLauncherStartsANodeWithoutTheUsersLocale() throws Exception {
+    TestInstallation.Result result =
+        cluster
+            .getInstallation()
+            .run(
+                Map.of("LC_ALL", "de_DE.ISO-8859-1"),
+                "-J-XshowSettings:properties",
+                "server",
+                "--help");
+    assertThat(result.error())
+        .contains("sun.jnu.encoding = UTF-8")
+        .doesNotContain("user.language = de");
+  }
+
+  @Test
+  void everyOperationAnswersAsTheOpenApiDocumentSays() throws Exception {
+    TestHttp.Reply document = http.get("/openapi.yaml");
+    var contract = new OpenApiContract(document.text());
+    contract.check(document, 200);
+    contract.check(http.startRun("api", "shipment", "{}"), 201);
+    contract.check(http.startRun("api", "shipment", "{}"), 200);
+    contract.check(http.send("api", "payment", "r", "not json"), 202);
+    contract.check(http.send("api", "payment", "r", "not json"), 200);
+    contract.check(http.post("/v1/runs/api/events/unexpected", "{}"), 202);
+    contract.check(http.send("missing", "a", "r", ""), 404);
+    contract.check(http.post("/v1/webhooks/missing", ""), 404);
+    http.waitForOpenWait("api");
+    for (String path : List.of("", "/events", "/events/1/payload", "/history?export=true")) {
+      contract.check(http.get("/v1/runs/api" + path), 200);
+    }
+    for (String path :
+        List.of(
+            "/v1/runs/api/timeouts/hold",
+            "/v1/runs/api/timeouts/release",
+            "/v1/cluster/timeouts/hold",
+            "/v1/cluster/timeouts/release")) {
+      contract.check(http.post(path, ""), 200);
+    }
+    contract.check(http.post("/v1/cluster/settings", "{\"runQuotaBytes\": 2000000000}"), 200);
+    contract.check(http.post("/v1/cluster/settings", "{\"historyRetentionMs\": 9000000000}"), 400);
+    contract.check(http.post("/v1/runs/api/resume", ""), 202);
+    contract.check(http.post("/v1/runs/api/terminate", "{\"reason\": \"test\"}"), 202);
+    contract.check(http.post("/v1/runs/api/cancel", ""), 409);
+    for (String path :
+        List.of(
+            "/v1/runs/api",
+            "/v1/runs",
+            "/v1/dead-letters",
+            "/v1/cluster",
+            "/health/ready",
+            "/health/live",
+            "/",
+            "/console/main.js",
+            "/metrics")) {
+      contract.check(http.get(path), 200);
+    }
+    contract.check(
+        http.post(
+            "/v1/dead-letters/api/2/resend", "{\"runId\": \"api-2\", \"startWorkflow\": \"idle\"}"),
+        202);
+    contract.check(http.post("/v1/dead-letters/api/2/acknowledge", ""), 200);
+    contract.check(http.post("/v1/cluster/init", ""), 409);
+    contract.check(http.post("/v1/cluster/nodes/node1/activate", ""), 200);
+    contract.check(http.post("/v1/cluster/nodes/node1/drain", ""), 409);
+    contract.check(http.post("/v1/cluster/nodes/missing/remove", ""), 404);
+    contract.check(http.post("/v1/cluster/partitions/1/recover", ""), 409);
+    checkBackupOperations(contract);
+    assertThat(contract.getUncheckedOperations()).isEmpty();
+  }
+
+  private static void checkBackupOperations(OpenApiContract contract) throws Exception {
+    contract.check(http.requestWithRetry("PUT", "/v1/backups/b", ""), 200);
+    contract.check(http.post("/v1/backups/b/confirm", ""), 409);
+    for (String step : List.of("snapshot", "confirm", "chunks/0")) {
+      contract.check(http.post("/v1/backups/b/" + step, ""), 200);
+    }
+    contract.check(http.requestWithRetry("DELETE", "/v1/backups/b", ""), 200);
+    contract.check(http.post("/v1/restores/b/slots/0/abort", ""), 200);
+    contract.check(http.post("/v1/restores/b/chunks", "not a chunk"), 400);
+  }
+
+  @Test
+  void everyMetricInTheDocsAndAlertsExists() throws Exception {
+    run("send", "metrics", "a", "--start-workflow=idle");
+    String metrics = http.get("/metrics").text();
+    String documents =
+        Files.readString(Path.of("../../docs/monitoring.md"))
+            + Files.readString(Path.of("../../docs/alerts.yml"));
+    List<String> names =
+        Pattern.compile("\\b(mailrun|process|jvm)_[a-z_]+")
+            .matcher(documents)
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    assertThat(names)
+        .hasSizeGreaterThan(20)
+        .allSatisfy(name -> assertThat(metrics).containsPattern("[\n ]" + name + "[ {]"));
+  }
+
+  private static String run(String... arguments) {
+    Result result = cluster.runCommand(arguments);
+    assertThat(result.exitCode()).as(result.error()).isZero();
+    return result.output().strip();
+  }
+}

@@ -1,0 +1,203 @@
+package dev.mailrun.cli.compatibility;
+
+import static dev.mailrun.cli.compatibility.Fixture.OPEN_ORDER_ID;
+import static dev.mailrun.cli.compatibility.FixtureWorkflows.AMOUNT;
+import static dev.mailrun.cli.compatibility.FixtureWorkflows.PAYMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.cli.TestCluster;
+import dev.mailrun.cli.TestHttp;
+import dev.mailrun.cli.TestInstallation;
+import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.cli.compatibility.FixtureWorkflows.OrderResult;
+import dev.mailrun.cli.process.ForkCommand;
+import dev.mailrun.cluster.wire.MembershipRecord;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.sdk.DeadLetterInfo;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.ReferenceId;
+import dev.mailrun.sdk.SendResult;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.disk.FileSystemDisk;
+import dev.mailrun.testkit.HistoryReplayer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
+
+/** This release must open, answer for and continue whatever an earlier one has stored. */
+final class CompatibilityTest {
+  private static final String FIXTURES = "dev.mailrun.cli.compatibility.Fixture#listAll";
+
+  private TestHttp http;
+  private MailrunClient client;
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void exportedHistoriesReplay(Fixture fixture) throws Exception {
+    var replayer =
+        new HistoryReplayer(FixtureWorkflows.LATER_BUILD.toArray(WorkflowDefinition<?>[]::new));
+    assertThat(fixture.listHistories()).isNotEmpty();
+    for (Path export : fixture.listHistories()) {
+      replayer.replay(export);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void exportedHistoryRejectsOtherCode(Fixture fixture) {
+    var replayer =
+        new HistoryReplayer(
+            WorkflowDefinition.of("order", Integer.class, FixtureWorkflows.SUM.handler()));
+
+    assertThatThrownBy(() -> replayer.replay(fixture.getHistoryDirectory().resolve("open.json")))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void storedRunsGiveTheSameAnswersAndContinue(Fixture fixture, @TempDir Path directory)
+      throws Exception {
+    fixture.extractArchive(directory);
+    try (TestCluster cluster = Fixture.startCluster(directory)) {
+      checkStoredRuns(cluster, directory);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void restoredRunsGiveTheSameAnswersAndContinue(Fixture fixture, @TempDir Path directory)
+      throws Exception {
+    fixture.extractArchive(directory);
+    try (TestCluster cluster = Fixture.startCluster(directory.resolve("restored"))) {
+      TestInstallation.Result restore =
+          cluster.runCommand("restore", fixture.getBackup().toString());
+      assertThat(restore.exitCode()).as(restore.error()).isZero();
+      assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
+      checkStoredRuns(cluster, directory);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup of 0.1.0 does not hold the retention of its cluster",
+      withExceptions = AssertionError.class)
+  void restoreOfTheFirstReleaseKeepsItsRetention(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
+      cluster.runCommand("restore", new Fixture("0.1.0").getBackup().toString());
+
+      JsonNode settings = cluster.getHttp(0).get("/v1/cluster").json().required("settings");
+      assertThat(settings.required("runRetentionMs").asLong())
+          .isEqualTo(Fixture.CENTURY.toMillis());
+    }
+  }
+
+  /** The descendants of a run get other idempotency keys if its partition passes version 2. */
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void forkPassesNoIntermediateVersion(Fixture fixture, @TempDir Path directory) throws Exception {
+    fixture.extractArchive(directory);
+    Path nodeDirectory = Fixture.getClusterDirectory(directory).resolve("node1");
+
+    int exitCode =
+        new CommandLine(new ForkCommand())
+            .execute("drill", "--data-dir=" + nodeDirectory, "--nodes=1=127.0.0.1:7100");
+
+    assertThat(exitCode).isZero();
+    try (DataDirectory data = DataDirectory.open(new FileSystemDisk(nodeDirectory))) {
+      assertThat(
+              MembershipRecord.parseFrom(data.read("membership")).getMap().getStateMachineVersion())
+          .isEqualTo(PartitionEngine.STATE_MACHINE_VERSION);
+    }
+  }
+
+  private void checkStoredRuns(TestCluster cluster, Path archiveDirectory) throws Exception {
+    Path answers = Fixture.getClusterDirectory(archiveDirectory).resolve(Fixture.ANSWERS_FILE);
+    try (MailrunClient startedClient = Fixture.createClient(cluster)) {
+      http = cluster.getHttp(0);
+      client = startedClient;
+      checkAnswers(ApiClient.parseJson(Files.readAllBytes(answers)));
+      checkReferenceIdsAndClosedNames();
+      checkDeadLetters();
+      try (var _ = Fixture.startWorker(cluster, "later", FixtureWorkflows.LATER_BUILD)) {
+        checkOrderCompletes(OPEN_ORDER_ID);
+        checkOrderCompletes("tail");
+        checkSum("long", Fixture.LONG_RUN_EVENT_COUNT + 1);
+        checkSum("continued", 5);
+        checkSum("parked", 4);
+        checkSum("backlog", 3);
+        checkOverdueTimerFires();
+      }
+    }
+  }
+
+  private void checkAnswers(JsonNode answers) throws Exception {
+    assertThat(answers).isNotEmpty();
+    for (Map.Entry<String, JsonNode> answer : answers.properties()) {
+      assertContains(answer.getKey(), http.get(answer.getKey()).json(), answer.getValue());
+    }
+  }
+
+  /** A later release may add fields to an object, but changes nothing else. */
+  private static void assertContains(String path, JsonNode actual, JsonNode expected) {
+    if (expected.isObject()) {
+      expected.forEachEntry(
+          (name, value) -> assertContains(path + " " + name, actual.path(name), value));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as(path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContains(path + " " + index, actual.path(index), expected.path(index));
+      }
+    } else {
+      assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+    }
+  }
+
+  private void checkReferenceIdsAndClosedNames() {
+    assertThat(client.send("long", AMOUNT, 1, ReferenceId.of("long-0")))
+        .isInstanceOfSatisfying(
+            SendResult.Duplicate.class, duplicate -> assertThat(duplicate.conflict()).isFalse());
+    assertThat(client.send("completed", AMOUNT, 8, ReferenceId.of("last")))
+        .isInstanceOfSatisfying(
+            SendResult.Duplicate.class, duplicate -> assertThat(duplicate.conflict()).isTrue());
+    assertThat(client.send(OPEN_ORDER_ID, PAYMENT, 1)).isInstanceOf(SendResult.Refused.class);
+  }
+
+  private void checkDeadLetters() {
+    List<DeadLetterInfo> deadLetters = client.listDeadLetters().toList();
+    assertThat(deadLetters).extracting(DeadLetterInfo::runId).containsExactly("terminated");
+    client.acknowledgeDeadLetter("terminated", 1);
+    assertThat(client.listDeadLetters()).isEmpty();
+  }
+
+  /** The replay must derive the same time, UUID and random number as the earlier release. */
+  private void checkOrderCompletes(String runId) throws Exception {
+    String recordedValues = http.describeRun(runId).path("statusValue").asText();
+    client.send(runId, AMOUNT, 9);
+    assertThat(client.awaitResult(runId, OrderResult.class, TestCluster.TIMEOUT))
+        .isEqualTo(new OrderResult(9, recordedValues));
+  }
+
+  private void checkSum(String runId, int expectedTotal) throws Exception {
+    client.send(runId, AMOUNT, 0);
+    assertThat(client.awaitResult(runId, Integer.class, TestCluster.TIMEOUT))
+        .as(runId)
+        .isEqualTo(expectedTotal);
+  }
+
+  private void checkOverdueTimerFires() throws Exception {
+    long startedAt = http.describeRun("overdue").path("startedAt").asLong();
+    assumeTrue(startedAt < System.currentTimeMillis(), "the clock is before the fixture's date");
+    assertThat(http.waitForClose("overdue").path("status").asText()).isEqualTo("completed");
+  }
+}

@@ -1,0 +1,185 @@
+package dev.mailrun.testkit;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+
+import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ExpireWait;
+import dev.mailrun.protocol.PurgeRun;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.sdk.internal.client.RequestSession;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Does a leader's work for a {@link LocalPartition} after each request: timeouts, tasks, deliveries
+ * and purges. A request from inside a step takes effect at once, and the work it causes comes
+ * later.
+ */
+final class LocalNode implements RequestSession {
+  private final LocalPartition partition;
+  private final LocalWorker worker;
+  private final List<LocalPartition.DueWork> deferredTasks = new ArrayList<>();
+  private boolean executing;
+
+  LocalNode(LocalPartition partition, LocalWorker worker) {
+    this.partition = partition;
+    this.worker = worker;
+  }
+
+  @Override
+  public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
+    execute(() -> callback.accept(applyCommand(command)));
+  }
+
+  private CommandResult applyCommand(Command command) {
+    CommandResult result = partition.apply(command);
+    while (command.hasResendDeadLetter() && result.getCode() == RESULT_CODE_OK) {
+      deliverMessage(command.getRunId());
+      result = partition.apply(command);
+    }
+    return result;
+  }
+
+  @Override
+  public void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
+    QueryResult result = callLocked(() -> partition.query(query));
+    RunDescription run = result.getRun();
+    if (query.getDescribe().getWaitMs() > 0 && result.hasRun() && run.getClosedAt() == 0) {
+      throw new IllegalStateException(
+          "Run \"%s\" is open and cannot close until the test acts; %s"
+              .formatted(run.getRunId(), describeBlocker(run)));
+    }
+    callback.accept(result);
+  }
+
+  @Override
+  public <T> T await(Consumer<Consumer<T>> request) {
+    List<T> results = new ArrayList<>(1);
+    request.accept(results::add);
+    return results.getFirst();
+  }
+
+  @Override
+  public void close() {}
+
+  RunHistory readHistory(String runId) {
+    return callLocked(() -> partition.readHistory(runId));
+  }
+
+  /** Runs {@code action}, and then all work that is due. */
+  void execute(Runnable action) {
+    runLocked(
+        () -> {
+          if (executing) {
+            action.run();
+          } else {
+            executeUntil(partition.getTime(), action);
+          }
+        });
+  }
+
+  void advanceTime(long durationMillis) {
+    runLocked(
+        () -> {
+          if (executing) {
+            throw new IllegalStateException(
+                "advanceTime cannot be called from a handler or a step");
+          }
+          executeUntil(Math.addExact(partition.getTime(), durationMillis), () -> {});
+        });
+  }
+
+  /** Schedules the tasks that the worker could not take earlier. */
+  void retryDeferredTasks() {
+    deferredTasks.forEach(task -> partition.schedule(task.index(), task.runId(), task.dueTime()));
+    deferredTasks.clear();
+  }
+
+  /** The thread that waits for an {@link AttemptThread} holds the lock on its behalf. */
+  private <T> T callLocked(Supplier<T> action) {
+    if (Thread.currentThread() instanceof AttemptThread) {
+      return action.get();
+    }
+    synchronized (this) {
+      return action.get();
+    }
+  }
+
+  private void runLocked(Runnable action) {
+    var unused =
+        callLocked(
+            () -> {
+              action.run();
+              return true;
+            });
+  }
+
+  private void executeUntil(long endTime, Runnable action) {
+    executing = true;
+    try {
+      worker.resetExecutionCounts();
+      action.run();
+      for (var work = partition.pollDueWork(endTime);
+          work != null;
+          work = partition.pollDueWork(endTime)) {
+        if (work.dueTime() > partition.getTime()) {
+          worker.resetExecutionCounts();
+          partition.advanceTo(work.dueTime());
+        }
+        executeWork(work);
+      }
+      partition.advanceTo(endTime);
+    } finally {
+      executing = false;
+    }
+  }
+
+  private void executeWork(LocalPartition.DueWork work) {
+    Command.Builder command = Command.newBuilder().setRunId(work.runId());
+    switch (work.index()) {
+      case TIMERS -> partition.apply(command.setExpire(ExpireWait.getDefaultInstance()).build());
+      case RETENTION -> partition.apply(command.setPurge(PurgeRun.getDefaultInstance()).build());
+      case OUTBOX -> deliverMessage(work.runId());
+      default -> {
+        if (worker.canExecute(partition.getWorkflow(work.runId()))) {
+          worker.executeTask(work.runId());
+        } else {
+          deferredTasks.add(work);
+        }
+      }
+    }
+  }
+
+  private void deliverMessage(String senderId) {
+    Delivery delivery = partition.getNextDelivery(senderId);
+    Command message = delivery.command();
+    CommandResult answer = partition.apply(message);
+    if (answer.getCode() == RESULT_CODE_UNAVAILABLE) {
+      partition.schedule(Table.OUTBOX, senderId, partition.getTime());
+      return;
+    }
+    partition.apply(delivery.createCompletion(senderId, Map.of(message.getRunId(), answer)));
+  }
+
+  private String describeBlocker(RunDescription run) {
+    if (run.hasOpenWait()) {
+      WaitEntry wait = run.getOpenWait();
+      return (wait.getNamesCount() == 0 ? "it sleeps" : "it waits for " + wait.getNamesList())
+          + (wait.hasDeadline() ? " until " + Instant.ofEpochMilli(wait.getDeadline()) : "");
+    }
+    return worker.canExecute(run.getWorkflow())
+        ? "its task failed and awaits a retry"
+        : "handlers are paused, or workflow \"" + run.getWorkflow() + "\" is not registered";
+  }
+}

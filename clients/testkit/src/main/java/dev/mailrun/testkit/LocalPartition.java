@@ -1,0 +1,151 @@
+package dev.mailrun.testkit;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandEffects;
+import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.query.Listings;
+import dev.mailrun.engine.store.SortedMapStore;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Task;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An engine for all slots, with a manual clock and a queue of the work that is due. */
+final class LocalPartition {
+  /** An entry of a due index. Entries with one due time are ordered by {@code sequence}. */
+  record DueWork(long dueTime, long sequence, Table index, String runId) {}
+
+  private final SortedMapStore store = new SortedMapStore();
+  private final PartitionEngine engine;
+  private final Queue<DueWork> dueWork =
+      new PriorityQueue<>(
+          Comparator.comparingLong(DueWork::dueTime).thenComparingLong(DueWork::sequence));
+  private long nextSequence;
+  private volatile long time;
+
+  LocalPartition(long startTime) {
+    engine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, store, 0);
+    time = startTime;
+  }
+
+  long getTime() {
+    return time;
+  }
+
+  /** Moves the clock to {@code newTime}, unless that is in the past. */
+  void advanceTo(long newTime) {
+    time = Math.max(time, newTime);
+  }
+
+  void schedule(Table index, String runId, long dueTime) {
+    dueWork.add(new DueWork(dueTime, nextSequence++, index, runId));
+  }
+
+  /** Removes the earliest work that is due by {@code endTime} and still in its index. */
+  @Nullable DueWork pollDueWork(long endTime) {
+    while (!dueWork.isEmpty() && dueWork.element().dueTime() <= endTime) {
+      DueWork work = dueWork.remove();
+      if (callPinned(work.runId(), run -> run.getDueTime(work.index())) <= work.dueTime()) {
+        return work;
+      }
+    }
+    return null;
+  }
+
+  CommandResult apply(Command command) {
+    CommandResult refusal = CommandValidator.validate(command);
+    if (refusal != null) {
+      return refusal;
+    }
+    engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(time)
+            .setLatest(time)
+            .setPolicy(PartitionEngine.DEFAULT_POLICY)
+            .build());
+    return callPinned(command.getRunId(), run -> applyToHandle(run, command));
+  }
+
+  private CommandResult applyToHandle(RunHandle run, Command command) {
+    CommandEffects effects = engine.apply(run, command);
+    effects.dueIndexes().forEach(index -> schedule(index, run.getRunId(), run.getDueTime(index)));
+    return effects.result();
+  }
+
+  QueryResult query(Query query) {
+    if (!query.hasListRuns() && !query.hasListDeadLetters()) {
+      return callPinned(query.getRunId(), run -> engine.query(run, query));
+    }
+    var batch = new WriteBatch();
+    engine.drainWrites(batch);
+    store.write(batch);
+    engine.onWritesStored();
+    return Listings.list(
+        store, SlotRange.ALL, Listings.addTime(query, time), engine.getTimeAdjustment());
+  }
+
+  String getWorkflow(String runId) {
+    return callPinned(runId, RunHandle::getWorkflow);
+  }
+
+  /** Returns the task of a run that has handler work. */
+  Task buildTask(String runId) {
+    return callPinned(
+        runId,
+        run -> HistoryBlocks.expandTask(requireNonNull(engine.buildTask(run, 0, 0))).build());
+  }
+
+  /** Returns the first message of an outbox that is not empty. */
+  Delivery getNextDelivery(String runId) {
+    return callPinned(runId, run -> requireNonNull(engine.getNextDelivery(run)));
+  }
+
+  RunHistory readHistory(String runId) {
+    QueryResult page = readHistoryPage(runId, 0);
+    if (page.getCode() != RESULT_CODE_OK) {
+      throw new IllegalArgumentException("Run \"" + runId + "\" does not exist");
+    }
+    RunDescription run = page.getRun();
+    List<HistoryEntry> entries = new ArrayList<>(page.getHistoryList());
+    while (entries.size() < run.getHistoryLength()) {
+      entries.addAll(readHistoryPage(runId, entries.size()).getHistoryList());
+    }
+    return new RunHistory(run, entries);
+  }
+
+  private QueryResult readHistoryPage(String runId, int fromPosition) {
+    var read = ReadHistory.newBuilder().setFromPosition(fromPosition).setIncludePayloads(true);
+    return query(Query.newBuilder().setRunId(runId).setReadHistory(read).build());
+  }
+
+  private <T> T callPinned(String runId, Function<RunHandle, T> action) {
+    RunHandle run = engine.pinRun(runId);
+    try {
+      return action.apply(run);
+    } finally {
+      run.unpin();
+    }
+  }
+}

@@ -1,0 +1,319 @@
+package dev.mailrun.engine.build;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.format.BackupBuilds;
+import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.task.Tasks;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.EarlierBuilds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The builds that have received tasks of one partition, and when each last lost one. */
+public final class BuildLedger {
+  public static final int MAX_INACTIVE_BUILDS = 64;
+
+  /** Bounds the total length of the change IDs in one exported record. */
+  private static final int MAX_EXPORTED_CHANGE_ID_LENGTH = 2_048;
+
+  private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
+
+  /** A run that was runnable at this index time may have lost a task on any build. */
+  private long unknownUntil;
+
+  /** From version 3: {@link #unknownUntil} stands only for the builds of a backup's cluster. */
+  private boolean isUnknownOnlyByRestore;
+
+  private long updateCount;
+
+  /** From version 3 on it is true, and {@link #protocol1ActiveAt} takes its place. */
+  private boolean unknownBuildsUseOccurrenceKeys;
+
+  private boolean isVersion3;
+  private long protocol1ActiveAt;
+  private boolean hasActiveProtocol1Build;
+  private long version2StartTime;
+
+  public BuildLedger(PartitionMetadata stored) {
+    int version = stored.getPolicy().getStateMachineVersion();
+    stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
+    unknownUntil = version >= 2 ? stored.getBuildsUnknownUntil() : stored.getLogTime();
+    isVersion3 = version >= 3;
+    isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
+    unknownBuildsUseOccurrenceKeys = isVersion3 || stored.getUnknownBuildsUseOccurrenceKeys();
+    protocol1ActiveAt = stored.getProtocol1ActiveAt();
+    version2StartTime = stored.getVersion2StartTime();
+    hasActiveProtocol1Build = listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
+  }
+
+  public BuildLedger createCopy() {
+    PartitionMetadata.Builder metadata = PartitionMetadata.newBuilder();
+    metadata.getPolicyBuilder().setStateMachineVersion(isVersion3 ? 3 : 2);
+    writeTo(metadata);
+    return new BuildLedger(metadata.build());
+  }
+
+  /** Adds the fields of the state machine version in the policy of {@code metadata}. */
+  public void writeTo(PartitionMetadata.Builder metadata) {
+    metadata
+        .addAllBuilds(listRecords())
+        .setBuildsUnknownUntil(
+            metadata.getPolicy().getStateMachineVersion() >= 2 ? unknownUntil : 0)
+        .setUnknownBuildsUseOccurrenceKeys(!isVersion3 && unknownBuildsUseOccurrenceKeys)
+        .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
+        .setVersion2StartTime(version2StartTime)
+        .setProtocol1ActiveAt(protocol1ActiveAt);
+  }
+
+  /** Returns the last index time at which a worker of protocol version 1 could get tasks, or 0. */
+  public long getProtocol1ActiveAt() {
+    return protocol1ActiveAt;
+  }
+
+  /**
+   * Keeps the last time of version 1, at the end of version 2. That is {@link #unknownUntil},
+   * unless an evicted build or a backup of version 2 has raised it.
+   */
+  public void recordVersion2StartTime() {
+    if (!unknownBuildsUseOccurrenceKeys && listRecords().size() < MAX_INACTIVE_BUILDS) {
+      version2StartTime = unknownUntil;
+    }
+  }
+
+  public long getVersion2StartTime() {
+    return version2StartTime;
+  }
+
+  /** Derives {@link #getProtocol1ActiveAt} from what the earlier versions have recorded. */
+  public void switchToVersion3() {
+    isVersion3 = true;
+    protocol1ActiveAt = unknownBuildsUseOccurrenceKeys ? 0 : unknownUntil;
+    unknownBuildsUseOccurrenceKeys = true;
+    listRecords().forEach(this::recordProtocol1Loss);
+  }
+
+  /**
+   * Makes a restored run without a history select the key scheme that it selected in the backup's
+   * cluster, where its steps may have run after the backup.
+   */
+  public void setBackupVersion(int stateMachineVersion, long indexTime) {
+    if (isVersion3) {
+      protocol1ActiveAt = stateMachineVersion >= 2 ? 0 : indexTime;
+      isUnknownOnlyByRestore = true;
+    } else {
+      unknownBuildsUseOccurrenceKeys = stateMachineVersion >= 2;
+    }
+  }
+
+  /** Records a log entry. State machine version 1 lists no builds, and all have protocol 1. */
+  public void recordActivity(long indexTime, boolean followsVersion1) {
+    if (isVersion3 && (followsVersion1 || hasActiveProtocol1Build)) {
+      protocol1ActiveAt = Math.max(protocol1ActiveAt, indexTime);
+    }
+  }
+
+  public List<BuildRecord> listRecords() {
+    return recordsByWorkflow.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the record of the same build as {@code build}, or else {@code build}. */
+  public BuildRecord getRecord(BuildRecord build) {
+    return recordsByWorkflow.getOrDefault(build.getWorkflow(), List.of()).stream()
+        .filter(other -> isSameBuild(other, build))
+        .findFirst()
+        .orElse(build);
+  }
+
+  public void markUnknownUntil(long indexTime) {
+    unknownUntil = Math.max(unknownUntil, indexTime);
+  }
+
+  /** Returns the number of calls of {@link #update} on this object. */
+  public long getUpdateCount() {
+    return updateCount;
+  }
+
+  /** Replaces the record of a build. Beyond the limit, the oldest loss becomes one of any build. */
+  public void update(BuildRecord record) {
+    updateCount++;
+    remove(record);
+    if (record.getActive() || record.getTaskLostAt() > unknownUntil) {
+      getRecords(record.getWorkflow()).add(record);
+    }
+    if (record.getProtocolVersion() < 2) {
+      recordProtocol1Loss(record);
+      hasActiveProtocol1Build =
+          listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
+    }
+    if (!record.getActive()) {
+      listRecords().stream()
+          .filter(other -> !other.getActive())
+          .sorted(Comparator.comparingLong(BuildRecord::getTaskLostAt).reversed())
+          .skip(MAX_INACTIVE_BUILDS)
+          .forEach(
+              oldest -> {
+                markUnknownUntil(oldest.getTaskLostAt());
+                isUnknownOnlyByRestore = false;
+                unknownBuildsUseOccurrenceKeys &= isVersion3 || oldest.getProtocolVersion() >= 2;
+                remove(oldest);
+              });
+    }
+  }
+
+  /**
+   * Describes the builds other than {@code current} that may have lost a task of a run that has
+   * been runnable since {@code runnableSince}, or returns null if there is none.
+   */
+  public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, long runnableSince) {
+    if (runnableSince <= unknownUntil) {
+      return EarlierBuilds.newBuilder()
+          .setPositionKeys(!unknownBuildsUseOccurrenceKeys || runnableSince <= protocol1ActiveAt)
+          .build();
+    }
+    List<List<String>> changeIdsByBuild = new ArrayList<>();
+    int minProtocolVersion = Integer.MAX_VALUE;
+    for (BuildRecord other : recordsByWorkflow.getOrDefault(current.getWorkflow(), List.of())) {
+      if (other.getTaskLostAt() >= runnableSince && !isSameBuild(other, current)) {
+        changeIdsByBuild.add(other.getChangeIdsList());
+        minProtocolVersion = Math.min(minProtocolVersion, Math.max(1, other.getProtocolVersion()));
+      }
+    }
+    return changeIdsByBuild.isEmpty()
+        ? null
+        : EarlierBuilds.newBuilder()
+            .addAllChangeIds(intersectChangeIds(changeIdsByBuild.stream()))
+            .setPositionKeys(minProtocolVersion < 2)
+            .setMinProtocolVersion(minProtocolVersion)
+            .build();
+  }
+
+  /** Describes the builds other than {@code current} that may have lost a task of {@code run}. */
+  public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, RunHandle run) {
+    RunRecord.Builder record = Objects.requireNonNull(run.getRun()).record;
+    long runnableSince = Tasks.getRunnableSince(record);
+    EarlierBuilds earlierBuilds = findEarlierBuilds(current, runnableSince);
+    if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
+      return earlierBuilds;
+    }
+    List<BuildRecord> laterBuilds =
+        streamRecords(current.getWorkflow())
+            .filter(build -> build.getTaskLostAt() >= runnableSince && !isSameBuild(build, current))
+            .toList();
+    List<BuildRecord> backupBuilds = record.getBackupBuilds().getBuildsList();
+    List<BuildRecord> otherBuilds =
+        Stream.concat(backupBuilds.stream(), laterBuilds.stream())
+            .filter(build -> !isSameBuild(build, current))
+            .map(BuildLedger::toIdentity)
+            .toList();
+    // If no build was active at the backup, any build may have executed the run after it.
+    if (otherBuilds.isEmpty() && !backupBuilds.isEmpty() && !earlierBuilds.getPositionKeys()) {
+      return null;
+    }
+    return earlierBuilds.toBuilder()
+        .clearChangeIds()
+        .addAllChangeIds(listCommonChangeIds(record, laterBuilds))
+        .setAllowsDecodeError(record.getDecodeFailureBuildsList().containsAll(otherBuilds))
+        .build();
+  }
+
+  /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
+  public void exportRecord(RunRecord.Builder record) {
+    if (!isVersion3
+        || record.getFinalStatusValue() != 0
+        || record.hasOpenWait()
+        || record.hasOpenDelivery()) {
+      return;
+    }
+    long runnableSince = Tasks.getRunnableSince(record);
+    if (hasUnknownBuilds(runnableSince)) {
+      record.setBackupBuilds(BackupBuilds.newBuilder().addBuilds(BuildRecord.getDefaultInstance()));
+      return;
+    }
+    List<BuildRecord> builds =
+        streamRecords(record.getWorkflow())
+            .filter(build -> build.getActive() || build.getTaskLostAt() >= runnableSince)
+            .toList();
+    BackupBuilds.Builder exported = BackupBuilds.newBuilder();
+    Stream.concat(record.getBackupBuilds().getBuildsList().stream(), builds.stream())
+        .map(BuildLedger::toIdentity)
+        .distinct()
+        .limit(2)
+        .forEach(exported::addBuilds);
+    int totalLength = 0;
+    for (String changeId : listCommonChangeIds(record, builds)) {
+      totalLength += changeId.length();
+      if (totalLength > MAX_EXPORTED_CHANGE_ID_LENGTH) {
+        break;
+      }
+      exported.addChangeIds(changeId);
+    }
+    record.setBackupBuilds(exported);
+  }
+
+  /** Returns the changes that {@code builds} have, and the builds before this ledger's records. */
+  private List<String> listCommonChangeIds(RunRecord.Builder record, List<BuildRecord> builds) {
+    Stream<List<String>> changeIdsByBuild = builds.stream().map(BuildRecord::getChangeIdsList);
+    return intersectChangeIds(
+        Tasks.getRunnableSince(record) > unknownUntil
+            ? changeIdsByBuild
+            : Stream.concat(
+                changeIdsByBuild, Stream.of(record.getBackupBuilds().getChangeIdsList())));
+  }
+
+  private static List<String> intersectChangeIds(Stream<List<String>> changeIdsByBuild) {
+    return changeIdsByBuild
+        .reduce((common, changeIds) -> common.stream().filter(changeIds::contains).toList())
+        .orElse(List.of());
+  }
+
+  /** Ignores the builds of a backup's cluster that the backup does not name. */
+  private boolean hasUnknownBuilds(long runnableSince) {
+    return runnableSince <= unknownUntil && !isUnknownOnlyByRestore;
+  }
+
+  private Stream<BuildRecord> streamRecords(String workflow) {
+    return recordsByWorkflow.getOrDefault(workflow, List.of()).stream();
+  }
+
+  private void recordProtocol1Loss(BuildRecord record) {
+    if (isVersion3 && record.getProtocolVersion() < 2) {
+      protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
+    }
+  }
+
+  private List<BuildRecord> getRecords(String workflow) {
+    return recordsByWorkflow.computeIfAbsent(workflow, unused -> new ArrayList<>());
+  }
+
+  private void remove(BuildRecord build) {
+    List<BuildRecord> records = getRecords(build.getWorkflow());
+    records.removeIf(other -> isSameBuild(other, build));
+    if (records.isEmpty()) {
+      recordsByWorkflow.remove(build.getWorkflow());
+    }
+  }
+
+  private static boolean isActiveProtocol1Build(BuildRecord record) {
+    return record.getActive() && record.getProtocolVersion() < 2;
+  }
+
+  /** Keeps only the fields that {@link #isSameBuild} compares. */
+  private static BuildRecord toIdentity(BuildRecord build) {
+    return BuildRecord.newBuilder()
+        .setBuildId(build.getBuildId())
+        .setProtocolVersion(build.getProtocolVersion())
+        .build();
+  }
+
+  private static boolean isSameBuild(BuildRecord first, BuildRecord second) {
+    return first.getBuildId().equals(second.getBuildId())
+        && first.getProtocolVersion() == second.getProtocolVersion();
+  }
+}

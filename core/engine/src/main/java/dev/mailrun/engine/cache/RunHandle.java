@@ -1,0 +1,362 @@
+package dev.mailrun.engine.cache;
+
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.index.IndexEntries;
+import dev.mailrun.engine.item.InlineLimits;
+import dev.mailrun.engine.item.ItemKey;
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.record.RecordCodec;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.retention.Retention;
+import dev.mailrun.engine.store.RecordCompression;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.task.KeySchemes;
+import dev.mailrun.engine.task.Parking;
+import dev.mailrun.engine.task.RepeatedCommits;
+import dev.mailrun.engine.wait.TimerEntry;
+import dev.mailrun.engine.wait.Waits;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.protocol.RunStatus;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache entry of one run ID, whether or not the run exists. It is valid from {@code
+ * PartitionEngine.pinRun} to the matching {@link #unpin}. Methods that describe the run read the
+ * store synchronously if the handle is not loaded.
+ */
+public final class RunHandle {
+  private final RunCache cache;
+  private final String runId;
+  private final byte[] key;
+  private final int slot;
+  private boolean loadBegun;
+  private boolean loaded;
+
+  /** The record as it was last loaded or encoded, or null if the run did not exist. */
+  private byte @Nullable [] encoded;
+
+  /** {@link Run#hasExternalItems} of {@link #encoded}; valid once it has been decoded. */
+  private boolean encodedHasExternalItems;
+
+  /** {@link Run#hasUnsealedItems} at the last {@link #encodeRun}; true before the first. */
+  private boolean mayHaveUnsealedItems = true;
+
+  /** Whether {@link #run} has changes that {@link #encoded} lacks. */
+  private boolean encodingStale;
+
+  /** Present only until the cache decodes another run. */
+  private @Nullable Run run;
+
+  private @Nullable IndexEntries indexEntries;
+
+  /** The index entries of the last checkpoint; present exactly while the handle is dirty. */
+  private @Nullable IndexEntries storedIndexEntries;
+
+  private int storedCheckpointCount;
+  private boolean hasDeletedRun;
+
+  int pinCount;
+  @Nullable RunHandle older;
+  @Nullable RunHandle newer;
+
+  RunHandle(RunCache cache, String runId) {
+    this.cache = cache;
+    this.runId = runId;
+    this.key = RunKeys.encodeRunKey(runId);
+    this.slot = RunKeys.decodeSlot(key);
+  }
+
+  public String getRunId() {
+    return runId;
+  }
+
+  public int getSlot() {
+    return slot;
+  }
+
+  /** Returns the key in {@link Table#RUNS}, which the caller must not modify. */
+  public byte[] getKey() {
+    return key;
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  /** Returns true for the one caller that should read the key and call {@link #completeLoad}. */
+  public boolean beginLoad() {
+    boolean first = !loaded && !loadBegun;
+    loadBegun = true;
+    return first;
+  }
+
+  /** Supplies the stored record, or null if there is none. A loaded handle ignores it. */
+  public void completeLoad(byte @Nullable [] value) {
+    if (!loaded) {
+      loaded = true;
+      encoded = value == null ? null : RecordCompression.decompressRecord(value);
+    }
+  }
+
+  public void unpin() {
+    cache.unpin(this);
+  }
+
+  public boolean exists() {
+    return getStatus() != RUN_STATUS_UNSPECIFIED;
+  }
+
+  public boolean isClosed() {
+    return getIndexEntries().isClosed();
+  }
+
+  /** Returns the status, which is unspecified if the run does not exist. */
+  public RunStatus getStatus() {
+    return getIndexEntries().status();
+  }
+
+  /** Returns the workflow, which is empty if the run does not exist. */
+  public String getWorkflow() {
+    return getIndexEntries().workflow();
+  }
+
+  /** Returns the time of the run's entry in a due index, or {@link Long#MAX_VALUE}. */
+  public long getDueTime(Table index) {
+    return getIndexEntries().getDueTime(index);
+  }
+
+  public int getTimerGroup() {
+    IndexEntries entries = getIndexEntries();
+    return entries.timerGroup() == TimerEntry.NO_GROUP && entries.timerTime() != IndexEntries.ABSENT
+        ? TimerEntry.computeGroup(requireNonNull(getRun()).record)
+        : Math.max(entries.timerGroup(), 0);
+  }
+
+  /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. TIMERS may be due sooner. */
+  public long getDeadline() {
+    Run decoded = getRun();
+    return decoded == null ? Long.MAX_VALUE : Waits.getDeadline(decoded);
+  }
+
+  /**
+   * Returns a typical size of what an operation on this run loads: its input, its result, and a few
+   * history entries of average size.
+   */
+  long estimateItemBytes() {
+    Run decoded = getRun();
+    if (decoded == null) {
+      return 0;
+    }
+    long historyBytes = decoded.record.getHistoryBytes() + decoded.record.getReadBytes();
+    return historyBytes / Math.max(1, decoded.history.getLength() / 2)
+        + decoded.record.getInput().getSize()
+        + decoded.record.getResult().getSize();
+  }
+
+  /**
+   * Returns the size of {@code maxEventCount} unread events of average size, or of all. It may
+   * return 0 if the record holds them.
+   */
+  public long estimateUnreadBytes(int maxEventCount) {
+    Run decoded = mayHaveUnsealedItems() ? getRun() : null;
+    if (decoded == null || decoded.record.getUnreadCount() == 0) {
+      return 0;
+    }
+    long unreadCount = decoded.record.getUnreadCount();
+    return decoded.record.getUnreadBytes() / unreadCount * Math.min(unreadCount, maxEventCount);
+  }
+
+  /** Returns false if {@link Run#hasUnsealedItems} is known to be false without decoding. */
+  boolean mayHaveUnsealedItems() {
+    return run != null || mayHaveUnsealedItems;
+  }
+
+  InlineLimits getInlineLimits() {
+    return cache.getInlineLimits();
+  }
+
+  /** Returns whether the run's next task or its dead letters wait for purges. */
+  public boolean hasReadSearch() {
+    Run current = getRun();
+    return current != null && current.record.hasReadSearch();
+  }
+
+  /** Returns about how many items the next purge of the run touches, besides sealed entries. */
+  public int estimatePurgedItemCount() {
+    return Retention.estimateItemCount(requireNonNull(getRun()));
+  }
+
+  /** Returns whether a task has failed since the run last suspended, also if it was resumed. */
+  public boolean hasTaskFailure() {
+    Run decoded = getRun();
+    return decoded != null
+        && (decoded.record.getTaskFailureCount() > 0 || decoded.record.getRunnableSince() != 0);
+  }
+
+  /** Returns the builds whose workers have died on the loaded run since its last progress. */
+  public Set<String> getCrashedBuildIds() {
+    return Set.copyOf(requireNonNull(getRun()).record.getCrashedBuildIdsList());
+  }
+
+  /** Returns whether the run is not parked, and its next failed task would park it. */
+  public boolean isAtLastAttempt() {
+    Run decoded = getRun();
+    return decoded != null
+        && decoded.record.getTaskFailureCount() == Parking.MAX_CONSECUTIVE_FAILURES - 1;
+  }
+
+  /** Returns whether the run is parked, and has killed a worker of the build {@code buildId}. */
+  public boolean isParkedForKillingBuild(String buildId) {
+    Run decoded = getRun();
+    return decoded != null
+        && decoded.record.getParked()
+        && decoded.record.getCrashedBuildIdsList().contains(buildId);
+  }
+
+  /** Returns the least {@code WorkerHello.protocol_version} that can execute the run. */
+  public int getMinWorkerProtocolVersion() {
+    Run decoded = getRun();
+    return decoded == null ? 0 : decoded.record.getMinWorkerProtocolVersion();
+  }
+
+  /** Returns whether a worker of protocol version 1 would give the run other idempotency keys. */
+  public boolean expectsOccurrenceKeys() {
+    Run decoded = getRun();
+    return decoded != null && KeySchemes.allowsOccurrence(decoded);
+  }
+
+  /** Returns whether the run has handler work, and the history that {@code task} describes. */
+  public boolean matchesTask(ReclaimTask task) {
+    Run decoded = getRun();
+    return decoded != null && RepeatedCommits.matchesTask(decoded, task);
+  }
+
+  /** Returns a failure without a cause, for a task at the current position of an existing run. */
+  public FailTask.Builder createTaskFailure() {
+    Run decoded = requireNonNull(getRun());
+    return FailTask.newBuilder()
+        .setInstanceId(decoded.record.getInstanceId())
+        .setGeneration(decoded.record.getGeneration())
+        .setPosition(decoded.history.getLength());
+  }
+
+  public IndexEntries getIndexEntries() {
+    if (indexEntries == null) {
+      indexEntries = IndexEntries.derive(getRun());
+    }
+    return indexEntries;
+  }
+
+  public @Nullable Run getRun() {
+    if (!loaded) {
+      completeLoad(cache.readRecord(key));
+    }
+    if (run == null && encoded != null) {
+      run = cache.decodeRun(this, encoded);
+      encodedHasExternalItems = run.hasExternalItems();
+    }
+    return run;
+  }
+
+  /**
+   * Records that the run was modified, created, or deleted if {@code updatedRun} is null. The
+   * caller has called {@link #getIndexEntries} before the modification.
+   */
+  public void update(@Nullable Run updatedRun) {
+    if (storedIndexEntries == null) {
+      storedIndexEntries = requireNonNull(indexEntries);
+
+      cache.addDirty(this);
+    }
+    run = updatedRun;
+    encodingStale = updatedRun != null;
+    if (updatedRun == null) {
+      encoded = null;
+      hasDeletedRun = true;
+    }
+    indexEntries = IndexEntries.derive(updatedRun);
+  }
+
+  /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
+  void drainWrites(WriteBatch batch) {
+    getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
+    encodeRun();
+    if (encoded == null) {
+      batch.delete(Table.RUNS, key);
+    } else {
+      batch.put(Table.RUNS, key, encoded);
+    }
+    storedIndexEntries = null;
+    indexEntries = null;
+  }
+
+  /** Replaces the decoded run by its record. */
+  void encodeRun() {
+    if (run == null) {
+      return;
+    }
+    if (encodingStale) {
+      encoded = run.encode();
+      encodedHasExternalItems = run.hasExternalItems();
+      encodingStale = false;
+    }
+    mayHaveUnsealedItems = run.hasUnsealedItems();
+
+    run = null;
+  }
+
+  /** Releases the pin that the handle took when it became dirty. */
+  void onWritesStored() {
+    storedCheckpointCount++;
+    unpin();
+  }
+
+  int getStoredCheckpointCount() {
+    return storedCheckpointCount;
+  }
+
+  /** Returns null if every external item is newer than the last encoding, and thus buffered. */
+  public @Nullable ItemPrefetch createPrefetch(Consumer<Run> operation) {
+    return getRun() != null && encoded != null && encodedHasExternalItems
+        ? new ItemPrefetch(this, encoded, operation)
+        : null;
+  }
+
+  void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {
+    cache.setPrefetchedItems(values);
+  }
+
+  void onIdle() {
+    encodeRun();
+    indexEntries = null;
+  }
+
+  boolean hasSealedFormat() {
+    return encoded != null && RecordCodec.hasSealedFormat(encoded);
+  }
+
+  /** Returns whether the store may hold items of a deleted run with this ID. */
+  boolean hasDeletedRun() {
+    return hasDeletedRun;
+  }
+
+  /** Reads one value of each object that the handle refers to, and returns their sum. */
+  long touchObjects() {
+    return (long) getEncodedSize()
+        + key.length
+        + runId.length()
+        + (indexEntries == null ? 0 : indexEntries.timerTime())
+        + (storedIndexEntries == null ? 0 : storedIndexEntries.timerTime());
+  }
+
+  public int getEncodedSize() {
+    return encoded == null ? 0 : encoded.length;
+  }
+}

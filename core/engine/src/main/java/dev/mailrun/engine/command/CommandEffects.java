@@ -1,0 +1,13 @@
+package dev.mailrun.engine.command;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.CommandResult;
+import java.util.Set;
+
+/**
+ * What applying one command did to its run.
+ *
+ * @param dueIndexes the due indexes whose entry was added or changed, or whose work must be done
+ *     again. The store may show such an entry only after the next checkpoint.
+ */
+public record CommandEffects(CommandResult result, Set<Table> dueIndexes, boolean closedRun) {}

@@ -1,0 +1,206 @@
+package dev.mailrun.engine.deadletter;
+
+import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNREAD;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DEAD_LETTER_RESOLVED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.format.PendingResend;
+import dev.mailrun.engine.format.Resend;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.index.IndexEntries;
+import dev.mailrun.engine.outbox.DeliveryFence;
+import dev.mailrun.engine.record.Identifiers;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.task.KeySchemes;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.SendEvent;
+
+/**
+ * Moves dead letters to other runs through the outbox.
+ *
+ * <p>A dead letter reaches at most one run. Its target is recorded before the first attempt leaves,
+ * and no other target or acknowledgement is admitted until an answer is recorded. An acceptance is
+ * final. A refusal frees the letter, which is safe because it holds for every attempt that may
+ * still be in flight; see {@link DeliveryFence}.
+ *
+ * <p>An open run can commit a message while a re-send is in flight, so re-sends have delivery IDs
+ * of their own, the negative numbers.
+ */
+public final class Resends {
+  private static final int MAX_PENDING_COUNT = 64;
+  private static final CommandResult PENDING =
+      Results.create(RESULT_CODE_OK, "The re-send is pending");
+
+  private Resends() {}
+
+  static boolean isPending(StoredEvent letter) {
+    return letter.hasResend() && !letter.getResend().hasAnswer();
+  }
+
+  static boolean isAccepted(StoredEvent letter) {
+    return letter.getResend().getAnswer().getCode() == RESULT_CODE_ACCEPTED;
+  }
+
+  /** Returns OK while the re-send is pending, and afterwards the answer of the target. */
+  public static CommandResult applyResend(Run run, ResendDeadLetter request, LogContext context) {
+    StoredEvent letter = DeadLetters.findDeadLetter(run, request.getSequence());
+    if (letter == null) {
+      return DeadLetters.createNotFound(run, request.getSequence());
+    }
+    Resend last = letter.getResend();
+    if (last.hasAnswer() && last.getRequestToken() == request.getRequestToken()) {
+      return last.getAnswer();
+    }
+    if (!isPending(letter) && !isAccepted(letter)) {
+      return beginResend(run, request, letter, context);
+    }
+    if (!last.getTargetRunId().equals(request.getTargetRunId())) {
+      return createAlreadyResent(run, letter, context);
+    }
+    return isPending(letter)
+        ? PENDING
+        : last.getAnswer().toBuilder().setCode(RESULT_CODE_DUPLICATE).build();
+  }
+
+  /** The answer is retryable while the target may still refuse {@code letter}. */
+  static CommandResult createAlreadyResent(Run run, StoredEvent letter, LogContext context) {
+    return RunResults.createRefusal(
+        isPending(letter) && context.isVersionAtLeast(3)
+            ? RESULT_CODE_UNAVAILABLE
+            : RESULT_CODE_DEAD_LETTER_RESOLVED,
+        "The dead letter %s re-sent to run \"%s\""
+            .formatted(isPending(letter) ? "is being" : "was", letter.getResend().getTargetRunId()),
+        run);
+  }
+
+  /**
+   * Notes at the first change after version 1, which left {@code previous}, that it had letters.
+   */
+  public static void markLettersOfVersion1(Run run, IndexEntries previous, LogContext context) {
+    if (context.isVersionAtLeast(3) && ByteString.EMPTY.equals(previous.deadLetterValue())) {
+      run.record.setHasVersion1DeadLetters(true);
+    }
+  }
+
+  /** Stores the end of version 1 in a run that existed then, because a backup has no metadata. */
+  public static void exportRecord(RunRecord.Builder record, LogContext context) {
+    if (record.getStartedAt() <= context.version1EndTime()) {
+      record.setVersion1EndTime(context.version1EndTime());
+    }
+  }
+
+  /** Returns the delivery ID of the first pending re-send. */
+  public static long getDeliveryId(Run run) {
+    return -run.record.getCompletedResendCount() - 1;
+  }
+
+  /** Returns the command of the first pending re-send. */
+  public static Command buildCommand(Run run, LogContext context) {
+    PendingResend pending = run.record.getPendingResends(0);
+    ResendDeadLetter request = pending.getRequest();
+    long instanceId = run.record.getInstanceId();
+    StoredEvent letter = run.mailbox.getEvent(request.getSequence());
+    String suffix =
+        request.getReferenceId().isEmpty() ? letter.getReferenceId() : request.getReferenceId();
+    SendEvent.Builder send =
+        SendEvent.newBuilder()
+            .setName(request.getName().isEmpty() ? letter.getName() : request.getName())
+            .setReferenceId(
+                Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
+            .setPayload(run.payloads.load(letter.getPayload()))
+            .setDeliveryStamp(pending.getDeliveryStamp());
+    if (run.record.getHasVersion1DeadLetters()) {
+      send.setEarlierReferenceId(suffix).setSourceClosedAt(run.record.getClosedAt());
+    }
+    if (!request.getStartWorkflow().isEmpty()) {
+      send.getStartBuilder()
+          .setWorkflow(request.getStartWorkflow())
+          .setInstanceId(
+              Identifiers.deriveInstanceId(
+                  instanceId, request.getTargetRunId(), -request.getSequence()));
+      KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
+    }
+    return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
+  }
+
+  /** Records the target's {@code result} for the first pending re-send. */
+  public static void completeResend(Run run, CommandResult result, LogContext context) {
+    RunRecord.Builder record = run.record;
+    PendingResend pending = record.getPendingResends(0);
+    boolean startsRun = !pending.getRequest().getStartWorkflow().isEmpty();
+    CommandResult answer =
+        DeliveryFence.resolveAnswer(result, pending.getDeliveryStamp(), startsRun, context);
+    if (DeliveryFence.isFenced(answer)) {
+      long stamp = Math.max(pending.getDeliveryStamp(), answer.getRenewedStamp());
+      record.setPendingResends(0, pending.toBuilder().setDeliveryStamp(stamp));
+      return;
+    }
+    long sequence = pending.getRequest().getSequence();
+    record.removePendingResends(0).setCompletedResendCount(record.getCompletedResendCount() + 1);
+    StoredEvent.Builder letter = run.mailbox.getEvent(sequence).toBuilder();
+    CommandResult.Builder recorded = letter.getResendBuilder().setAnswer(answer).getAnswerBuilder();
+    // Only this dead letter has the reference ID, so a duplicate is an earlier attempt.
+    if (answer.getCode() == RESULT_CODE_ACCEPTED || answer.getCode() == RESULT_CODE_DUPLICATE) {
+      recorded.setCode(RESULT_CODE_ACCEPTED);
+      record.setResentAt(context.now());
+      DeadLetters.markAcknowledged(run, sequence, letter, context);
+    } else if (answer.getCode() == RESULT_CODE_UNKNOWN) {
+      recorded.setPermanent(true);
+      run.mailbox.setEvent(sequence, letter.setDeliveryUnknown(true));
+    } else {
+      recorded.setMessage("The target refused the event. " + answer.getMessage());
+      run.mailbox.setEvent(sequence, letter);
+    }
+  }
+
+  private static CommandResult beginResend(
+      Run run, ResendDeadLetter request, StoredEvent letter, LogContext context) {
+    if (letter.getAcknowledged()) {
+      return RunResults.createRefusal(
+          RESULT_CODE_DEAD_LETTER_RESOLVED, "The dead letter is acknowledged", run);
+    }
+    if (!request.getForce() && DeadLetters.getCause(run, letter) != DEAD_LETTER_CAUSE_UNREAD) {
+      return RunResults.createRefusal(
+          RESULT_CODE_FORCE_REQUIRED,
+          "A handler may have received the event, so it may have had effects. Check its completed steps, and set force to re-send it",
+          run);
+    }
+    Resend last = letter.getResend();
+    // A request that had force from the start is no decision to risk a second delivery.
+    if (last.getAnswer().getCode() == RESULT_CODE_UNKNOWN
+        && last.getTargetRunId().equals(request.getTargetRunId())) {
+      return RunResults.createRefusal(
+          RESULT_CODE_DEAD_LETTER_RESOLVED,
+          "Run \"%s\" may have stored the dead letter before its retention ended. Acknowledge it, or re-send it to another runId"
+              .formatted(last.getTargetRunId()),
+          run);
+    }
+    if (run.record.getPendingResendsCount() == MAX_PENDING_COUNT) {
+      return Results.create(
+          RESULT_CODE_OVERLOADED, "The run has " + MAX_PENDING_COUNT + " pending re-sends");
+    }
+    var resend =
+        Resend.newBuilder()
+            .setTargetRunId(request.getTargetRunId())
+            .setRequestToken(request.getRequestToken());
+    run.mailbox.setEvent(request.getSequence(), letter.toBuilder().setResend(resend));
+    run.record.addPendingResends(
+        PendingResend.newBuilder()
+            .setRequest(request)
+            .setDeliveryStamp(DeliveryFence.createStamp(context)));
+    return PENDING;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.mailrun.engine.item;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredList;
+import dev.mailrun.engine.record.RecordCodec;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A list of serialized messages with O(1) access at any length. The first items stay in the run
+ * record, so a short run costs one key. From the first item that does not fit, each has its own
+ * key.
+ */
+public final class ItemList {
+  private final RunRecord.Builder record;
+  private final StoredList.Builder list;
+  private final RunItems items;
+  private final RunItems.Kind kind;
+  private final InlineLimits limits;
+
+  public ItemList(
+      RunRecord.Builder record,
+      StoredList.Builder list,
+      RunItems items,
+      RunItems.Kind kind,
+      InlineLimits limits) {
+    this.record = record;
+    this.list = list;
+    this.items = items;
+    this.kind = kind;
+    this.limits = limits;
+  }
+
+  public long size() {
+    return getInlineCount() + getSpilledCount();
+  }
+
+  public int getInlineCount() {
+    return list.getInlineItemsCount();
+  }
+
+  public long getSpilledCount() {
+    return list.getSpilledEnd() - list.getSpilledStart();
+  }
+
+  public ByteString get(long index) {
+    return index < getInlineCount()
+        ? list.getInlineItems((int) index)
+        : items.get(kind, toSpilledNumber(index));
+  }
+
+  public void set(long index, MessageLite item) {
+    if (index < getInlineCount()) {
+      list.setInlineItems((int) index, item.toByteString());
+    } else {
+      items.put(kind, toSpilledNumber(index), item.toByteArray());
+    }
+  }
+
+  /**
+   * Adds an item, of which {@code exemptBytes} do not count toward the inline limit of format 1.
+   */
+  public void add(MessageLite item, int exemptBytes) {
+    int inlineBytes = list.getInlineBytes() + item.getSerializedSize() - exemptBytes;
+    boolean fits =
+        record.hasSealed()
+            ? fitsInline(item.getSerializedSize())
+            : inlineBytes <= limits.listBytes();
+    if (getSpilledCount() == 0 && fits) {
+      list.addInlineItems(item.toByteString()).setInlineBytes(record.hasSealed() ? 0 : inlineBytes);
+    } else {
+      items.put(kind, list.getSpilledEnd(), item.toByteArray());
+      list.setSpilledEnd(list.getSpilledEnd() + 1);
+    }
+  }
+
+  /** Returns whether a record of format 2 has space for another item of {@code sizeBytes}. */
+  public boolean fitsInline(int sizeBytes) {
+    int inlineBytes = sizeBytes;
+    for (int index = 0; index < getInlineCount(); index++) {
+      inlineBytes += list.getInlineItems(index).size();
+    }
+    return getInlineCount() < limits.seal().getMaxInlineItemCount()
+        && inlineBytes <= limits.getSealedListBytes(kind, RecordCodec.hasJoinedFormat(record));
+  }
+
+  /** Removes and returns the first {@code itemCount} items. The list has no discarded item. */
+  public List<ByteString> removeFirst(int itemCount) {
+    List<ByteString> inlineItems = list.getInlineItemsList();
+    int inlineCount = Math.min(itemCount, inlineItems.size());
+    List<ByteString> removed = new ArrayList<>(inlineItems.subList(0, inlineCount));
+    list.clearInlineItems().addAllInlineItems(inlineItems.subList(inlineCount, inlineItems.size()));
+    while (removed.size() < itemCount) {
+      removed.add(removeFirstSpilled());
+    }
+    return removed;
+  }
+
+  /** Moves the first spilled item into a record of format 2, and returns false if it cannot. */
+  public boolean inlineFirstSpilled() {
+    if (getSpilledCount() == 0 || !fitsInline(get(getInlineCount()).size())) {
+      return false;
+    }
+    list.addInlineItems(removeFirstSpilled());
+    return true;
+  }
+
+  /**
+   * Empties the list. The spilled items await {@link #removeDiscarded}.
+   *
+   * @return the items that were inline
+   */
+  public List<ByteString> discardAll() {
+    List<ByteString> inlineItems = list.getInlineItemsList();
+    list.clearInlineItems().clearInlineBytes().setSpilledStart(list.getSpilledEnd());
+    return inlineItems;
+  }
+
+  /** Empties the list. All its items, the inline ones last, await {@link #removeDiscarded}. */
+  public void spillAndDiscardAll() {
+    for (ByteString item : list.getInlineItemsList()) {
+      items.put(kind, list.getSpilledEnd(), item.toByteArray());
+      list.setSpilledEnd(list.getSpilledEnd() + 1);
+    }
+    discardAll();
+  }
+
+  public boolean hasDiscarded() {
+    return list.getDiscardedStart() < list.getSpilledStart();
+  }
+
+  /** Deletes and returns the oldest discarded item. */
+  public ByteString removeDiscarded() {
+    long number = list.getDiscardedStart();
+    ByteString item = items.get(kind, number);
+    items.delete(kind, number);
+    list.setDiscardedStart(number + 1);
+    return item;
+  }
+
+  private ByteString removeFirstSpilled() {
+    list.setSpilledStart(list.getSpilledStart() + 1);
+    return removeDiscarded();
+  }
+
+  private long toSpilledNumber(long index) {
+    return list.getSpilledStart() + index - getInlineCount();
+  }
+}

@@ -1,0 +1,216 @@
+package dev.mailrun.engine.item;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.SealedState;
+import dev.mailrun.engine.format.StoredPayload;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.Payload;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/**
+ * Stores each payload of a run once: inline if it is small or one of the run's first few of some
+ * kilobytes, and otherwise in PAYLOADS.
+ */
+public final class PayloadStore {
+  private static final int DIGEST_BYTES = 16;
+  private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
+
+  private final RunRecord.Builder record;
+  private final RunItems items;
+  private final InlineLimits limits;
+  private boolean usesSha256;
+
+  public PayloadStore(RunRecord.Builder record, RunItems items, InlineLimits limits) {
+    this.record = record;
+    this.items = items;
+    this.limits = limits;
+  }
+
+  /** Selects the digest of the state machine version. It precedes each command. */
+  public void selectDigest(LogContext context) {
+    usesSha256 = context.isVersionAtLeast(3);
+  }
+
+  public StoredPayload store(Payload payload) {
+    return store(payload, false);
+  }
+
+  /** With {@code hasListSpace}, a large payload counts toward the limit of its list instead. */
+  public StoredPayload store(Payload payload, boolean hasListSpace) {
+    ByteString data = payload.getData();
+    StoredPayload.Builder stored =
+        payload.getContentType().equals(BINARY_CONTENT_TYPE)
+            ? StoredPayload.newBuilder().setBinary(true)
+            : StoredPayload.newBuilder().setContentType(payload.getContentType());
+    if (fitsInline(data.size())
+        || (hasListSpace && fitsInList(data.size()))
+        || reserveLargeInlineBytes(data.size())) {
+      return stored.setData(data).build();
+    }
+    byte[] bytes = data.toByteArray();
+    return setDigest(stored, bytes).setExternalId(storeExternal(bytes)).build();
+  }
+
+  public Payload load(StoredPayload stored) {
+    long externalId = stored.getExternalId();
+    return Payload.newBuilder()
+        .setData(externalId == 0 ? stored.getData() : loadExternal(externalId))
+        .setContentType(stored.getBinary() ? BINARY_CONTENT_TYPE : stored.getContentType())
+        .build();
+  }
+
+  /** Deletes the external data of {@code stored}, if it has any. */
+  public void release(StoredPayload stored) {
+    if (stored.getExternalId() != 0) {
+      deleteExternal(stored.getExternalId());
+    }
+  }
+
+  public StoredPayload replace(StoredPayload previous, Payload payload) {
+    release(previous);
+    return store(payload);
+  }
+
+  public StoredPayload replaceFailure(StoredPayload previous, Failure failure) {
+    return replace(previous, Payload.newBuilder().setData(failure.toByteString()).build());
+  }
+
+  public Failure loadFailure(StoredPayload stored) {
+    return StoredMessages.parse(Failure.parser(), load(stored).getData());
+  }
+
+  /** Deletes the data, and returns what {@link #matchesData} still needs. */
+  public StoredPayload purge(StoredPayload stored) {
+    release(stored);
+    return toDigest(stored);
+  }
+
+  /** Deletes the data, of which the block group {@code groupNumber} has a copy. */
+  public StoredPayload replaceByBlock(StoredPayload stored, long groupNumber) {
+    return purge(stored).toBuilder().clearPurged().setGroupNumber(groupNumber).build();
+  }
+
+  /** Returns whether the data is inline or external. */
+  public static boolean ownsData(StoredPayload stored) {
+    return !stored.getPurged() && !stored.hasGroupNumber();
+  }
+
+  /** Returns what {@link #matchesData} needs of {@code stored}. */
+  public StoredPayload toDigest(StoredPayload stored) {
+    StoredPayload.Builder digest = StoredPayload.newBuilder().setPurged(true);
+    return isInline(stored)
+        ? setDigest(digest, stored.getData().toByteArray()).build()
+        : digest
+            .setSize(stored.getSize())
+            .setDigest(stored.getDigest())
+            .setSha256Prefix(stored.getSha256Prefix())
+            .build();
+  }
+
+  private StoredPayload.Builder setDigest(StoredPayload.Builder stored, byte[] data) {
+    stored.setSize(data.length);
+    return usesSha256
+        ? stored.setSha256Prefix(computeSha256Prefix(data))
+        : stored.setDigest(computeCrcs(data));
+  }
+
+  /** Returns whether an item of a list may contain a value of {@code sizeBytes}. */
+  public boolean fitsInList(int sizeBytes) {
+    return record.hasSealed()
+        ? sizeBytes <= limits.getMaxInlineValueBytes()
+        : fitsInline(sizeBytes);
+  }
+
+  private boolean fitsInline(int sizeBytes) {
+    return sizeBytes <= limits.valueBytes();
+  }
+
+  /**
+   * Returns the size of the data of {@code stored} if it is inline though large, and otherwise 0.
+   */
+  public int getLargeInlineBytes(StoredPayload stored) {
+    return fitsInline(stored.getData().size()) ? 0 : stored.getData().size();
+  }
+
+  private boolean reserveLargeInlineBytes(int sizeBytes) {
+    int totalBytes = record.getLargePayloadBytes() + sizeBytes;
+    if (sizeBytes > limits.largePayloadBytes() / 2 || totalBytes > limits.largePayloadBytes()) {
+      return false;
+    }
+    record.setLargePayloadBytes(totalBytes);
+    return true;
+  }
+
+  public long storeExternal(byte[] value) {
+    long externalId = record.getLastExternalId() + 1;
+    record.setLastExternalId(externalId);
+    items.put(RunItems.Kind.EXTERNAL_VALUE, externalId, value);
+    return externalId;
+  }
+
+  public ByteString loadExternal(long externalId) {
+    return items.get(RunItems.Kind.EXTERNAL_VALUE, externalId);
+  }
+
+  public void deleteExternal(long externalId) {
+    items.delete(RunItems.Kind.EXTERNAL_VALUE, externalId);
+    if (record.hasSealed()) {
+      SealedState.Builder state = record.getSealedBuilder();
+      state.setDeletedExternalCount(state.getDeletedExternalCount() + 1);
+    }
+  }
+
+  /** Compares without a store read, by size and digest if the data is not inline. */
+  static boolean matchesDigest(StoredPayload stored, ByteString data) {
+    if (isInline(stored)) {
+      return stored.getData().equals(data);
+    }
+    return stored.getSize() == data.size()
+        && (stored.getSha256Prefix().isEmpty()
+            ? stored.getDigest() == computeCrcs(data.toByteArray())
+            : stored.getSha256Prefix().equals(computeSha256Prefix(data.toByteArray())));
+  }
+
+  /** Like {@link #matchesDigest}, but confirms CRCs, which anyone can forge, by external data. */
+  public boolean matchesData(StoredPayload stored, ByteString data) {
+    boolean needsRead = stored.getExternalId() != 0 && isDigestWeak(stored);
+    return matchesDigest(stored, data)
+        && (!needsRead || loadExternal(stored.getExternalId()).equals(data));
+  }
+
+  /** Returns whether {@code stored} has only CRCs, which the current version must confirm. */
+  public boolean isDigestWeak(StoredPayload stored) {
+    return usesSha256 && stored.getSha256Prefix().isEmpty();
+  }
+
+  public static int getSize(StoredPayload stored) {
+    return isInline(stored) ? stored.getData().size() : stored.getSize();
+  }
+
+  private static boolean isInline(StoredPayload stored) {
+    return stored.getExternalId() == 0 && ownsData(stored);
+  }
+
+  private static ByteString computeSha256Prefix(byte[] data) {
+    try {
+      return ByteString.copyFrom(
+          MessageDigest.getInstance("SHA-256").digest(data), 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks SHA-256", e);
+    }
+  }
+
+  /** Joins two CRCs with different polynomials, both of which the JVM computes in hardware. */
+  private static long computeCrcs(byte[] data) {
+    var high = new CRC32C();
+    high.update(data, 0, data.length);
+    var low = new CRC32();
+    low.update(data, 0, data.length);
+    return high.getValue() << Integer.SIZE | low.getValue();
+  }
+}

@@ -1,0 +1,224 @@
+package dev.mailrun.engine.lifecycle;
+
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_DELIVERED;
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
+
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.deadletter.Version1Reads;
+import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.retention.Retention;
+import dev.mailrun.engine.task.KeySchemes;
+import dev.mailrun.engine.task.Parking;
+import dev.mailrun.engine.wait.Waits;
+import dev.mailrun.protocol.CancelRun;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.TerminateRun;
+import java.util.List;
+
+/** Starts, cancels and closes runs. */
+public final class Lifecycle {
+  private static final long MAX_START_DELAY_MILLIS = 120_000;
+
+  private Lifecycle() {}
+
+  public static void initializeRun(Run run, StartRun start, long instanceId, long now) {
+    run.record
+        .setWorkflow(start.getWorkflow())
+        .setInstanceId(start.getInstanceId() == 0 ? instanceId : start.getInstanceId())
+        .setStartedAt(now)
+        .setDispatchAt(now)
+        .setRequestToken(start.getRequestToken())
+        .setParentRunId(start.getParentRunId())
+        .setParentInstanceId(start.getParentInstanceId());
+    if (start.hasParentGeneration() && start.getInstanceId() != 0) {
+      run.record.setParentGeneration(start.getParentGeneration());
+    }
+    if (start.hasInput()) {
+      run.record.setInput(run.payloads.store(start.getInput()));
+    }
+  }
+
+  /** Answers a start of a run that exists. */
+  public static CommandResult repeatStart(Run run, StartRun start, LogContext context) {
+    boolean isRetry =
+        start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
+    boolean isUnstampedChild = !start.getParentRunId().isEmpty() && start.getDeliveryStamp() == 0;
+    if (!isRetry && isUnstampedChild && isAboutToExpire(run, context)) {
+      return Results.create(RESULT_CODE_UNAVAILABLE, "A run with this ID is about to expire");
+    }
+    if (isRetry) {
+      return createStarted(run, start);
+    }
+    CommandResult.Builder result =
+        RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
+            .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start));
+    return start.getParentRunId().isEmpty()
+        ? Retention.addRemainingRetention(result.build(), run, context)
+        : result.build();
+  }
+
+  /**
+   * A parent records a refusal, so a delayed attempt of that start must not find the ID free. A
+   * parent of state machine version 2 sends no stamp that a {@code DeliveryFence} could refuse.
+   */
+  private static boolean isAboutToExpire(Run run, LogContext context) {
+    long retentionMillis = context.policy().getRunRetentionMs();
+    long marginMillis = Math.min(MAX_START_DELAY_MILLIS, retentionMillis / 2);
+    return context.isVersionAtLeast(2)
+        && run.isClosed()
+        && run.record.getDeadLetterCount() == 0
+        && run.record.getOutboxSince() == 0
+        && context.now() - run.record.getClosedAt() >= retentionMillis - marginMillis;
+  }
+
+  /** Answers the start that created {@code run}. */
+  public static CommandResult createStarted(Run run, StartRun start) {
+    return RunResults.createBuilder(RESULT_CODE_STARTED, run)
+        .setInstanceId(start.getInstanceId() == 0 ? 0 : run.record.getInstanceId())
+        .build();
+  }
+
+  public static CommandResult cancelRun(Run run, CancelRun cancel, long now) {
+    if (run.isClosed()) {
+      return RunResults.createRunClosed(run);
+    }
+    if (run.record.getCancellation() == CANCELLATION_NONE) {
+      run.record
+          .setCancellation(CANCELLATION_REQUESTED)
+          .setMailboxClosed(true)
+          .clearAwaitingForwards();
+      setFailure(
+          run, Failure.newBuilder().setType("Cancelled").setMessage(cancel.getReason()).build());
+      if (!run.record.getOpenWait().getShielded()) {
+        cancelOpenWait(run, now);
+      }
+    }
+    return RunResults.createSuccess(run);
+  }
+
+  public static CommandResult terminateRun(Run run, TerminateRun terminate, LogContext context) {
+    long now = context.now();
+    if (run.isClosed()) {
+      return RunResults.createRunClosed(run);
+    }
+    Version1Reads.recoverLastRead(run, context);
+    UnreadEvents.reclaimUncommittedEvents(run);
+    LastReads.abandonRead(run);
+    Cancellation cancellation = run.record.getCancellation();
+    cancelOpenWait(run, now);
+    if (context.isVersionAtLeast(3)) {
+      // The wait ends as cancelled, but no handler receives that, and nobody may have requested it.
+      run.record.setCancellation(cancellation);
+    }
+    run.record.setTerminated(true);
+    setFailure(
+        run, Failure.newBuilder().setType("Terminated").setMessage(terminate.getReason()).build());
+    recordClose(run, RUN_STATUS_CANCELLED, now);
+    return RunResults.createSuccess(run);
+  }
+
+  public static void completeRun(Run run, Payload result, long now) {
+    run.record.setResult(run.payloads.store(result));
+    if (isCancellationDelivered(run)) {
+      closeRun(run, RUN_STATUS_CANCELLED, now);
+    } else {
+      run.payloads.release(run.record.getFailure());
+      run.record.clearFailure();
+      closeRun(run, RUN_STATUS_COMPLETED, now);
+    }
+  }
+
+  public static void failRun(Run run, Failure failure, LogContext context) {
+    Version1Reads.recoverLastRead(run, context);
+    LastReads.abandonRead(run);
+    setFailure(run, failure);
+    recordClose(
+        run,
+        isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED,
+        context.now());
+  }
+
+  /** Starts the next generation with an empty history and the same mailbox. */
+  public static void continueAsNew(Run run, Payload input, LogContext context) {
+    if (Cancellations.interceptContinueAsNew(run, context)) {
+      return;
+    }
+    long now = context.now();
+    Version1Reads.recoverLastRead(run, context);
+    KeySchemes.recordContinueAsNew(run, context);
+    if (context.isVersionAtLeast(2)) {
+      Children.recordContinueAsNew(run);
+    }
+    StartConflicts.retainInputDigest(run, context);
+    discardHistory(run, context);
+    run.record
+        .clearCodec()
+        .setGeneration(run.record.getGeneration() + 1)
+        .setInput(run.payloads.replace(run.record.getInput(), input))
+        .setDispatchAt(now);
+    if (isCancellationDelivered(run)) {
+      run.record.setCancellation(CANCELLATION_REQUESTED);
+    }
+  }
+
+  /** Discards the history of a generation that has continued as new, once no search needs it. */
+  public static void discardHistory(Run run, LogContext context) {
+    if (run.record.hasReadSearch()) {
+      // The quota is free at once.
+      run.record.clearHistoryBytes().clearReadBytes();
+      run.record.getReadSearchBuilder().setDiscardsHistory(true);
+      return;
+    }
+    if (context.isVersionAtLeast(2)) {
+      LastReads.recordContinueAsNew(run, context);
+    }
+    run.history.discardAll();
+  }
+
+  /** Closes a run whose handler has finished with every event that it read. */
+  public static void closeRun(Run run, RunStatus status, long now) {
+    LastReads.endFinalRead(run);
+    recordClose(run, status, now);
+  }
+
+  private static void recordClose(Run run, RunStatus status, long now) {
+    Parking.clearFailures(run);
+    run.record
+        .setFinalStatus(status)
+        .setClosedAt(now)
+        .clearDispatchAt()
+        .setParentNotificationPending(!run.record.getParentRunId().isEmpty());
+    UnreadEvents.applyPolicy(run);
+  }
+
+  private static boolean isCancellationDelivered(Run run) {
+    return run.record.getCancellation() == CANCELLATION_DELIVERED;
+  }
+
+  private static void cancelOpenWait(Run run, long now) {
+    if (run.record.hasOpenWait()) {
+      Waits.resolveOpenWait(run, WAIT_RESOLUTION_CANCELLED, List.of(), now);
+    }
+  }
+
+  private static void setFailure(Run run, Failure failure) {
+    run.record.setFailure(run.payloads.replaceFailure(run.record.getFailure(), failure));
+  }
+}

@@ -1,0 +1,228 @@
+package dev.mailrun.engine.outbox;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.deadletter.Resends;
+import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.format.Forwarding;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.record.Identifiers;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.task.KeySchemes;
+import dev.mailrun.engine.time.Rewinds;
+import dev.mailrun.protocol.ChildOutcome;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SendEventEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of a run for other runs. They are derived from its state instead of queued: first
+ * the open history entry, then the outcome for the parent, then the events for the follow-up run.
+ * The first message stays the same until its answer is recorded. {@link Resends} are sent while no
+ * derived message is pending.
+ */
+public final class Outbox {
+  private Outbox() {}
+
+  public static boolean hasMessage(Run run) {
+    return hasDerivedMessage(run) || run.record.getPendingResendsCount() > 0;
+  }
+
+  private static boolean hasDerivedMessage(Run run) {
+    return run.record.hasOpenDelivery()
+        || run.record.getParentNotificationPending()
+        || run.record.getForwarding().getNextFound();
+  }
+
+  /** Updates the time of the run's OUTBOX entry after a change. */
+  public static void updateSchedule(Run run, long now) {
+    if (!hasMessage(run)) {
+      run.record.clearOutboxSince();
+    } else if (run.record.getOutboxSince() == 0) {
+      run.record.setOutboxSince(now);
+    }
+  }
+
+  public static @Nullable Delivery getNextDelivery(Run run, LogContext context) {
+    if (!hasMessage(run)) {
+      return null;
+    }
+    if (!hasDerivedMessage(run)) {
+      return new Delivery(
+          run.record.getInstanceId(),
+          Resends.getDeliveryId(run),
+          Resends.buildCommand(run, context));
+    }
+    Command.Builder command;
+    if (run.record.hasOpenDelivery()) {
+      HistoryEntry entry = run.history.getOpenDelivery();
+      if (entry.hasStartChild()) {
+        return ChildStarts.buildDelivery(run, entry.getStartChild(), getDeliveryId(run), context);
+      }
+      command = buildSend(run, entry.getSendEvent(), context);
+    } else if (run.record.getParentNotificationPending()) {
+      command = buildParentNotification(run);
+    } else {
+      command = buildForward(run, context);
+    }
+    return new Delivery(run.record.getInstanceId(), getDeliveryId(run), command.build());
+  }
+
+  public static CommandResult completeDelivery(
+      Run run, CompleteDelivery completion, LogContext context) {
+    RunRecord.Builder record = run.record;
+    long deliveryId = completion.getDeliveryId();
+    boolean isResend =
+        record.getPendingResendsCount() > 0 && deliveryId == Resends.getDeliveryId(run);
+    boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));
+    if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
+      return Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
+    }
+    if (isResend) {
+      Resends.completeResend(run, completion.getResult(), context);
+      return RunResults.OK;
+    }
+    CommandResult answer = resolveAnswer(run, completion.getResult(), context);
+    HistoryEntry entry =
+        record.hasOpenDelivery()
+            ? run.history.getOpenDelivery()
+            : HistoryEntry.getDefaultInstance();
+    int completedCount = 1;
+    if (entry.hasStartChild()) {
+      completedCount = ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context);
+    } else if (DeliveryFence.isFenced(answer)) {
+      record.setDeliveryStamp(Math.max(record.getDeliveryStamp(), answer.getRenewedStamp()));
+      completedCount = 0;
+    } else if (record.hasOpenDelivery()) {
+      resolveSend(run, entry.toBuilder(), answer, context);
+    } else if (record.getParentNotificationPending()) {
+      record.clearParentNotificationPending();
+    } else {
+      if (answer.getCode() == RESULT_CODE_UNKNOWN && context.isVersionAtLeast(3)) {
+        UnreadEvents.markForwardUnknown(run);
+      }
+      UnreadEvents.completeForward(run, isStored(answer), context);
+    }
+    record.setCompletedDeliveryCount(record.getCompletedDeliveryCount() + completedCount);
+    return RunResults.OK;
+  }
+
+  public static String getFollowUpRunId(Run run) {
+    return Identifiers.formatFollowUpRunId(run.runId, run.record.getInstanceId());
+  }
+
+  private static long getDeliveryId(Run run) {
+    return run.record.getCompletedDeliveryCount() + 1;
+  }
+
+  private static boolean isStored(CommandResult answer) {
+    return answer.getCode() == RESULT_CODE_ACCEPTED
+        || (answer.getCode() == RESULT_CODE_DUPLICATE && !answer.getConflict());
+  }
+
+  private static void resolveSend(
+      Run run, HistoryEntry.Builder entry, CommandResult answer, LogContext context) {
+    long now = context.now();
+    entry
+        .getSendEventBuilder()
+        .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
+        .setSequence(answer.getSequence());
+    run.history.resolveDelivery(entry, now);
+    run.record.setDispatchAt(now);
+  }
+
+  /** Resolves {@code result} if it answers a run-to-run send or a forward. */
+  private static CommandResult resolveAnswer(Run run, CommandResult result, LogContext context) {
+    if (run.record.hasOpenDelivery()) {
+      return DeliveryFence.resolveAnswer(result, run.record.getDeliveryStamp(), false, context);
+    }
+    boolean startsRun = !run.record.getForwarding().getFollowUpStarted();
+    return run.record.getParentNotificationPending()
+        ? result
+        : DeliveryFence.resolveAnswer(result, getForwardStamp(run), startsRun, context);
+  }
+
+  private static long getForwardStamp(Run run) {
+    return Math.max(run.record.getClosedAt(), run.record.getDeliveryStamp());
+  }
+
+  private static Command.Builder buildSend(Run run, SendEventEntry entry, LogContext context) {
+    SendEvent.Builder send =
+        createSend(run, entry.getName(), entry.getPayload())
+            .setDeliveryStamp(run.record.getDeliveryStamp());
+    Rewinds.addEpochAfterDelivery(send, run, context);
+    return Command.newBuilder().setRunId(entry.getRunId()).setSend(send);
+  }
+
+  private static Command.Builder buildParentNotification(Run run) {
+    RunRecord.Builder record = run.record;
+    ChildOutcome.Builder outcome = ChildOutcome.newBuilder().setStatus(run.getStatus());
+    if (record.hasResult()) {
+      outcome.setResult(run.payloads.load(record.getResult()));
+    }
+    if (record.hasFailure()) {
+      outcome.setFailure(run.payloads.loadFailure(record.getFailure()));
+    }
+    Payload payload =
+        Payload.newBuilder()
+            .setData(outcome.build().toByteString())
+            .setContentType("application/x-protobuf")
+            .build();
+    SendEvent.Builder send =
+        createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload)
+            .setTargetInstanceId(record.getParentInstanceId());
+    if (record.hasParentGeneration()) {
+      send.setTargetGeneration(record.getParentGeneration())
+          .setReferenceId(Identifiers.formatOutcomeReferenceId(record.getInstanceId()));
+    }
+    return Command.newBuilder().setRunId(record.getParentRunId()).setSend(send);
+  }
+
+  private static Command.Builder buildForward(Run run, LogContext context) {
+    Forwarding forwarding = run.record.getForwarding();
+    StoredEvent event = run.mailbox.getEvent(forwarding.getNextSequence());
+    SendEvent.Builder send =
+        SendEvent.newBuilder()
+            .setName(event.getName())
+            .setReferenceId(event.getReferenceId())
+            .setPayload(run.payloads.load(event.getPayload()))
+            .setRemainingForwardCount(forwarding.getRemainingCount());
+    if (context.isVersionAtLeast(3)) {
+      send.setDeliveryStamp(getForwardStamp(run));
+    }
+    if (!forwarding.getFollowUpStarted()) {
+      send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
+      if (context.isVersionAtLeast(2)) {
+        send.getStartBuilder()
+            .setInstanceId(
+                Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
+      }
+      KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
+      if (run.record.hasInput()) {
+        send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));
+      }
+    }
+    return Command.newBuilder().setRunId(getFollowUpRunId(run)).setSend(send);
+  }
+
+  private static SendEvent.Builder createSend(Run run, String name, Payload payload) {
+    return SendEvent.newBuilder()
+        .setName(name)
+        .setReferenceId(
+            Identifiers.formatDeliveryReferenceId(run.record.getInstanceId(), getDeliveryId(run)))
+        .setPayload(payload);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.mailrun.engine.record;
+
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLING;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.history.BlockGroups;
+import dev.mailrun.engine.history.History;
+import dev.mailrun.engine.item.InlineLimits;
+import dev.mailrun.engine.item.PayloadStore;
+import dev.mailrun.engine.item.RunItems;
+import dev.mailrun.engine.mailbox.EventList;
+import dev.mailrun.engine.mailbox.Mailbox;
+import dev.mailrun.engine.mailbox.NameQueues;
+import dev.mailrun.protocol.RunStatus;
+
+/** The decoded, mutable state of one run. The classes that implement commands operate on it. */
+public final class Run {
+  public final String runId;
+  public final RunRecord.Builder record;
+  final InlineLimits limits;
+  public final PayloadStore payloads;
+  public final EventList events;
+  public final Mailbox mailbox;
+  public final History history;
+
+  private Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
+    this.runId = runId;
+    this.record = record;
+    this.limits = limits;
+    this.payloads = new PayloadStore(record, items, limits);
+    this.events = new EventList(record, items, payloads, limits);
+    var groups = new BlockGroups(record, items, limits.seal());
+    this.mailbox =
+        new Mailbox(
+            record, payloads, events, groups, new NameQueues(record, items, limits.nameCount()));
+    this.history = new History(record, items, payloads, mailbox, groups, limits);
+  }
+
+  public static Run createEmpty(String runId, RunItems items, InlineLimits limits) {
+    return new Run(
+        runId, RunRecord.newBuilder().setFormatVersion(RecordCodec.INITIAL_FORMAT), items, limits);
+  }
+
+  public static Run decode(String runId, byte[] encoded, RunItems items, InlineLimits limits) {
+    return new Run(runId, RecordCodec.decodeRecord(encoded), items, limits);
+  }
+
+  public byte[] encode() {
+    return RecordCodec.encodeRecord(record);
+  }
+
+  /** Returns false once the retention has ended, even if keys remain to be deleted. */
+  public boolean isVisible() {
+    return !record.getDeleting();
+  }
+
+  /** Returns whether an event, name queue, history entry or payload may be outside the record. */
+  public boolean hasExternalItems() {
+    return hasSealedItems() || hasUnsealedItems();
+  }
+
+  /**
+   * Like {@link #hasExternalItems}, but ignores blocks, and the events whose payloads they hold.
+   */
+  public boolean hasUnsealedItems() {
+    return record.getLastExternalId() > record.getSealedOrBuilder().getDeletedExternalCount()
+        || record.getSpilledNameCount() > 0
+        || mailbox.hasSpilled()
+        || history.hasSpilled();
+  }
+
+  /** Returns whether an event or history entry is, or ever was, outside the record. */
+  public boolean hasSpilledItems() {
+    return (record.hasSealed() && hasExternalItems())
+        || record.getEventsOrBuilder().getSpilledEnd() > 0
+        || record.getHistoryOrBuilder().getSpilledEnd() > 0;
+  }
+
+  /** Returns true only if the store has no item of this run. */
+  public boolean hasOnlyRecordKey() {
+    return !hasExternalItems() && !hasSpilledItems();
+  }
+
+  private boolean hasSealedItems() {
+    return record.getSealedOrBuilder().getEndGroup() > 0
+        || record.getSealedOrBuilder().getPagedEventCount() > 0;
+  }
+
+  public boolean isClosed() {
+    return record.getFinalStatusValue() != 0;
+  }
+
+  public RunStatus getStatus() {
+    if (isClosed()) {
+      return record.getFinalStatus();
+    }
+    if (record.getParked()) {
+      return RUN_STATUS_PARKED;
+    }
+    return record.getCancellation() == CANCELLATION_NONE
+        ? RUN_STATUS_RUNNING
+        : RUN_STATUS_CANCELLING;
+  }
+
+  public boolean hasHandlerWork() {
+    return !isClosed()
+        && !history.hasOpenEntry()
+        && !record.getAwaitingForwards()
+        && !record.hasReadSearch();
+  }
+}

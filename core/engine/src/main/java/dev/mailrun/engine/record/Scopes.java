@@ -1,0 +1,72 @@
+package dev.mailrun.engine.record;
+
+import dev.mailrun.engine.format.LoopPosition;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.LoopState;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.protocol.SkippedRanges;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Indexes the records of scopes and loops, so that tasks and descriptions scan no history. */
+public final class Scopes {
+  private static final int MAX_DESCRIBED_LOOPS = 8;
+
+  private Scopes() {}
+
+  public static SkippedRanges getSkippedRanges(Run run) {
+    return run.record.getSkippedBoundsCount() == 0
+        ? SkippedRanges.NONE
+        : new SkippedRanges(run.record.getSkippedBoundsList());
+  }
+
+  /** Indexes {@code marker}, which is the last history entry, if it holds a result or a state. */
+  public static void indexRecord(Run run, MarkerEntry marker) {
+    if (!marker.hasScope() || marker.hasFailure()) {
+      return;
+    }
+    ScopeRecord scope = marker.getScope();
+    int position = run.history.getLength() - 1;
+    List<Integer> bounds = getSkippedRanges(run).addRecord(scope, position).bounds();
+    List<LoopPosition> loops = new ArrayList<>(run.record.getLoopsList());
+    loops.removeIf(loop -> loop.getStartPosition() >= scope.getStartPosition());
+    if (marker.getKind() == MarkerKind.MARKER_KIND_LOOP) {
+      if (loops.size() == MAX_DESCRIBED_LOOPS) {
+        // The first may be an outer loop that is still open.
+        loops.remove(MAX_DESCRIBED_LOOPS / 2);
+      }
+      loops.add(
+          LoopPosition.newBuilder()
+              .setStartPosition(scope.getStartPosition())
+              .setRecordPosition(position)
+              .build());
+    }
+    run.record.clearSkippedBounds().clearLoops().addAllSkippedBounds(bounds).addAllLoops(loops);
+  }
+
+  /** Returns the latest states of the loops outside finished scopes, within about a page. */
+  public static List<LoopState> describeLoops(Run run) {
+    List<LoopState> loops = new ArrayList<>();
+    long sizeBytes = 0;
+    for (LoopPosition loop : run.record.getLoopsList().reversed()) {
+      HistoryEntry entry = run.history.getEntry(loop.getRecordPosition(), true);
+      MarkerEntry marker = entry.getMarker();
+      sizeBytes += entry.getSerializedSize();
+      if (sizeBytes > Limits.PAGE_BYTES && !loops.isEmpty()) {
+        break;
+      }
+      loops.addFirst(
+          LoopState.newBuilder()
+              .setName(marker.getName())
+              .setIterationCount(marker.getValue())
+              .setState(marker.getScope().getValue())
+              .setEnded(marker.getScope().getEnded())
+              .setRecordedAt(entry.getRecordedAt())
+              .build());
+    }
+    return loops;
+  }
+}

@@ -1,0 +1,170 @@
+package dev.mailrun.engine.restore;
+
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_BEGUN;
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_FINISHED;
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_LOADING;
+import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_NONE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+
+import dev.mailrun.engine.cache.RunCache;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.format.RestorePhase;
+import dev.mailrun.engine.format.RestoreProgress;
+import dev.mailrun.engine.item.RunItems;
+import dev.mailrun.engine.record.RecordCodec;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.time.Deadlines;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.RestoreAction;
+import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SlotRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a backup into a partition that has never had a run. From BEGIN to FINISH the partition
+ * refuses every other command as unavailable, so rows may arrive in any order and any number of
+ * times, and no sender is told that a run which is still to be loaded does not exist.
+ *
+ * <p>Events that were accepted after the backup are missing, so no timeout may fire before their
+ * senders have repeated them. The controller holds the cluster's timeouts when a leader reports
+ * that it is loading, and FINISH is refused until that hold is in the partition's log. The same
+ * change of the settings ends {@code awaiting_restore}.
+ */
+public final class Restore {
+  public static final CommandResult IN_PROGRESS =
+      Results.create(RESULT_CODE_UNAVAILABLE, "A backup is being restored");
+
+  private static final CommandResult HOLD_PENDING =
+      Results.create(
+          RESULT_CODE_UNAVAILABLE,
+          "The controller has not yet held the timeouts of the restored runs");
+
+  private final RunCache cache;
+  private final CommandResult success;
+  private RestorePhase phase;
+  private String backupId;
+
+  public Restore(SlotRange slots, RunCache cache, RestoreProgress progress) {
+    this.cache = cache;
+    this.success = RunResults.OK.toBuilder().setEndSlot(slots.endSlot()).build();
+    this.phase = progress.getPhase();
+    this.backupId = progress.getBackupId();
+  }
+
+  /** Returns whether {@code step} can be applied to {@code runId} without an exception. */
+  public static boolean isWellFormed(String runId, RestoreStep step) {
+    RunRow row = step.getRow();
+    return switch (step.getAction()) {
+      case RESTORE_ACTION_UNSPECIFIED, UNRECOGNIZED -> false;
+      case RESTORE_ACTION_LOAD_ROW ->
+          row.getRunId().equals(runId)
+              && (row.getItemKind() == 0
+                  ? RecordCodec.isSupportedRecord(row.getValue())
+                  : RunItems.findKind(row.getItemKind()) != null);
+      default -> true;
+    };
+  }
+
+  public boolean hasBegun() {
+    return phase != RESTORE_PHASE_NONE;
+  }
+
+  public boolean isInProgress() {
+    return phase == RESTORE_PHASE_BEGUN || phase == RESTORE_PHASE_LOADING;
+  }
+
+  public boolean isLoading() {
+    return phase == RESTORE_PHASE_LOADING;
+  }
+
+  public RestoreProgress getProgress() {
+    return RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId).build();
+  }
+
+  public CommandResult applyStep(
+      RunHandle handle, RestoreStep step, boolean hadRuns, LogContext context) {
+    if (!step.getBackupId().equals(backupId)) {
+      return applyStepOfNewBackup(step, hadRuns, context);
+    }
+    if (phase == RESTORE_PHASE_FINISHED && context.isVersionAtLeast(3)) {
+      return success.toBuilder().setRestoreFinished(true).build();
+    }
+    if (step.getAction() == RestoreAction.RESTORE_ACTION_LOAD_ROW && isInProgress()) {
+      phase = RESTORE_PHASE_LOADING;
+      loadRow(handle, step.getRow(), context);
+    } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
+      boolean isHeld = context.policy().getTimeoutsHeld() && !context.policy().getAwaitingRestore();
+      if (isInProgress() && context.isVersionAtLeast(2) && !isHeld) {
+        phase = RESTORE_PHASE_LOADING;
+        return HOLD_PENDING;
+      }
+      phase = RESTORE_PHASE_FINISHED;
+    } else if (step.getAction() == RestoreAction.RESTORE_ACTION_ABORT
+        && phase == RESTORE_PHASE_BEGUN) {
+      phase = RESTORE_PHASE_NONE;
+      backupId = "";
+    }
+    return success;
+  }
+
+  private CommandResult applyStepOfNewBackup(
+      RestoreStep step, boolean hadRuns, LogContext context) {
+    String obstacle =
+        switch (step.getAction()) {
+          case RESTORE_ACTION_CHECK, RESTORE_ACTION_BEGIN -> findObstacle(step, hadRuns, context);
+          case RESTORE_ACTION_ABORT -> null;
+          default -> "The restore of backup " + step.getBackupId() + " has not begun";
+        };
+    if (obstacle != null) {
+      return Results.create(RESULT_CODE_INVALID_ARGUMENT, obstacle);
+    }
+    if (step.getAction() == RestoreAction.RESTORE_ACTION_BEGIN) {
+      phase = RESTORE_PHASE_BEGUN;
+      backupId = step.getBackupId();
+    }
+    return success;
+  }
+
+  private @Nullable String findObstacle(RestoreStep step, boolean hadRuns, LogContext context) {
+    if (phase != RESTORE_PHASE_NONE) {
+      return "The cluster holds backup " + backupId + "; restore into a newly formed cluster";
+    }
+    if (hadRuns) {
+      return "The cluster has had runs; restore into a newly formed cluster";
+    }
+    if (step.getStateMachineVersion() > context.policy().getStateMachineVersion()) {
+      return "The backup has state machine version "
+          + step.getStateMachineVersion()
+          + ", but the cluster has version "
+          + context.policy().getStateMachineVersion();
+    }
+    if (step.getBackupTime() > context.now()) {
+      return "Cluster time is " + (step.getBackupTime() - context.now()) + " ms before the backup";
+    }
+    return null;
+  }
+
+  private void loadRow(RunHandle handle, RunRow row, LogContext context) {
+    RunItems.Kind kind = RunItems.findKind(row.getItemKind());
+    byte[] value = row.getValue().toByteArray();
+    if (kind == null) {
+      Run run = cache.decodeRun(handle, value);
+      // This cluster's time has any lag of the backup's cluster behind it.
+      Deadlines.applyCatchUp(run.record, Long.MAX_VALUE);
+      run.record.setTotalRewindMs(context.rewinds().getTotalMs());
+      handle.update(run);
+    } else {
+      cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);
+      Run run = handle.getRun();
+      if (run != null) {
+        // A prefetch detects a newly stored item only by the checkpoint of its run.
+        handle.update(run);
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.mailrun.engine.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.item.RunItems;
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.RecordCompression;
+import dev.mailrun.engine.store.RowScan;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SlotRange;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Cuts the runs of some slots into backup chunks. Calls block and must not overlap. */
+public final class RunRowReader {
+  public static final int MAX_CHUNK_ROWS = 1024;
+
+  /** A chunk ends with the row that reaches {@link Limits#PAGE_BYTES}. */
+  public static final int MAX_CHUNK_BYTES = Limits.PAGE_BYTES + 2 * Limits.MAX_COMMIT_BYTES;
+
+  private static final List<Table> TABLES = List.of(Table.RUNS, Table.OVERFLOW, Table.PAYLOADS);
+
+  private final ArrayDeque<RowScan> scans = new ArrayDeque<>();
+
+  public RunRowReader(KeyValueReader snapshot, List<SlotRange> slotRanges) {
+    slotRanges.forEach(slots -> scans.add(snapshot.scanRows(TABLES, slots)));
+  }
+
+  /** Returns the next rows. The chunk is empty once all rows have been read. */
+  public BackupChunk readChunk() {
+    BackupChunk.Builder chunk = BackupChunk.newBuilder();
+    int sizeBytes = 0;
+    while (!scans.isEmpty()
+        && chunk.getRowsCount() < MAX_CHUNK_ROWS
+        && sizeBytes < Limits.PAGE_BYTES) {
+      Mutation stored = scans.getFirst().readRow();
+      if (stored == null) {
+        scans.removeFirst();
+      } else {
+        RunRow row = createRow(stored);
+        chunk.addRows(row);
+        sizeBytes += row.getSerializedSize();
+      }
+    }
+    return chunk.build();
+  }
+
+  private static RunRow createRow(Mutation stored) {
+    byte[] value = requireNonNull(stored.value());
+    RunRow.Builder row;
+    if (stored.table() == Table.RUNS) {
+      row = RunRow.newBuilder().setRunId(RunKeys.decodeRunId(stored.key()));
+      value = RecordCompression.decompressRecord(value);
+    } else {
+      row = RunItems.decodeKey(stored.key());
+    }
+    return row.setValue(UnsafeByteOperations.unsafeWrap(value)).build();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.mailrun.engine.retention;
+
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.deadletter.DeadLetters;
+import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.deadletter.Version1Reads;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.lifecycle.Children;
+import dev.mailrun.engine.lifecycle.StartConflicts;
+import dev.mailrun.engine.outbox.Outbox;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.PurgeRun;
+
+/**
+ * The paced background work of a run, done a bounded amount per {@link PurgeRun}: sealing, deleting
+ * earlier generations, then the history and payloads after the history retention, and at last the
+ * run.
+ */
+public final class Retention {
+  private static final int MAX_ITEMS_PER_STAGE = 256;
+
+  private Retention() {}
+
+  /** Updates the time of the run's RETENTION entry after a change. */
+  public static void updateSchedule(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    if (record.hasReadSearch()) {
+      // A new time announces the entry to the leader, even if a backlog holds the earlier one.
+      record.setPurgeAt(context.now());
+      return;
+    }
+    long purgeAt =
+        hasUnfinishedWork(run)
+            ? Math.min(getPurgeTime(run), context.now())
+            : computeExpiryTime(run, context);
+    if (purgeAt == Long.MAX_VALUE) {
+      record.clearPurgeAt();
+    } else {
+      record.setPurgeAt(purgeAt);
+    }
+  }
+
+  public static long getPurgeTime(Run run) {
+    return run.record.hasPurgeAt() ? run.record.getPurgeAt() : Long.MAX_VALUE;
+  }
+
+  /** Tells a client for how long {@code result} of a closed run holds for its lost attempts. */
+  public static CommandResult addRemainingRetention(
+      CommandResult result, Run run, LogContext context) {
+    if (!run.isClosed() || !context.isVersionAtLeast(3)) {
+      return result;
+    }
+    long now = context.now();
+    RunRecord.Builder record = run.record;
+    long acknowledgedAt = record.getDeadLetterCount() > 0 ? now : record.getAcknowledgedAt();
+    long expiryTime =
+        computeRunExpiryTime(
+            run, Math.min(record.getClosedAt(), now), acknowledgedAt, context.policy());
+    return result.toBuilder().setRemainingRetentionMs(Math.max(expiryTime - now, 0)).build();
+  }
+
+  public static int estimateItemCount(Run run) {
+    if (run.record.hasReadSearch()) {
+      return Version1Reads.MAX_ITEMS_PER_COMMAND;
+    }
+    boolean touchesItems =
+        run.isClosed()
+            || run.history.hasDiscarded()
+            || LastReads.hasObsoleteDrainedEvents(run)
+            || Children.hasObsoleteOutcomes(run);
+    long itemCount = run.mailbox.getEventCount() + run.history.getSpilledCount();
+    // One history entry, and one scan of the mailbox, can have that many events.
+    return Sealer.estimateItemCount(run)
+        + (touchesItems ? (int) Math.min(itemCount, Limits.MAX_OUTCOME_EVENTS) : 0);
+  }
+
+  /** Does the work that is due, and returns whether only the record remains to be deleted. */
+  public static boolean purgeRun(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    if (context.isVersionAtLeast(3)
+        && run.hasOnlyRecordKey()
+        && context.now() >= computeExpiryTime(run, true, context)) {
+      return true;
+    }
+    Version1Reads.continueSearch(run, context);
+    UnreadEvents.findNextForward(run);
+    Children.discardObsoleteOutcomes(run);
+    LastReads.purgeObsoleteDrainedEvents(run, MAX_ITEMS_PER_STAGE);
+    if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context)) {
+      run.history.discardAll();
+      StartConflicts.retainInputDigest(run, context);
+      run.payloads.release(record.getInput());
+      record.clearInput().setHistoryPurged(true);
+    }
+    if (run.history.hasDiscarded()) {
+      run.history.deleteDiscarded(MAX_ITEMS_PER_STAGE);
+    } else {
+      Sealer.sealStoredItems(run);
+    }
+    if (!record.getHistoryPurged() || run.history.hasDiscarded()) {
+      return false;
+    }
+    if (!record.getDeleting() && context.now() < computeExpiryTime(run, context)) {
+      purgePayloads(run);
+      return false;
+    }
+    return deleteItems(run, context);
+  }
+
+  private static boolean hasUnfinishedWork(Run run) {
+    return run.history.hasDiscarded()
+        || Sealer.hasDueItems(run)
+        || run.record.getDeleting()
+        || hasUnpurgedPayloads(run)
+        || LastReads.hasObsoleteDrainedEvents(run)
+        || Children.hasObsoleteOutcomes(run)
+        || UnreadEvents.isSearchingForForward(run);
+  }
+
+  /** Returns when the history expires or, if it is already purged, when the run does. */
+  private static long computeExpiryTime(Run run, LogContext context) {
+    return computeExpiryTime(run, run.record.getHistoryPurged(), context);
+  }
+
+  private static long computeExpiryTime(Run run, boolean ofWholeRun, LogContext context) {
+    PartitionPolicy policy = context.policy();
+    long closedAt = Math.max(run.record.getClosedAt(), context.rewinds().getHighestLogTime());
+    RunRecord.Builder record = run.record;
+    if (!run.isClosed()
+        || record.hasReadSearch()
+        || Outbox.hasMessage(run)
+        || UnreadEvents.isSearchingForForward(run)) {
+      return Long.MAX_VALUE;
+    }
+    if (!ofWholeRun) {
+      return LogContext.addSaturated(
+          closedAt, Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
+    }
+    return record.getDeadLetterCount() > 0
+        ? Long.MAX_VALUE
+        : computeRunExpiryTime(run, closedAt, record.getAcknowledgedAt(), policy);
+  }
+
+  private static long computeRunExpiryTime(
+      Run run, long closedAt, long acknowledgedAt, PartitionPolicy policy) {
+    long retentionMillis = policy.getRunRetentionMs();
+    return Math.max(
+        LogContext.addSaturated(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
+        acknowledgedAt + Math.min(retentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS));
+  }
+
+  private static boolean hasUnpurgedPayloads(Run run) {
+    return run.record.getHistoryPurged()
+        && run.record.getPurgedSequence() < run.mailbox.getEventCount();
+  }
+
+  private static void purgePayloads(Run run) {
+    for (int count = 0; count < MAX_ITEMS_PER_STAGE && hasUnpurgedPayloads(run); count++) {
+      run.record.setPurgedSequence(
+          run.events.skipEventsWithoutPayload(run.record.getPurgedSequence()));
+      if (!hasUnpurgedPayloads(run)) {
+        return;
+      }
+      long sequence = run.record.getPurgedSequence() + 1;
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      if (!DeadLetters.isUnacknowledged(run, sequence, event)) {
+        run.mailbox.purgePayload(sequence, event);
+      }
+      run.record.setPurgedSequence(sequence);
+    }
+  }
+
+  private static boolean deleteItems(Run run, LogContext context) {
+    run.record.setDeleting(true);
+    if (!run.mailbox.deleteAll(MAX_ITEMS_PER_STAGE, context)) {
+      return false;
+    }
+    run.payloads.release(run.record.getResult());
+    run.payloads.release(run.record.getFailure());
+    run.payloads.release(run.record.getStatusValue());
+    return true;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.mailrun.engine.retention;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.InlineLimits;
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.record.RecordCodec;
+import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.wait.TimerEntry;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One bounded scan of RUNS for the records that a purge would convert to the current format.
+ *
+ * @param nextKey the least key that the scan has not covered
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
+  private static final int MAX_RECORD_COUNT = 256;
+
+  /** Scans from {@code firstKey} toward {@code endSlot}. It blocks, and may run on any thread. */
+  public static SweepPage readPage(
+      KeyValueReader store, byte[] firstKey, int endSlot, InlineLimits limits) {
+    byte[] endKey = Slots.encodeKeyPrefix(endSlot);
+    List<String> runIds = new ArrayList<>();
+    int scannedBytes = 0;
+    try (KeyValueReader.Cursor cursor = store.openCursor(Table.RUNS, endKey)) {
+      boolean found = cursor.seek(firstKey);
+      for (int count = 0;
+          found && count < MAX_RECORD_COUNT && scannedBytes < Limits.PAGE_BYTES;
+          count++) {
+        byte[] record = cursor.getValue();
+        scannedBytes += record.length;
+        RunRecord.Builder decoded = RecordCodec.decodeRecord(record);
+        if (Sealer.isConversionDue(decoded, limits) || TimerEntry.lacksGroup(decoded)) {
+          runIds.add(RunKeys.decodeRunId(cursor.getKey()));
+        }
+        found = cursor.next();
+      }
+      return new SweepPage(runIds, found ? cursor.getKey() : endKey, scannedBytes);
+    }
+  }
+
+  /** Returns the exclusive end of the slots that this page and the earlier ones cover in full. */
+  public int getEndSlot() {
+    return RunKeys.decodeSlot(nextKey);
+  }
+}

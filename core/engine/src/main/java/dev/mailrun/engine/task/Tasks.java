@@ -1,0 +1,319 @@
+package dev.mailrun.engine.task;
+
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
+
+import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandVersions;
+import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.deadletter.DeadLetters;
+import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEntry;
+import dev.mailrun.engine.format.StoredListOrBuilder;
+import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.lifecycle.Cancellations;
+import dev.mailrun.engine.lifecycle.Lifecycle;
+import dev.mailrun.engine.outbox.DeliveryFence;
+import dev.mailrun.engine.record.RecordCodec;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.record.Scopes;
+import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.time.Rewinds;
+import dev.mailrun.engine.wait.Waits;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.Task;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds tasks and applies what workers report. The instance, generation and history position fence
+ * a stale worker. Sends change none of them, so an arriving event never fails a commit.
+ */
+public final class Tasks {
+  public static final CommandResult TASK_LOST =
+      Results.create(RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
+
+  /** Smaller than a page of a query, because commands wait behind the reads of a task. */
+  private static final int MAX_TASK_ENTRIES = 1024;
+
+  private Tasks() {}
+
+  /** Returns the first history position that a worker with a cached handler lacks. */
+  public static int getFirstPosition(Run run, int cachedGeneration, int cachedPosition) {
+    boolean cacheUsable =
+        cachedGeneration == run.record.getGeneration()
+            && cachedPosition >= 0
+            && cachedPosition <= run.history.getLength()
+            && !Scopes.getSkippedRanges(run).contains(cachedPosition);
+    return cacheUsable ? cachedPosition : 0;
+  }
+
+  public static Task.Builder buildTask(Run run, int firstPosition) {
+    RunRecord.Builder record = run.record;
+    Task.Builder task =
+        Task.newBuilder()
+            .setRunId(run.runId)
+            .setWorkflow(record.getWorkflow())
+            .setInstanceId(record.getInstanceId())
+            .setGeneration(record.getGeneration())
+            .setStartedAt(record.getStartedAt())
+            .setHistoryLength(run.history.getLength())
+            .setKeySchemeValue(record.getKeySchemeValue())
+            .setCancelRequested(record.getCancellation() != Cancellation.CANCELLATION_NONE)
+            .setFirstPosition(firstPosition)
+            .addAllHistory(
+                run.history.readTaskPage(
+                    firstPosition, MAX_TASK_ENTRIES, Scopes.getSkippedRanges(run)));
+    if (record.getSkippedBoundsCount() > 0) {
+      task.addAllSkippedBounds(record.getSkippedBoundsList());
+    }
+    if (record.hasInput()) {
+      task.setInput(run.payloads.load(record.getInput()));
+    }
+    if (record.hasUnreadEventPolicy()) {
+      task.setUnreadEventPolicy(record.getUnreadEventPolicy());
+    }
+    return task;
+  }
+
+  /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */
+  public static @Nullable ItemPrefetch createPrefetch(
+      RunHandle handle, Run run, int firstPosition) {
+    // The copy's history may end before firstPosition, which then means "no entries".
+    Consumer<Run> operation = copy -> buildTask(copy, firstPosition);
+    if (!run.record.hasSealed() || run.hasUnsealedItems()) {
+      return handle.createPrefetch(operation);
+    }
+    return run.history.keptEntries.hasAllFrom(firstPosition, Scopes.getSkippedRanges(run))
+        ? null
+        : new ItemPrefetch(handle, RecordCodec.encodeSealedHistory(run.record), operation);
+  }
+
+  public static CommandResult failTask(Run run, FailTask failure, LogContext context) {
+    if (!isCurrent(run, failure.getInstanceId(), failure.getGeneration(), failure.getPosition())) {
+      return TASK_LOST;
+    }
+    if (context.isVersionAtLeast(3)) {
+      Parking.updateCrashedBuilds(run, failure);
+    }
+    recordFailure(run, failure.getCause(), failure.getPark(), context);
+    if (context.isVersionAtLeast(3) && failure.hasDecodeFailureBuild()) {
+      recordDecodeFailure(run.record, failure.getDecodeFailureBuild());
+    }
+    return RunResults.createSuccess(run);
+  }
+
+  private static void recordDecodeFailure(RunRecord.Builder record, BuildRecord build) {
+    List<BuildRecord> builds =
+        Stream.concat(Stream.of(build), record.getDecodeFailureBuildsList().stream())
+            .distinct()
+            .limit(BuildLedger.MAX_INACTIVE_BUILDS)
+            .toList();
+    record.clearDecodeFailureBuilds().addAllDecodeFailureBuilds(builds);
+  }
+
+  public static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
+    if (context.isVersionAtLeast(2) && run.hasHandlerWork()) {
+      run.record.setRunnableSince(getRecordedRunnableSince(run.record));
+    }
+    Parking.recordFailure(run, cause, parkAtOnce, context);
+  }
+
+  /** Returns a log time that is not after any dispatch since the run last suspended. */
+  public static long getRunnableSince(RunRecord.Builder record) {
+    long recorded = getRecordedRunnableSince(record);
+    if (record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
+      return recorded;
+    }
+    if (record.getTaskFailureCount() == 0) {
+      // A resume before version 3 leaves only its own time.
+      return Math.min(recorded, Rewinds.toIndexTime(record, getLastProgressTime(record)));
+    }
+    // A failure at version 1 leaves only its retry time, which a later version records instead.
+    long startedAt = Rewinds.toIndexTime(record, record.getStartedAt());
+    return Math.min(recorded, Math.max(startedAt, recorded - Parking.MAX_RETRY_DELAY_MILLIS));
+  }
+
+  /** Returns the time of the last entry or the start, or dispatch_at if the record lacks it. */
+  private static long getLastProgressTime(RunRecord.Builder record) {
+    if (record.getHistoryBytes() == 0 && record.getGeneration() == 0) {
+      return record.getStartedAt();
+    }
+    StoredListOrBuilder entries = record.getHistoryOrBuilder();
+    if (entries.getInlineItemsCount() == 0 || entries.getSpilledEnd() > entries.getSpilledStart()) {
+      return record.getDispatchAt();
+    }
+    StoredEntry last =
+        StoredMessages.parse(
+            StoredEntry.parser(), entries.getInlineItems(entries.getInlineItemsCount() - 1));
+    return last.hasEntry()
+        ? StoredMessages.parse(HistoryEntry.parser(), last.getEntry()).getRecordedAt()
+        : record.getDispatchAt();
+  }
+
+  private static long getRecordedRunnableSince(RunRecord.Builder record) {
+    long runnableSince = record.getRunnableSince();
+    return runnableSince == 0 ? Rewinds.toIndexTime(record, record.getDispatchAt()) : runnableSince;
+  }
+
+  public static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
+    if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
+      return RepeatedCommits.answerOutdatedCommit(run, commit);
+    }
+    boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
+    // A commit without progress neither proves the handler healthy nor acts on the last outcome.
+    if (endsGeneration || commit.getEntriesCount() > 0) {
+      if (run.record.getParked() && context.isVersionAtLeast(2)) {
+        // A new build gets a parked run before its retry time, which must not delay the next task.
+        run.record.setDispatchAt(Math.min(run.record.getDispatchAt(), context.now()));
+      }
+      Parking.clearFailures(run);
+      run.record.clearLastOutcomeUncommitted().clearDecodeFailureBuilds();
+    }
+    updateAttributes(run, commit);
+    DeadLetters.preloadUndecodablePayloads(run, commit);
+    boolean lastEntryResolved = false;
+    int announcementIndex = findTrailingAnnouncements(commit, context);
+    for (int index = 0; index < announcementIndex; index++) {
+      lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
+    }
+    // Parking would lose the entries that the worker holds, or a step that only it may start.
+    boolean defersParking = commit.getPartial() && context.isVersionAtLeast(3);
+    if (defersParking || announcementIndex == 0 || !isOverQuota(run, context)) {
+      for (int index = announcementIndex; index < commit.getEntriesCount(); index++) {
+        appendEntry(run, commit.getEntries(index), context);
+        defersParking = true;
+      }
+    }
+    run.mailbox.clearPreloadedPayloads();
+    endGeneration(run, commit, context);
+    if (!run.hasHandlerWork() || run.record.getGeneration() != commit.getGeneration()) {
+      run.record.clearRunnableSince().clearBackupBuilds();
+    }
+    HistoryEntry resolved =
+        lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;
+    boolean parked =
+        (!defersParking && parkIfOverQuota(run, context))
+            || (resolved != null && Cancellations.parkIfIgnored(run, resolved.getWait(), context));
+    CommandResult.Builder result =
+        RunResults.createBuilder(RESULT_CODE_OK, run)
+            .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !parked);
+    RepeatedCommits.recordCommit(run, commit, result.getTaskContinues(), context);
+    if (resolved != null) {
+      result.setResolvedEntry(resolved);
+    }
+    return result.build();
+  }
+
+  /** Returns the index from which the entries of {@code commit} announce at-most-once steps. */
+  private static int findTrailingAnnouncements(CommitTask commit, LogContext context) {
+    int index = commit.getEntriesCount();
+    while (context.isVersionAtLeast(3)
+        && index > 0
+        && commit.getEntries(index - 1).getMarker().getKind() == MARKER_KIND_STEP_START) {
+      index--;
+    }
+    return index;
+  }
+
+  private static boolean isOverQuota(Run run, LogContext context) {
+    return run.record.getHistoryBytes() > context.policy().getRunQuotaBytes();
+  }
+
+  private static boolean isCurrent(Run run, long instanceId, int generation, int position) {
+    return run.hasHandlerWork()
+        && instanceId == run.record.getInstanceId()
+        && generation == run.record.getGeneration()
+        && position == run.history.getLength();
+  }
+
+  private static void updateAttributes(Run run, CommitTask commit) {
+    RunRecord.Builder record = run.record;
+    KeySchemes.recordCommit(run, commit);
+    if (record.getMinWorkerProtocolVersion() < 2 && CommandVersions.usesVersion2(commit)) {
+      record.setMinWorkerProtocolVersion(2);
+    }
+    if (commit.hasCodec() && !record.hasCodec()) {
+      record.setCodec(commit.getCodec());
+      record.setMinWorkerProtocolVersion(Math.max(record.getMinWorkerProtocolVersion(), 3));
+    }
+    if (commit.hasStatusValue()) {
+      record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));
+    }
+    // The pages of closeMailbox are counted under the policy that was in effect at the first.
+    if (commit.hasUnreadEventPolicy() && !LastReads.isUndelivered(run)) {
+      record.clearUnreadEventPolicy();
+      if (commit.getUnreadEventPolicy().getSerializedSize() > 0) {
+        record.setUnreadEventPolicy(commit.getUnreadEventPolicy());
+      }
+    }
+  }
+
+  /** Returns whether the state machine gave the entry an outcome. */
+  private static boolean appendEntry(Run run, HistoryEntry entry, LogContext context) {
+    Sealer.convertForEntry(run, entry.getSerializedSize(), context);
+    switch (entry.getKindCase()) {
+      case WAIT -> {
+        return Waits.openWait(run, entry.getWait(), context);
+      }
+      case CLOSE_MAILBOX -> {
+        Waits.closeMailbox(run, context);
+        return true;
+      }
+      case START_CHILD, SEND_EVENT ->
+          run.history.openDelivery(entry, DeliveryFence.createStamp(context));
+      default -> {
+        run.history.append(entry.toBuilder(), List.of(), context.now());
+        LastReads.recordStep(run, entry.getStep());
+        DeadLetters.recordDecodeFailure(run, entry.getMarker(), context);
+        Scopes.indexRecord(run, entry.getMarker());
+      }
+    }
+    return false;
+  }
+
+  private static void endGeneration(Run run, CommitTask commit, LogContext context) {
+    long now = context.now();
+    switch (commit.getEndCase()) {
+      case COMPLETE -> Lifecycle.completeRun(run, commit.getComplete(), now);
+      case FAIL -> Lifecycle.failRun(run, commit.getFail(), context);
+      case CANCELLED -> Lifecycle.closeRun(run, RUN_STATUS_CANCELLED, now);
+      case CONTINUE_AS_NEW -> Lifecycle.continueAsNew(run, commit.getContinueAsNew(), context);
+      case END_NOT_SET -> {}
+    }
+  }
+
+  /** Refusing the commit would repeat its step, so a history above the quota parks the run. */
+  private static boolean parkIfOverQuota(Run run, LogContext context) {
+    long historyBytes = run.record.getHistoryBytes();
+    long quotaBytes = context.policy().getRunQuotaBytes();
+    if (!isOverQuota(run, context) || run.isClosed()) {
+      return false;
+    }
+    String message =
+        "The history has "
+            + historyBytes
+            + " bytes, above the run quota of "
+            + quotaBytes
+            + "; continue as new or raise the quota";
+    Failure cause = Failure.newBuilder().setType("QuotaExceeded").setMessage(message).build();
+    recordFailure(run, cause, true, context);
+    return true;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.mailrun.engine.time;
+
+import dev.mailrun.engine.format.CatchUpState;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.MachineUptime;
+import java.util.List;
+
+/**
+ * Sums the time by which log time may have advanced faster than true time.
+ *
+ * <p>After a suspension of most machines, log time lags and later catches up in one step, which
+ * must not shorten a relative timeout. Each entry states an upper bound of true time, and a
+ * catch-up reduces the gap between log time and that bound. The correction of wrong wall clocks
+ * reduces the gap too, but then log time does not jump, so only the part of its advance that
+ * exceeds the elapsed time is counted. The bound may also rise with the catch-up, so a jump that
+ * the leader has measured in full counts whatever the gap does.
+ */
+public final class CatchUpCounter {
+  /**
+   * A smaller reduction of the gap is jitter. Timeouts that start during a possible lag are longer
+   * by this amount, since it is not counted.
+   */
+  static final long TOLERANCE_MILLIS = 50;
+
+  /** While a lag is possible, a leader writes entries more often than this. */
+  private static final long MAX_ENTRY_INTERVAL_MILLIS = 1_000;
+
+  /** A monotonic clock gains less than 1 in this. */
+  private static final long DRIFT_DIVISOR = 2_000;
+
+  private long gapMillis;
+  private long totalMillis;
+  private long pendingMillis;
+  private List<MachineUptime> uptimes;
+
+  /** The part of the current entry's advance of log time that is certainly no jump. */
+  private long measuredMillis;
+
+  public CatchUpCounter(CatchUpState state) {
+    this.gapMillis = state.getGapMs();
+    this.totalMillis = state.getTotalMs();
+    this.pendingMillis = state.getPendingMs();
+    this.uptimes = state.getUptimesList();
+  }
+
+  public CatchUpState getState() {
+    return CatchUpState.newBuilder()
+        .setGapMs(gapMillis)
+        .setTotalMs(totalMillis)
+        .setPendingMs(pendingMillis)
+        .addAllUptimes(uptimes)
+        .build();
+  }
+
+  public long getTotalMillis() {
+    return totalMillis;
+  }
+
+  public boolean isLagPossible() {
+    return gapMillis > 0;
+  }
+
+  /**
+   * Follows {@link #recordEntry} in rewound time, where an advance that no machine has measured may
+   * be a forward correction. Before version 3 nothing is measured, and both methods count a jump.
+   */
+  public void recordRewoundEntry(CommandBatch batch, long advanceMillis, long previousTotalMillis) {
+    if (advanceMillis - batch.getElapsedMs() > MAX_ENTRY_INTERVAL_MILLIS) {
+      long jumpMillis = advanceMillis - measuredMillis;
+      totalMillis =
+          batch.hasElapsedMs()
+              ? Math.max(totalMillis, previousTotalMillis + jumpMillis)
+              : totalMillis + jumpMillis;
+    }
+  }
+
+  /**
+   * Records a log entry.
+   *
+   * @param advanceMillis how far the entry advanced log time
+   * @param newGapMillis its upper bound of true time, including the possible lag, minus log time
+   */
+  public void recordEntry(
+      CommandBatch batch, long advanceMillis, long newGapMillis, long possibleLagMillis) {
+    measuredMillis = measureElapsedMillis(batch);
+    uptimes = batch.getUptimesList();
+    if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
+      return;
+    }
+    long reductionMillis = gapMillis - newGapMillis;
+    long jumpMillis =
+        batch.hasElapsedMs()
+            ? Math.max(pendingMillis + advanceMillis - measuredMillis, 0)
+            : TOLERANCE_MILLIS + advanceMillis;
+    // A restarted leader cannot tell its outage from a catch-up. Only an unchanged gap excludes
+    // one. Its slow first round trips widen both its interval and its range of the wall clocks.
+    long jitterMillis = TOLERANCE_MILLIS + 2 * (newGapMillis - possibleLagMillis);
+    boolean hasGapChanged = isLagPossible() && Math.abs(reductionMillis) > jitterMillis;
+    boolean countsWholeJump =
+        (batch.getElapsedIsComplete() || (batch.hasElapsedMs() && hasGapChanged))
+            && advanceMillis - batch.getElapsedMs() > TOLERANCE_MILLIS;
+    long catchUpMillis = countsWholeJump ? jumpMillis : Math.min(reductionMillis, jumpMillis);
+    boolean lagEnded = newGapMillis <= TOLERANCE_MILLIS;
+    if (lagEnded || countsWholeJump || reductionMillis > TOLERANCE_MILLIS) {
+      totalMillis += catchUpMillis;
+      pendingMillis = 0;
+      gapMillis = lagEnded ? 0 : newGapMillis;
+    } else {
+      pendingMillis = batch.hasElapsedMs() ? Math.max(catchUpMillis, 0) : 0;
+      gapMillis = Math.max(gapMillis, newGapMillis);
+    }
+  }
+
+  /**
+   * Unlike the leader's measurement, an uptime spans restarts and pauses of processes. The width of
+   * the interval is subtracted, because that much of a jump may reach log time only later.
+   */
+  private long measureElapsedMillis(CommandBatch batch) {
+    // The least among the workers counts: one that was suspended too may have opened a wait since.
+    long elapsedMillis =
+        uptimes.stream()
+            .filter(previous -> previous.getWorkerInstanceId() != 0)
+            .mapToLong(previous -> measureMillisSince(previous, batch))
+            .min()
+            .orElse(0);
+    for (MachineUptime previous : uptimes) {
+      if (previous.getWorkerInstanceId() == 0) {
+        elapsedMillis = Math.max(elapsedMillis, measureMillisSince(previous, batch));
+      }
+    }
+    long widthMillis = Math.max(batch.getLatest() - batch.getEarliest(), 0);
+    return Math.max(
+        batch.getElapsedMs(),
+        elapsedMillis - Math.ceilDiv(elapsedMillis, DRIFT_DIVISOR) - widthMillis);
+  }
+
+  private static long measureMillisSince(MachineUptime previous, CommandBatch batch) {
+    for (MachineUptime current : batch.getUptimesList()) {
+      if (current.getNodeId() == previous.getNodeId()
+          && current.getBootId() == previous.getBootId()
+          && current.getWorkerInstanceId() == previous.getWorkerInstanceId()) {
+        return Math.max(current.getMinMs() - previous.getMaxMs(), 0);
+      }
+    }
+    return 0;
+  }
+}

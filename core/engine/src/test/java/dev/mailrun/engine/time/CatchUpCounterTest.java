@@ -1,0 +1,58 @@
+package dev.mailrun.engine.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.engine.format.CatchUpState;
+import dev.mailrun.protocol.CommandBatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpCounterTest {
+  @Test
+  void wideIntervalOfARestartedLeaderIsNoChangeOfTheLag() {
+    var counter = new CatchUpCounter(CatchUpState.newBuilder().setGapMs(3_600_000).build());
+
+    counter.recordEntry(
+        CommandBatch.newBuilder().setElapsedMs(2_000).build(), 20_000, 3_600_102, 3_600_040);
+
+    assertThat(counter.getTotalMillis()).isZero();
+  }
+
+  @Test
+  void storedUptimeSeparatesAnOutageFromTheCatchUpThatEndsIt() {
+    var counter = new CatchUpCounter(CatchUpState.getDefaultInstance());
+    counter.recordEntry(RewindTest.createBatch(1, 1, 0).build(), 0, 60_000, 60_000);
+    var restarted = new CatchUpCounter(counter.getState());
+
+    restarted.recordEntry(RewindTest.createBatch(1, 1, 20_000).build(), 80_000, 0, 0);
+
+    assertThat(restarted.getTotalMillis()).isEqualTo(60_010);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a wrong clock is outvoted, 3600000, 69, 106, 106, true, 0",
+    "the bound rises with a catch-up, 1000, 1500, 818, 100, true, 718",
+    "the same under a restarted leader, 1000, 1500, 818, 100, false, 718",
+    "the bound falls by less than the catch-up, 1000, 800, 818, 100, false, 718",
+    "an outage during a quarantined step, 1000, 1000, 818, 100, false, 0",
+    "an outage before a lag, 0, 1000, 818, 100, false, 0",
+  })
+  void entryCountsOnlyWhatMayBeACatchUp(
+      String description,
+      long gapMillis,
+      long newGapMillis,
+      long advanceMillis,
+      long elapsedMillis,
+      boolean isComplete,
+      long expectedMillis) {
+    var counter = new CatchUpCounter(CatchUpState.newBuilder().setGapMs(gapMillis).build());
+    var batch = CommandBatch.newBuilder().setElapsedMs(elapsedMillis);
+
+    counter.recordEntry(
+        batch.setElapsedIsComplete(isComplete).build(), advanceMillis, newGapMillis, newGapMillis);
+
+    assertThat(counter.getTotalMillis()).as(description).isEqualTo(expectedMillis);
+  }
+}

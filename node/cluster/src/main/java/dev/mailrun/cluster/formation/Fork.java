@@ -1,0 +1,152 @@
+package dev.mailrun.cluster.formation;
+
+import dev.mailrun.cluster.map.MapForks;
+import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.cluster.map.SettingsEdits;
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.wire.Admission;
+import dev.mailrun.cluster.wire.AdmissionRecord;
+import dev.mailrun.cluster.wire.MembershipRecord;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.storage.directory.DataDirectory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Turns the stopped data directories of one cluster into those of another, which has its own ID and
+ * addresses and so never exchanges a message with the first. Every directory needs an equal fork.
+ *
+ * <p>Copies may be of different ages, so every replica becomes suspect. Senders have not reached
+ * the copy since it was taken, so its timeouts are held.
+ *
+ * <p>Forks with one name have one cluster ID, but divergent logs. Each directory therefore gets a
+ * random token, which the map records once the fork runs. Peers refuse any other token for that
+ * node.
+ *
+ * @param name determines the new cluster ID
+ * @param addressesByNode the new addresses of every node, by its name or ID
+ * @param acceptsDataLoss whether partitions serve although the copies have lost deliveries
+ */
+public record Fork(
+    String name, Map<String, NodeAddresses> addressesByNode, boolean acceptsDataLoss) {
+  /** No cluster that init has formed has such an ID. */
+  private static final String CLUSTER_ID_PREFIX = "fork-";
+
+  public Fork {
+    if (!name.matches("[A-Za-z0-9_.-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "The name of a fork must be 1 to 64 letters, digits, periods, hyphens and underscores");
+    }
+    if (addressesByNode.values().stream().map(NodeAddresses::peer).distinct().count()
+        < addressesByNode.size()) {
+      throw new IllegalArgumentException("Two nodes have the same new address");
+    }
+  }
+
+  public String getClusterId() {
+    return CLUSTER_ID_PREFIX + name;
+  }
+
+  /**
+   * Forks {@code directory} if {@code getAddresses} moves its node, and holds no timeouts. It is
+   * for a caller that owns all directories of a stopped cluster, and restarts them on other ports.
+   */
+  public static void moveNode(
+      DataDirectory directory, String name, Function<NodeInfo, NodeAddresses> getAddresses) {
+    MembershipRecord membership = new MembershipFiles(directory).getMembership();
+    ClusterMap map = membership.getMap();
+    NodeInfo self = new Topology(map).findNode(membership.getNodeId());
+    if (self != null && !getAddresses.apply(self).equals(NodeAddresses.of(self))) {
+      Map<Integer, NodeAddresses> addressesByNodeId =
+          map.getNodesList().stream().collect(Collectors.toMap(NodeInfo::getId, getAddresses));
+      writeMap(
+          directory,
+          membership,
+          MapForks.replaceIdentity(map, CLUSTER_ID_PREFIX + name, addressesByNodeId),
+          0);
+    }
+  }
+
+  /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
+  public NodeInfo applyTo(
+      DataDirectory directory, int stateMachineVersion, RandomGenerator random) {
+    MembershipRecord membership = new MembershipFiles(directory).getMembership();
+    ClusterMap map = membership.getMap();
+    var topology = new Topology(map);
+    if (topology.findNode(membership.getNodeId()) == null) {
+      throw new IllegalArgumentException(directory.getDisk() + " holds no member of a cluster");
+    }
+    Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
+    if (!map.getClusterId().equals(getClusterId())) {
+      map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
+      List<Integer> liveNodeIds =
+          addressesByNodeId.keySet().stream()
+              .filter(nodeId -> nodeId == membership.getNodeId() || topology.isAlive(nodeId))
+              .sorted()
+              .toList();
+      writeMap(
+          directory,
+          membership.toBuilder().clearForkedNodeIds().addAllForkedNodeIds(liveNodeIds).build(),
+          SettingsEdits.holdTimeoutsOfCopy(map, stateMachineVersion, acceptsDataLoss),
+          random.nextLong(1, Long.MAX_VALUE));
+    } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {
+      throw new IllegalArgumentException(
+          "%s already belongs to a fork named %s, with other addresses; choose another name"
+              .formatted(directory.getDisk(), name));
+    } else if (map.getSettings().getForkAcceptsDataLoss() != acceptsDataLoss) {
+      throw new IllegalArgumentException(
+          "%s already belongs to a fork named %s; choose another name to change --accept-data-loss"
+              .formatted(directory.getDisk(), name));
+    }
+    return Objects.requireNonNull(new Topology(map).findNode(membership.getNodeId()));
+  }
+
+  private Map<Integer, NodeAddresses> resolveNodes(Topology topology) {
+    Map<Integer, NodeAddresses> addressesByNodeId = new HashMap<>();
+    addressesByNode.forEach(
+        (nameOrId, addresses) -> {
+          NodeInfo node = topology.findNodeByNameOrId(nameOrId);
+          if (node != null) {
+            addressesByNodeId.put(node.getId(), addresses);
+          }
+        });
+    List<NodeInfo> nodes = topology.getMap().getNodesList();
+    if (addressesByNodeId.size() != nodes.size() || addressesByNode.size() != nodes.size()) {
+      throw new IllegalArgumentException(
+          "Give one new address for each of these nodes: "
+              + nodes.stream()
+                  .map(node -> "%s (ID %d)".formatted(node.getName(), node.getId()))
+                  .collect(Collectors.joining(", ")));
+    }
+    return addressesByNodeId;
+  }
+
+  /** The last write makes the fork take effect. */
+  private static void writeMap(
+      DataDirectory directory, MembershipRecord membership, ClusterMap map, long forkToken) {
+    directory.markAsCopy();
+    var admission = Admission.newBuilder().setNodeId(membership.getNodeId()).setMap(map);
+    directory.write(
+        MembershipFiles.ADMISSION_FILE,
+        AdmissionRecord.newBuilder()
+            .setAdmission(admission)
+            .setForkToken(forkToken)
+            .build()
+            .toByteString());
+    directory.write(
+        MembershipFiles.MEMBERSHIP_FILE,
+        membership.toBuilder()
+            .setMap(map)
+            .setBootstrapPending(false)
+            .clearForkTokens()
+            .clearSupersedingNodeId()
+            .build()
+            .toByteString());
+  }
+}

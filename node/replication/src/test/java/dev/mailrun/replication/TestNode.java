@@ -1,0 +1,176 @@
+package dev.mailrun.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.replication.checkpoint.RowCodec;
+import dev.mailrun.replication.host.ReplicaHost;
+import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.disk.MemoryDisk;
+import dev.mailrun.transport.TurnScheduler;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A node's disk and store, which outlive its processes. */
+public final class TestNode {
+  /** A copy of everything that a node has made durable. */
+  public record Backup(MemoryDisk disk, MemoryStateStore store) {}
+
+  public final int id;
+  final Map<Integer, KeySetMachine> machines = new TreeMap<>();
+  public MemoryDisk disk = new MemoryDisk();
+  public MemoryStateStore store = new MemoryStateStore();
+
+  /** Null for a node without a witness directory. */
+  public MemoryDisk witnessDisk = new MemoryDisk();
+
+  TestProcess process;
+  public ReplicaHost host;
+  public Throwable fatalError;
+  public boolean diskFaultInjected;
+  boolean applyPaused;
+  int executedCount;
+  int walDelayMicros = 1_000;
+  int flushDelayMicros = 50_000;
+
+  private final TestCluster cluster;
+
+  TestNode(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+  }
+
+  boolean isUp() {
+    return host != null;
+  }
+
+  public void start() {
+    process = new TestProcess(cluster, id);
+    TurnScheduler turns = new TurnScheduler(process);
+    turns.setLingerNanos(1_000_000);
+    Executor background = process.createExecutor(() -> 5_000);
+    HostExecutors executors =
+        new HostExecutors(
+            process.createExecutor(() -> walDelayMicros),
+            background,
+            process.createExecutor(() -> 4_000),
+            process.createExecutor(() -> flushDelayMicros),
+            process.createExecutor(() -> 2_000));
+    HostEnvironment environment =
+        new HostEnvironment(
+            process,
+            turns,
+            process,
+            DataDirectory.open(disk, witnessDisk),
+            store,
+            executors,
+            cluster.random.split(),
+            this::onFatalError);
+    host = ReplicaHost.open(id, cluster.settings, environment, this::createMachine);
+    host.start();
+  }
+
+  private StateMachine createMachine(Replica replica, ByteString metadata) {
+    KeySetMachine machine = new KeySetMachine(cluster, this, replica, metadata);
+    assertThat(machines.put(replica.getGroupId(), machine)).isNull();
+    return machine;
+  }
+
+  private void onFatalError(Throwable error) {
+    if (!diskFaultInjected || !(error instanceof UncheckedIOException)) {
+      throw new AssertionError("node " + id + " failed", error);
+    }
+    fatalError = error;
+    losePower();
+  }
+
+  /** Ends the process. Its peers see their connections close. */
+  public void kill() {
+    stopProcess();
+    disk.killProcess();
+    cluster.listUpNodes().forEach(peer -> peer.process.reportDisconnect(id));
+  }
+
+  public void losePower() {
+    stopProcess();
+    disk.losePower(cluster.random);
+  }
+
+  private void stopProcess() {
+    process.kill();
+    if (witnessDisk != null) {
+      witnessDisk.killProcess();
+    }
+    host = null;
+    diskFaultInjected = false;
+    machines.clear();
+    store = store.copyAfterCrash(cluster.random);
+  }
+
+  /** Loses power, and with it every store write since the last flush. */
+  void loseUnflushedWrites() {
+    MemoryStateStore flushed = store.copyFlushed();
+    losePower();
+    store = flushed;
+  }
+
+  public void emptyDisk() {
+    restore(new Backup(new MemoryDisk(), new MemoryStateStore()));
+  }
+
+  public Backup copyFiles() {
+    return new Backup(disk.copyFiles(), store.copyFlushed());
+  }
+
+  public Backup copyBlocks() {
+    return new Backup(disk.copyBlocks(), store.copyFlushed());
+  }
+
+  /** Also loses the witness directory, as a new machine does. */
+  public void restore(Backup backup) {
+    witnessDisk = witnessDisk == null ? null : new MemoryDisk();
+    disk = backup.disk();
+    store = backup.store();
+  }
+
+  /** Keeps the mount ID, so that only a peer can reveal the rollback. */
+  public void rollBackInPlace(Backup backup) {
+    restore(new Backup(disk.rollBackInPlace(backup.disk()), backup.store()));
+  }
+
+  /** Applies an operator's command to the directory of the stopped node. */
+  public void editDirectory(Consumer<DataDirectory> command) {
+    try (DataDirectory directory = DataDirectory.open(disk)) {
+      command.accept(directory);
+    }
+  }
+
+  /** Flips a bit in the header of the newest log segment. */
+  public void corruptLog() {
+    String segment =
+        disk.list("wal").stream().filter(name -> name.endsWith(".wal")).toList().getLast();
+    disk.flipBit("wal/" + segment, 9, 0);
+  }
+
+  int countKeys() {
+    int keyCount = 0;
+    for (Table table : RowCodec.TABLES) {
+      try (KeyValueReader.Cursor cursor = store.openCursor(table, new byte[] {-1})) {
+        for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+          keyCount++;
+        }
+      }
+    }
+    return keyCount;
+  }
+
+  public boolean hasSuspectReplica() {
+    return host.listReplicas().stream().anyMatch(ReplicaStatus::suspect);
+  }
+}

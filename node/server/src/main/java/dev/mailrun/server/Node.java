@@ -1,0 +1,322 @@
+package dev.mailrun.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.LoadSource;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.wire.SettingsReport;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.Policies;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.replication.HostEnvironment;
+import dev.mailrun.replication.HostExecutors;
+import dev.mailrun.replication.ReplicaManager;
+import dev.mailrun.replication.StateMachine;
+import dev.mailrun.replication.host.ReplicaHost;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.dispatch.WorkerDiscovery;
+import dev.mailrun.server.partition.BackupSession;
+import dev.mailrun.server.partition.IndexGauges;
+import dev.mailrun.server.partition.NodeTime;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.server.partition.ReadBudget;
+import dev.mailrun.server.rpc.AdmissionControl;
+import dev.mailrun.server.rpc.ClientService;
+import dev.mailrun.server.rpc.LoopbackNetwork;
+import dev.mailrun.server.rpc.RequestHandler;
+import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.client.ClusterClient;
+import dev.mailrun.transport.client.FrameBatcher;
+import dev.mailrun.transport.client.NodeConnection;
+import dev.mailrun.transport.peer.PeerMessenger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node of a cluster, without HTTP. It is constructed and used on its loop, and is deterministic
+ * given its {@link NodeEnvironment}.
+ */
+public final class Node {
+  private static final long DISK_CHECK_PERIOD_NANOS = SECONDS.toNanos(1);
+  private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MAX_FORWARDED_REQUESTS = 32_768;
+  private static final long MAX_FORWARDED_BYTES = 128 << 20;
+
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
+  private final TurnScheduler turns;
+  private final TurnScheduler forwardingTurns;
+  private final Partitions partitions;
+  private final ClusterMember member;
+  private final Dispatcher dispatcher;
+  private final ClientService clientService;
+  private final ClusterClient client;
+  private final WorkerDiscovery workerDiscovery;
+  private PartitionPolicy policy;
+  private @Nullable ReplicaHost replicaHost;
+  private long mapVersion;
+  private long freeDiskBytes;
+  private boolean warmingUp;
+  private IntSupplier cpuLoadMeter = () -> 0;
+
+  public Node(NodeConfig config, NodeEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+    turns = new TurnScheduler(environment.loop());
+    forwardingTurns = new TurnScheduler(environment.loop());
+    policy = config.policy().toBuilder().setStateMachineVersion(1).build();
+    PartitionContext context = createPartitionContext();
+    partitions = new Partitions(context, config.resources().runCacheBytes());
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.clock.step.seconds",
+            "How far a majority of wall clocks is ahead of cluster time",
+            () -> context.time().getPossibleLagMillis() / 1e3);
+    context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.timeouts.held",
+            "1 while the cluster's timeouts are held",
+            () -> policy.getTimeoutsHeld() ? 1 : 0);
+    member = createMember(partitions);
+    member.setLoadSource(new PartitionLoads(partitions));
+    dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
+    partitions.addLeadershipListener(dispatcher::onLeadershipStart);
+    clientService =
+        new ClientService(
+            context,
+            new RequestHandler(
+                partitions, dispatcher, new AdmissionControl(context), () -> mapVersion),
+            dispatcher,
+            environment.networks().authorizer(),
+            member::getMap,
+            member::getForwarderVerifier);
+    clientService.enableRelaying(environment.networks().client());
+    client = createClient(clientService);
+    workerDiscovery =
+        new WorkerDiscovery(
+            environment.loop(), environment.random(), member.getMessenger(), dispatcher);
+  }
+
+  /**
+   * Recovers the node's replicas and opens the peer port. The client port opens once the log is
+   * replayed: until then, clients' handshakes and retries would only compete for a cold JVM.
+   *
+   * @param onServing runs on the loop when the client port is open
+   */
+  public void start(Runnable onServing) throws IOException {
+    partitions.start(member.getClock(), new DeliveryRouter(client));
+    var lingerPolicy =
+        new LingerPolicy(
+            environment.loop(),
+            turns,
+            forwardingTurns,
+            member.getClock(),
+            partitions::getCommandCount,
+            config.resources().maxLinger());
+    turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
+    clientService.setRequestListener(lingerPolicy::recordRequests);
+    partitions.setBacklogListener(() -> lingerPolicy.recordRequests(/* deferrable= */ false));
+    new IndexGauges(partitions).start();
+    workerDiscovery.start();
+    checkFreeDiskSpace();
+    member.addMapListener(this::adoptMap);
+    member.start();
+    clientService.enableProbes(member, environment);
+    clientService.setClocks(member.getClock(), environment.clocks().wallMillis());
+    openClientPortAfterReplay(onServing);
+  }
+
+  private void openClientPortAfterReplay(Runnable onServing) {
+    if (member.isReplaying()) {
+      environment.loop().schedule(REPLAY_POLL_NANOS, () -> openClientPortAfterReplay(onServing));
+      return;
+    }
+    try {
+      environment
+          .networks()
+          .client()
+          .listen(config.clientListenAddress(), clientService::createSession);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    dispatcher.onClientPortOpened();
+    onServing.run();
+  }
+
+  /** Returns a client that reaches every run of the cluster, for use on the node's loop. */
+  public ClusterClient getClient() {
+    return client;
+  }
+
+  /** Returns the number of commands that this node has proposed since it started. */
+  public long getProposedCommandCount() {
+    return partitions.getProposedCommandCount();
+  }
+
+  /** Starts this node's part in a backup. The previous session must be closed. */
+  public BackupSession openBackupSession(String backupId) {
+    return new BackupSession(backupId, partitions);
+  }
+
+  /** A node that is warming up asks for no leadership, but votes and can be elected. */
+  void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
+  }
+
+  /** Sets the source of the CPU load in percent, which is 0 on virtual time. */
+  void setCpuLoadMeter(IntSupplier cpuLoadMeter) {
+    this.cpuLoadMeter = cpuLoadMeter;
+  }
+
+  public ClusterMember getClusterMember() {
+    return member;
+  }
+
+  private PartitionContext createPartitionContext() {
+    return new PartitionContext(
+        environment.loop(),
+        turns,
+        new NodeTime(environment.loop(), turns, environment.clocks().monotonicNanos()),
+        environment.storage().store(),
+        environment.storage().prefetcher(),
+        environment.storage().scanner(),
+        () -> policy,
+        new NodeMetrics(environment.meterRegistry()),
+        config.limits(),
+        new ReadBudget(environment.loop(), turns, config.limits().readBudgetBytes()));
+  }
+
+  private ClusterMember createMember(StateMachine.Factory stateMachines) {
+    var memberEnvironment =
+        new MemberEnvironment(
+            environment.loop(),
+            turns,
+            environment.networks().peer(),
+            environment.random(),
+            environment.clocks(),
+            environment.storage().directory(),
+            environment.storage().fileWriter(),
+            environment.onFatalError());
+    return new ClusterMember(
+        config.member(),
+        memberEnvironment,
+        this::openReplicas,
+        PartitionEngine.STATE_MACHINE_VERSION,
+        Policies.toInitialSettings(config.policy()),
+        stateMachines);
+  }
+
+  private ReplicaManager openReplicas(
+      int nodeId, PeerMessenger messenger, StateMachine.Factory stateMachines) {
+    NodeEnvironment.Storage storage = environment.storage();
+    var hostEnvironment =
+        new HostEnvironment(
+            environment.loop(),
+            turns,
+            messenger,
+            storage.directory(),
+            storage.store(),
+            new HostExecutors(
+                storage.walWriter(),
+                storage.fileWriter(),
+                storage.storeWriter(),
+                storage.storeFlusher(),
+                storage.scanner()),
+            environment.random(),
+            environment.onFatalError());
+    ReplicaHost host =
+        ReplicaHost.open(nodeId, config.replication(), hostEnvironment, stateMachines);
+    replicaHost = host;
+    host.setFitnessInputs(
+        new NodeFitnessInputs(
+            environment,
+            workerDiscovery,
+            clientService.getReachability(),
+            () -> warmingUp,
+            cpuLoadMeter));
+    host.start();
+    return host;
+  }
+
+  private ClusterClient createClient(ClientService localService) {
+    var network =
+        new LoopbackNetwork(
+            environment.loop(),
+            environment.networks().client(),
+            config.member().clientAddress(),
+            localService::createSession);
+    return new ClusterClient(
+        new NodeConnection.Context(
+            environment.loop(), network, FrameBatcher.attachTo(forwardingTurns)),
+        environment.random(),
+        new ClusterClient.Settings(
+            List.of(),
+            environment.networks().nodeToken(),
+            MAX_FORWARDED_REQUESTS,
+            MAX_FORWARDED_BYTES));
+  }
+
+  private void adoptPolicy(PartitionPolicy next) {
+    ClusterSettings configured = Policies.toInitialSettings(config.policy());
+    if (next.getSettingsRevision() != policy.getSettingsRevision()
+        && !configured.equals(Policies.toInitialSettings(next))
+        && !configured.equals(Policies.toInitialSettings(PartitionEngine.DEFAULT_POLICY))) {
+      LoggerFactory.getLogger(Node.class)
+          .warn(
+              "The cluster's settings override this node's run-retention, history-retention and run-quota; see 'mailrun cluster settings'");
+    }
+    policy = next;
+  }
+
+  private void adoptMap(ClusterMap map) {
+    mapVersion = map.getVersion();
+    adoptPolicy(Policies.derivePolicy(map, config.policy()));
+    turns.requestTurn();
+    client.setNodeHello(member.getForwarderVerifier().createNodeHello());
+    client.updateMap(map);
+    workerDiscovery.updateMap(map, member.getNodeId());
+  }
+
+  private void checkFreeDiskSpace() {
+    NodeEnvironment.Storage storage = environment.storage();
+    storage
+        .scanner()
+        .execute(
+            () -> {
+              long freeBytes = storage.directory().getDisk().getFreeBytes();
+              environment.loop().execute(() -> onFreeDiskSpace(freeBytes));
+            });
+  }
+
+  private void onFreeDiskSpace(long freeBytes) {
+    freeDiskBytes = freeBytes;
+    if (replicaHost != null) {
+      replicaHost.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
+    }
+    environment.loop().schedule(DISK_CHECK_PERIOD_NANOS, this::checkFreeDiskSpace);
+  }
+
+  private record PartitionLoads(Partitions partitions) implements LoadSource {
+    @Override
+    public long getCommandCount(int partitionId) {
+      return partitions.getCommandCount(partitionId);
+    }
+
+    @Override
+    public SettingsReport getSettingsReport(int partitionId) {
+      return partitions.getSettingsReport(partitionId);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.mailrun.server;
+
+import dev.mailrun.cluster.time.MachineClocks;
+import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Network;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a {@link Node} reaches the outside. Production and the simulator differ
+ * only in what they put here.
+ *
+ * @param onFatalError stops the node; it may be called from any thread
+ */
+public record NodeEnvironment(
+    EventLoop loop,
+    MachineClocks clocks,
+    RandomGenerator random,
+    Networks networks,
+    Storage storage,
+    MeterRegistry meterRegistry,
+    Consumer<Throwable> onFatalError) {
+
+  /**
+   * The node's ports.
+   *
+   * @param authorizer checks the tokens on the client port
+   * @param nodeToken the token that this node presents on the client ports of others
+   */
+  public record Networks(Network peer, Network client, Authorizer authorizer, String nodeToken) {
+    @Override
+    public String toString() {
+      return "Networks";
+    }
+  }
+
+  /**
+   * The node's data, and the executors that block on it. Each executor runs its tasks in order, and
+   * treats an exception as fatal.
+   *
+   * @param fileWriter prepares log segments and writes small files
+   * @param prefetcher reads the run records that commands wait for
+   * @param scanner reads indexes, snapshots and old log entries
+   */
+  public record Storage(
+      DataDirectory directory,
+      StateStore store,
+      Executor walWriter,
+      Executor storeWriter,
+      Executor storeFlusher,
+      Executor fileWriter,
+      Executor prefetcher,
+      Executor scanner) {}
+}

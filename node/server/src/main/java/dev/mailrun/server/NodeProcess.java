@@ -1,0 +1,234 @@
+package dev.mailrun.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.server.http.HttpApi;
+import dev.mailrun.server.http.HttpSettings;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.disk.FileSystemDisk;
+import dev.mailrun.storage.recordlog.RecordLogStore;
+import dev.mailrun.transport.netty.NettyEventLoop;
+import dev.mailrun.transport.netty.NettyNetwork;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Node} and its HTTP API on real threads, sockets and disks. Any unexpected exception
+ * halts the process, because a node in an unknown state must not vote or answer.
+ */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final int FATAL_EXIT_STATUS = 70;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+  private static final String STORE_THREAD = "mailrun-store";
+  private static final String FILES_THREAD = "mailrun-files";
+
+  /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
+  private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
+      Map.of(STORE_THREAD, 5, "mailrun-tls", 5, FILES_THREAD, 8, "rocksdb:high", 8);
+
+  /** The optimizing compiler needs 20 s of CPU after a start, and more after each new code path. */
+  private static final Map<String, Integer> COMPILER_NICE_VALUES = Map.of("C2 CompilerThre", 12);
+
+  /** The settings that only a real process has. */
+  public record Settings(
+      Path dataDirectory,
+      @Nullable Path witnessDirectory,
+      StoreSettings store,
+      String httpListenAddress,
+      HttpSettings http,
+      NodeSecurity security,
+      Duration warmUp) {}
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final StoreDirectory storeDirectory;
+  private final NettyEventLoop loop;
+  private final Node node;
+
+  private NodeProcess(NodeConfig config, Settings settings) throws IOException {
+    ThreadPriorities.setNiceValues(COMPILER_NICE_VALUES);
+    storeDirectory = new StoreDirectory(settings.dataDirectory());
+    var descriptors = FileDescriptorLimits.readFromProcess();
+    NodeEnvironment.Storage storage = openStorage(settings, descriptors.getMaxStoreFiles());
+    loop = new NettyEventLoop("mailrun-loop", this::halt);
+    loop.setMaxConnectionsPerPort(descriptors.getMaxConnectionsPerPort());
+    if (descriptors.getMaxConnectionsPerPort() < settings.http().maxConnections()) {
+      LOG.warn(
+          "The limit of {} open files (ulimit -n) allows only {} connections on each port",
+          descriptors.totalCount(),
+          descriptors.getMaxConnectionsPerPort());
+    }
+    var started = new CompletableFuture<Node>();
+    loop.execute(
+        () -> {
+          try {
+            startNode(config, settings, storage, started::complete);
+          } catch (IOException | RuntimeException e) {
+            started.completeExceptionally(e);
+          }
+        });
+    try {
+      node = started.join();
+    } catch (CompletionException e) {
+      loop.close();
+      storeDirectory.recordFailure(e);
+      throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e.getCause());
+    }
+    ThreadPriorities.setNiceValues(BACKGROUND_NICE_VALUES);
+  }
+
+  /** Returns once the node has recovered and listens on all its ports. */
+  public static NodeProcess start(NodeConfig config, Settings settings) throws IOException {
+    return new NodeProcess(config, settings);
+  }
+
+  private NodeEnvironment.Storage openStorage(Settings settings, int maxStoreFiles)
+      throws IOException {
+    Path witnessPath = settings.witnessDirectory();
+    DataDirectory directory =
+        DataDirectory.open(
+            new FileSystemDisk(settings.dataDirectory()),
+            witnessPath == null ? null : new FileSystemDisk(witnessPath));
+    RecordLogStore store =
+        storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles));
+    Gauge.builder("mailrun.record.log.usage", store::getLimitUsage)
+        .description("The used fraction of the record log's index or file descriptors")
+        .register(registry);
+    return new NodeEnvironment.Storage(
+        directory,
+        store,
+        createExecutor("mailrun-wal"),
+        startBackgroundExecutor(STORE_THREAD),
+        createExecutor("mailrun-flush"),
+        startBackgroundExecutor(FILES_THREAD),
+        createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
+        createExecutor("mailrun-scan"));
+  }
+
+  private void startNode(
+      NodeConfig config,
+      Settings settings,
+      NodeEnvironment.Storage storage,
+      Consumer<Node> onStarted)
+      throws IOException {
+    NodeSecurity security = settings.security();
+
+    var networks =
+        new NodeEnvironment.Networks(
+            new NettyNetwork(loop, security.outboundTls(), security.peerServerTls()),
+            new NettyNetwork(loop, security.outboundTls(), security.serverTls()),
+            security.authorizer(),
+            security.nodeToken());
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var newNode =
+        new Node(
+            config,
+            new NodeEnvironment(
+                loop,
+                SystemMonotonicClock.createMachineClocks(),
+                random,
+                networks,
+                storage,
+                registry,
+                this::halt));
+    newNode
+        .getClusterMember()
+        .addMapListener(
+            map -> {
+              if (map.getStateMachineVersion() >= 3) {
+                storeDirectory.allowRecordLog();
+              }
+            });
+    newNode.setCpuLoadMeter(new CpuLoadMeter()::pollLoadPercent);
+    newNode.setWarmingUp(settings.warmUp().isPositive());
+    newNode.start(
+        () -> {
+          startHttpApi(newNode, settings);
+          if (settings.warmUp().isPositive()) {
+            WarmUp.scheduleBeside(newNode, loop, settings.warmUp());
+          }
+          onStarted.accept(newNode);
+        });
+  }
+
+  private void startHttpApi(Node newNode, Settings settings) {
+    try {
+      HttpApi.start(
+          new HttpApi.Environment(
+              loop,
+              newNode.getClient(),
+              newNode.getClusterMember(),
+              registry,
+              newNode::openBackupSession),
+          settings.httpListenAddress(),
+          settings.http(),
+          settings.security());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** The components that submit tasks bound how many they have outstanding. */
+  private Executor createExecutor(String threadName) {
+    return createExecutor(threadName, 1);
+  }
+
+  private Executor createExecutor(String threadName, int threadCount) {
+    return Executors.newFixedThreadPool(
+        threadCount,
+        Thread.ofPlatform()
+            .name(threadName)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> halt(failure))
+            .factory());
+  }
+
+  /** Starts the thread at once, because only a running thread can be given a nice value. */
+  private Executor startBackgroundExecutor(String threadName) {
+    Executor executor = createExecutor(threadName);
+    CompletableFuture.runAsync(() -> {}, executor).join();
+    return executor;
+  }
+
+  private void halt(Throwable failure) {
+    try {
+      LOG.error("The node stops after a fatal error", failure);
+      storeDirectory.recordFailure(failure);
+    } catch (IOException e) {
+      LOG.error("Cannot mark the store as corrupt", e);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
+    }
+  }
+
+  /** Hands over the node's leaderships, flushes its state and closes its ports. */
+  @Override
+  public void close() {
+    var stopped = new CompletableFuture<Boolean>();
+    loop.execute(() -> node.getClusterMember().shutDown(() -> stopped.complete(true)));
+    if (!stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join()) {
+      LOG.warn("The graceful shutdown did not finish within {} s", SHUTDOWN_TIMEOUT_SECONDS);
+    }
+    loop.close();
+  }
+}

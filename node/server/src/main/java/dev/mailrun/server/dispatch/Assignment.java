@@ -1,0 +1,147 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.transport.TurnScheduler;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task that a worker holds, and its state machine. It pins the run, and exists only in the
+ * leader's memory. {@link AssignmentTable} makes every transition.
+ *
+ * <pre>
+ * EXECUTING  -> COMMITTING  the worker submits a command
+ * EXECUTING  -> REVOKED     the leader proposes a failure in place of the worker
+ * EXECUTING  -> ENDED       release, loss of the worker, termination, or end of the leadership
+ * COMMITTING -> EXECUTING   the task continues, or the worker may repeat the command
+ * COMMITTING -> REVOKED     release, loss of the worker, termination, or end of the leadership
+ * COMMITTING -> ENDED       any other result
+ * REVOKED    -> ENDED       the command in flight has a result
+ * </pre>
+ */
+final class Assignment {
+  enum State {
+    EXECUTING,
+    COMMITTING,
+    /** The worker can no longer commit, and the run is not free while a command is in flight. */
+    REVOKED,
+    ENDED
+  }
+
+  /** An expedited command costs every replica an fsync, and a slower handler gains little by it. */
+  private static final long MAX_EXPEDITED_EXECUTION_NANOS = MILLISECONDS.toNanos(8);
+
+  final WorkerSession worker;
+  final RunHandle run;
+  final String workflow;
+  final TaskToken token;
+  final BuildTracker.Build build;
+  private final int sizeBytes;
+
+  /** Of a reclaimed task, until it commits more than markers. See {@link StaleChoices}. */
+  @Nullable EarlierBuilds unreportedBuilds;
+
+  /** Of a task that a sweep over parked runs awaits: runs at its end. */
+  @Nullable Runnable sweepListener;
+
+  /** Whether the task was released or lost before its first command. */
+  boolean wasAbandoned;
+
+  /** Whether the task bypassed the queues because its predecessor was abandoned. */
+  boolean isRedelivery;
+
+  private State state = State.EXECUTING;
+  private long commandCount;
+  private long resumeNanos;
+
+  /** When the worker began to execute the task, or empty while it has yet to report that. */
+  private OptionalLong startNanos = OptionalLong.empty();
+
+  private boolean executingAlone;
+
+  Assignment(
+      WorkerSession worker,
+      RunHandle run,
+      TaskToken token,
+      BuildTracker.Build build,
+      int sizeBytes) {
+    this.build = build;
+    this.worker = worker;
+    this.run = run;
+    this.workflow = run.getWorkflow();
+    this.token = token;
+    this.sizeBytes = sizeBytes;
+    worker.addUsage(workflow, 1, sizeBytes);
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void transitionTo(State next) {
+    if (next == state || state == State.ENDED || (state == State.REVOKED && next != State.ENDED)) {
+      throw new IllegalStateException("An assignment cannot go from " + state + " to " + next);
+    }
+    int executingDelta = (next == State.EXECUTING ? 1 : 0) - (state == State.EXECUTING ? 1 : 0);
+    worker.addUsage(workflow, executingDelta, next == State.ENDED ? -sizeBytes : 0);
+    commandCount += next == State.COMMITTING ? 1 : 0;
+    state = next;
+  }
+
+  boolean isHeld() {
+    return state == State.EXECUTING || state == State.COMMITTING;
+  }
+
+  /** A loss concerns all runnable runs, and is needless if this run can get no further task. */
+  void recordTaskLoss() {
+    if (!run.isClosed()) {
+      build.onTaskLost();
+    }
+  }
+
+  boolean hasSubmittedCommand() {
+    return commandCount > 0;
+  }
+
+  /** Returns false if {@code commit} makes a stale choice. A repeated commit makes none. */
+  boolean tryAcceptCommit(CommitTask commit) {
+    if (unreportedBuilds == null || commit.getPosition() != run.createTaskFailure().getPosition()) {
+      return true;
+    }
+    boolean isStale = StaleChoices.contradicts(commit, unreportedBuilds);
+    if (!StaleChoices.hasOnlyMarkers(commit)) {
+      unreportedBuilds = null;
+    }
+    return !isStale;
+  }
+
+  /** Notes that the worker is sent a result after which the task continues. */
+  void markResumed(long nowNanos) {
+    resumeNanos = nowNanos;
+  }
+
+  /** Returns whether the command that arrived at {@code nowNanos} skips the linger. */
+  boolean isExpedited(long nowNanos) {
+    return commandCount > TurnScheduler.MAX_LINGERING_COMMITS
+        && nowNanos - resumeNanos <= MAX_EXPEDITED_EXECUTION_NANOS;
+  }
+
+  /** Notes that the handler is executing. {@code alone} makes the loss of its worker a failure. */
+  void markStarted(long nowNanos, boolean alone) {
+    startNanos = OptionalLong.of(startNanos.orElse(nowNanos));
+    executingAlone = alone;
+  }
+
+  OptionalLong getStartNanos() {
+    return startNanos;
+  }
+
+  boolean isExecutingAlone() {
+    return executingAlone && state == State.EXECUTING;
+  }
+}

@@ -1,0 +1,438 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskNotice;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.server.dispatch.Assignment.State;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.NodeResults;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The assignments of one leadership, and every transition of their state machine.
+ *
+ * <p>A run has at most one assignment, and an assignment at most one command of its worker in
+ * flight. A token is checked here before a command is proposed, and the engine checks the history
+ * position when it is applied, so a worker that lost its task records nothing. A reclaim is as safe
+ * as a new assignment: it succeeds only if no other worker has the run and its history is the one
+ * that the worker has. Whenever an assignment ends, the run's own state decides whether it is
+ * queued again, so no wake-up is lost.
+ */
+final class AssignmentTable {
+  private static final CommandResult OK = Results.create(ResultCode.RESULT_CODE_OK, "");
+
+  private final Leadership leadership;
+  private final TaskRouter router;
+  private final RunHints hints;
+  private final ReclaimWindow reclaimWindow;
+  private final BuildTracker builds;
+  private final Function<String, WorkerPool> poolsByWorkflow;
+  private final Consumer<Assignment> onRunUnassigned;
+  private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
+  private final Map<Long, Assignment> assignmentsByCounter = new HashMap<>();
+  private final long firstCounter;
+  private long lastCounter;
+
+  AssignmentTable(
+      TaskRouter router,
+      ReclaimWindow reclaimWindow,
+      BuildTracker builds,
+      Function<String, WorkerPool> poolsByWorkflow,
+      Consumer<Assignment> onRunUnassigned) {
+    this.leadership = router.leadership();
+    this.router = router;
+    this.hints = router.hints();
+    this.reclaimWindow = reclaimWindow;
+    this.builds = builds;
+    this.poolsByWorkflow = poolsByWorkflow;
+    this.onRunUnassigned = onRunUnassigned;
+    // Tokens must differ from those of an earlier leadership of this node, whatever its term.
+    this.firstCounter = getNanoTime();
+    this.lastCounter = firstCounter;
+  }
+
+  int getSize() {
+    return assignmentsByRunId.size();
+  }
+
+  boolean isAssigned(String runId) {
+    return assignmentsByRunId.containsKey(runId);
+  }
+
+  @Nullable Assignment findAssignment(String runId) {
+    return assignmentsByRunId.get(runId);
+  }
+
+  /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
+  Assignment assign(RunHandle run, WorkerSession worker) {
+    WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
+    if (protocol1Worker != null) {
+      // Only runs that start while its build is active in the log get keys that it supports.
+      builds.addHolder(run.getWorkflow(), protocol1Worker.hello);
+    }
+    Task.Builder builder = router.buildTask(run, worker, createToken());
+    BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
+    Task task = (worker.usesProtocol2() ? Protocol2Adapter.adaptTask(builder) : builder).build();
+    Assignment assignment =
+        addAssignment(run, worker, task.getToken(), build, HistoryBlocks.computeExpandedSize(task));
+    if (task.getWorkerLossCount() == 0) {
+      assignment.markStarted(getNanoTime(), false);
+    }
+    worker.chargeTasks(assignment.workflow, 1, HistoryBlocks.computeExpandedSize(task));
+    build.runWhenActive(() -> sendTask(assignment, task));
+    return assignment;
+  }
+
+  /**
+   * While the task waited for its build's record, the run may have been cancelled or terminated, or
+   * the worker may have revoked the credit, after whose acknowledgement it may close.
+   */
+  private void sendTask(Assignment assignment, Task task) {
+    if (assignment.isHeld() && assignment.worker.hasNegativeCredits()) {
+      unassign(assignment);
+    }
+    if (!assignment.isHeld()) {
+      assignment.worker.chargeTasks(
+          assignment.workflow, -1, -HistoryBlocks.computeExpandedSize(task));
+      return;
+    }
+    boolean isOutdated =
+        assignment.run.getStatus() == RunStatus.RUN_STATUS_CANCELLING && !task.getCancelRequested();
+    assignment.worker.link.sendTask(
+        isOutdated ? task.toBuilder().setCancelRequested(true).build() : task);
+    leadership.getContext().metrics().countDispatchedTask();
+  }
+
+  /** Answers {@code request} for the pinned {@code run}, and takes over the pin. */
+  Response.Builder reclaim(RunHandle run, WorkerSession worker, ReclaimTask request) {
+    CommandResult refusal = checkReclaim(run, worker, request);
+    if (refusal != null) {
+      run.unpin();
+      return Response.newBuilder().setResult(refusal);
+    }
+    Assignment previous = assignmentsByRunId.get(run.getRunId());
+    if (previous != null) {
+      revoke(previous);
+    }
+    BuildTracker.Build build = builds.addHolder(run.getWorkflow(), worker.hello);
+    Assignment assignment = addAssignment(run, worker, createToken(), build, 0);
+    assignment.unreportedBuilds = build.findEarlierBuilds(run);
+    assignment.markStarted(getNanoTime(), false);
+    return Response.newBuilder()
+        .setResult(OK.toBuilder().setRunStatus(run.getStatus()))
+        .setTaskToken(assignment.token);
+  }
+
+  private @Nullable CommandResult checkReclaim(
+      RunHandle run, WorkerSession worker, ReclaimTask request) {
+    if (!leadership.isActive() || leadership.getReplica().isIsolated()) {
+      return NodeResults.NOT_LEADER;
+    }
+    Assignment previous = assignmentsByRunId.get(run.getRunId());
+    boolean hasReconnected =
+        previous != null
+            && previous.isHeld()
+            && previous.worker != worker
+            && previous.worker.hello.equals(worker.hello);
+    if (hasReconnected && requireNonNull(previous).getState() == State.COMMITTING) {
+      return NodeResults.UNAVAILABLE;
+    }
+    boolean wasAssignedEarlier =
+        reclaimWindow.isInherited(run) || hints.getWorkerLosses(run.getRunId()).count() > 0;
+    boolean canReclaim =
+        (previous == null ? wasAssignedEarlier : hasReconnected)
+            && leadership.findRefusal() == null
+            && run.matchesTask(request)
+            && worker.canReclaimTask(run.getWorkflow());
+    return canReclaim ? null : NodeResults.TASK_LOST;
+  }
+
+  /** Proposes the CommitTask or FailTask of {@code request}, if the worker holds that task. */
+  void submit(WorkerSession worker, Request request, Consumer<CommandResult> callback) {
+    Command command =
+        worker.usesProtocol2() && leadership.getEngine().getPolicy().getStateMachineVersion() >= 3
+            ? Protocol2Adapter.adaptCommand(request.getCommand())
+            : request.getCommand();
+    Assignment assignment = findHeld(worker, request.getTaskToken());
+    if (assignment == null) {
+      // A split starts a new leadership in the same term, from which earlier tasks are reclaimed.
+      boolean isEarlierTask = request.getTaskToken().getCounter() - firstCounter <= 0;
+      callback.accept(isEarlierTask ? NodeResults.NOT_LEADER : NodeResults.TASK_LOST);
+      return;
+    }
+    CommandResult refusal = CommandValidator.validate(command);
+    if (assignment.getState() != State.EXECUTING
+        || !assignment.run.getRunId().equals(command.getRunId())) {
+      revoke(assignment);
+      callback.accept(NodeResults.TASK_LOST);
+    } else if (refusal != null) {
+      fail(
+          assignment,
+          FailureCommands.createRefusalReport(assignment.run, command, refusal.getMessage()));
+      callback.accept(refusal);
+    } else if (!assignment.tryAcceptCommit(command.getCommit())) {
+      revoke(assignment);
+      callback.accept(NodeResults.TASK_LOST);
+    } else if (command.hasFailTask() && recordDecline(assignment, command.getFailTask())) {
+      assignment.build.onCommand(command);
+      transition(assignment, State.ENDED);
+      callback.accept(OK);
+    } else {
+      transition(assignment, State.COMMITTING);
+      if (assignment.isExpedited(getNanoTime())) {
+        leadership.expediteProposal();
+      }
+      assignment.build.onCommand(command);
+      CommitSummary commit = CommitSummary.of(worker, request);
+      leadership.submit(
+          FailureCommands.addDecodeFailureBuild(command, worker.hello),
+          result -> {
+            onCommandResult(assignment, commit, result);
+            callback.accept(result);
+          });
+    }
+  }
+
+  /**
+   * Directs the next task after a failure to another build, and returns whether {@code failure}
+   * would park the run although another worker may execute it. A version marker shows that a build
+   * for the run exists, so only then is an unknown one awaited.
+   */
+  private boolean recordDecline(Assignment assignment, FailTask failure) {
+    String runId = assignment.run.getRunId();
+    if (!hints.addDecline(
+        runId, assignment.worker.hello, RunHints.DeclineCause.classifyFailure(failure))) {
+      return false;
+    }
+    if (failure.getUnknownVersion()) {
+      return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
+    }
+    if (router.createOtherBuildFilter(assignment.run, getPool(assignment)) != null) {
+      return failure.getPark();
+    }
+    // Each further retry tries every build again.
+    hints.clearDeclines(runId);
+    return false;
+  }
+
+  private void onCommandResult(Assignment assignment, CommitSummary commit, CommandResult result) {
+    String runId = assignment.run.getRunId();
+    if (result.getCode() == ResultCode.RESULT_CODE_OK && commit.hasProgress()) {
+      hints.clearWorkerLosses(runId);
+      hints.clearDeclinesWithoutMarker(runId, assignment.worker.hello, commit.endsGeneration());
+      assignment.markStarted(getNanoTime(), false);
+      if (commit.cachedHandler() != null && !result.getTaskContinues()) {
+        assignment.worker.firstCachedHandlerNumber =
+            Math.max(assignment.worker.firstCachedHandlerNumber, commit.firstCachedHandlerNumber());
+        hints.putCachedHandler(runId, commit.cachedHandler());
+      }
+    }
+    if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING && commit.retriesStep()) {
+      leadership.getContext().metrics().countCancellationRetry();
+    }
+    boolean mayRepeat =
+        result.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE
+            && !assignment.worker.usesProtocol1();
+    boolean continues = assignment.isHeld() && (result.getTaskContinues() || mayRepeat);
+    if (continues) {
+      assignment.markResumed(getNanoTime());
+    } else if (result.getCode() != ResultCode.RESULT_CODE_OK) {
+      assignment.recordTaskLoss();
+    }
+    transition(assignment, continues ? State.EXECUTING : State.ENDED);
+  }
+
+  /** With {@code isIdle}, the worker states that the task has no uncommitted step. */
+  void release(WorkerSession worker, TaskToken token, boolean isIdle) {
+    Assignment assignment = findHeld(worker, token);
+    if (assignment == null) {
+      return;
+    }
+    if (isIdle && assignment.getState() == State.EXECUTING) {
+      unassign(assignment);
+    } else {
+      revoke(assignment);
+    }
+  }
+
+  void markStarted(WorkerSession worker, TaskToken token, boolean alone) {
+    Assignment assignment = findHeld(worker, token);
+    if (assignment != null) {
+      boolean isSuspect = hints.getWorkerLosses(assignment.run.getRunId()).count() > 0;
+      assignment.markStarted(getNanoTime(), alone && isSuspect);
+    }
+  }
+
+  /** Revokes the tasks of a worker that was lost at {@code lossNanos}, and returns their number. */
+  int onWorkerLost(WorkerSession worker, long lossNanos) {
+    List<Assignment> lost =
+        assignmentsByRunId.values().stream()
+            .filter(assignment -> assignment.worker == worker && assignment.isHeld())
+            .toList();
+    for (Assignment assignment : lost) {
+      leadership.getContext().metrics().countLostTask();
+      if (recordLoss(assignment, lossNanos) && assignment.isExecutingAlone()) {
+        fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run, worker.hello)));
+      } else {
+        revoke(assignment);
+      }
+    }
+    return lost.size();
+  }
+
+  /**
+   * Returns whether the loss may count as a failure. The last one needs a worker that was stable.
+   */
+  private boolean recordLoss(Assignment assignment, long lossNanos) {
+    OptionalLong startNanos = assignment.getStartNanos();
+    if (startNanos.isEmpty()) {
+      return false;
+    }
+    RunHandle run = assignment.run;
+    WorkerSession worker = assignment.worker;
+    boolean wasStable =
+        hints
+            .getWorkerLosses(run.getRunId())
+            .isStableAge(NANOSECONDS.toMicros(startNanos.getAsLong() - worker.attachNanos));
+    boolean isRepeatedLoss =
+        hints.addWorkerLoss(
+            run.getRunId(),
+            NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()),
+            NANOSECONDS.toMicros(lossNanos - worker.attachNanos),
+            run.isAtLastAttempt() && !run.getCrashedBuildIds().contains(worker.hello.getBuildId()));
+    return isRepeatedLoss && (wasStable || !run.isAtLastAttempt());
+  }
+
+  /** Tells the worker of a run that a cancellation or a termination has been applied. */
+  void onStopRequested(String runId) {
+    Assignment assignment = assignmentsByRunId.get(runId);
+    if (assignment == null) {
+      return;
+    }
+    if (assignment.run.isClosed()) {
+      sendNotice(assignment, TaskNotice.Kind.KIND_RUN_CLOSED);
+      revoke(assignment);
+    } else {
+      sendNotice(assignment, TaskNotice.Kind.KIND_CANCELLATION_REQUESTED);
+    }
+  }
+
+  /** Lets the workers look for a new leader before this one steps down. */
+  void onLeaderIsolated() {
+    assignmentsByRunId
+        .values()
+        .forEach(assignment -> sendNotice(assignment, TaskNotice.Kind.KIND_LEADER_ISOLATED));
+  }
+
+  void onLeadershipEnd() {
+    for (Assignment assignment : List.copyOf(assignmentsByRunId.values())) {
+      sendNotice(assignment, TaskNotice.Kind.KIND_LEADER_CHANGED);
+      revoke(assignment);
+    }
+  }
+
+  private static void sendNotice(Assignment assignment, TaskNotice.Kind kind) {
+    if (assignment.isHeld() && !assignment.worker.usesProtocol1()) {
+      assignment.worker.link.sendTaskNotice(
+          TaskNotice.newBuilder().setToken(assignment.token).setKind(kind).build());
+    }
+  }
+
+  /** Takes the task from its worker without a final command. */
+  private void revoke(Assignment assignment) {
+    if (assignment.isHeld()) {
+      assignment.recordTaskLoss();
+      unassign(assignment);
+    }
+  }
+
+  private void unassign(Assignment assignment) {
+    assignment.wasAbandoned = !assignment.hasSubmittedCommand();
+    transition(assignment, assignment.getState() == State.COMMITTING ? State.REVOKED : State.ENDED);
+  }
+
+  /** Takes the task from its worker, and frees the run once {@code commands} have results. */
+  private void fail(Assignment assignment, List<Command> commands) {
+    assignment.recordTaskLoss();
+    transition(assignment, State.REVOKED);
+    for (Command command : commands.subList(0, commands.size() - 1)) {
+      leadership.submit(command, _ -> {});
+    }
+    leadership.submit(commands.getLast(), _ -> transition(assignment, State.ENDED));
+  }
+
+  private Assignment addAssignment(
+      RunHandle run,
+      WorkerSession worker,
+      TaskToken token,
+      BuildTracker.Build build,
+      int sizeBytes) {
+    var assignment = new Assignment(worker, run, token, build, sizeBytes);
+    assignmentsByRunId.put(run.getRunId(), assignment);
+    assignmentsByCounter.put(token.getCounter(), assignment);
+    getPool(assignment).addAssignment(assignment, sizeBytes);
+    return assignment;
+  }
+
+  private void transition(Assignment assignment, State next) {
+    getPool(assignment).countTransition(assignment.getState(), next);
+    assignment.transitionTo(next);
+    if (next == State.ENDED) {
+      assignmentsByRunId.remove(assignment.run.getRunId());
+      assignmentsByCounter.remove(assignment.token.getCounter());
+      if (leadership.isActive()) {
+        onRunUnassigned.accept(assignment);
+        if (assignment.sweepListener != null) {
+          assignment.sweepListener.run();
+        }
+        leadership.getContext().turns().requestTurn();
+      }
+      assignment.run.unpin();
+    }
+  }
+
+  private @Nullable Assignment findHeld(WorkerSession worker, TaskToken token) {
+    Assignment assignment = assignmentsByCounter.get(token.getCounter());
+    return assignment != null && assignment.worker == worker && assignment.isHeld()
+        ? assignment
+        : null;
+  }
+
+  private WorkerPool getPool(Assignment assignment) {
+    return poolsByWorkflow.apply(assignment.workflow);
+  }
+
+  private TaskToken createToken() {
+    return TaskToken.newBuilder()
+        .setPartitionId(leadership.getReplica().getGroupId())
+        .setTerm(leadership.getTerm())
+        .setCounter(++lastCounter)
+        .build();
+  }
+
+  private long getNanoTime() {
+    return leadership.getContext().loop().getNanoTime();
+  }
+}

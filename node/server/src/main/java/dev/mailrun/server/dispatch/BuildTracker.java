@@ -1,0 +1,255 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.partition.Leadership;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells each task of one leadership which other builds may have started a step of its run and
+ * recorded nothing. The worker then avoids the new branch of a change that they may lack.
+ *
+ * <p>No such build is missed. A build is active in the log before it receives a task, and becomes
+ * inactive only together with the time of its last lost task. A new leader assumes that every
+ * active build has just lost tasks. A loss concerns every run that was runnable at its time. That
+ * needs no state per run, and one log entry per build and not per task.
+ *
+ * <p>In the same way, a build's record lists a worker as a holder before that receives a task, and
+ * until it has left. The next leader's {@link ReclaimWindow} waits for these workers.
+ */
+final class BuildTracker {
+  /** Stands for the workers of a build beyond {@link #MAX_LISTED_HOLDERS}. */
+  static final long UNLISTED_HOLDER_ID = 0;
+
+  /** Every checkpoint stores the list. */
+  static final int MAX_LISTED_HOLDERS = 32;
+
+  private static final long DEACTIVATION_PERIOD_NANOS = SECONDS.toNanos(5);
+  private static final int MAX_RECORD_BYTES = 4 << 10;
+
+  /** The workers that are attached to this node. */
+  interface AttachedWorkers {
+    List<Long> listInstanceIds(String workflow, String buildId, int protocolVersion);
+  }
+
+  private record Key(String workflow, String buildId, int protocolVersion) {}
+
+  private record DeferredSend(long updateCount, Runnable action) {}
+
+  private final Leadership leadership;
+  private final PartitionEngine engine;
+  private final AttachedWorkers attachedWorkers;
+
+  /** The engine's ledger, plus the losses that are not in the log. */
+  private BuildLedger ledger;
+
+  /** A restore has changed the engine's ledger. No task precedes a restore, and so no loss. */
+  private boolean isLedgerStale;
+
+  private final Map<Key, Build> builds = new LinkedHashMap<>();
+
+  /** Each holds a credit of its worker. */
+  private final ArrayDeque<DeferredSend> deferredSends = new ArrayDeque<>();
+
+  private long proposedUpdateCount;
+  private long lastDeactivationNanos;
+
+  BuildTracker(Leadership leadership, AttachedWorkers attachedWorkers) {
+    this.leadership = leadership;
+    this.engine = leadership.getEngine();
+    this.attachedWorkers = attachedWorkers;
+    BuildLedger logged = engine.getBuilds();
+    this.ledger = logged.createCopy();
+    this.isLedgerStale = engine.isRestoring();
+    this.proposedUpdateCount = logged.getUpdateCount();
+    this.lastDeactivationNanos = leadership.getContext().loop().getNanoTime();
+    for (BuildRecord record : logged.listRecords()) {
+      if (record.getActive()) {
+        var key = new Key(record.getWorkflow(), record.getBuildId(), record.getProtocolVersion());
+        builds.computeIfAbsent(key, Build::new).onTaskLost();
+      }
+    }
+  }
+
+  /** Sets the earlier builds of {@code task}, and returns the build that is to receive it. */
+  Build prepareTask(Task.Builder task, RunHandle run, WorkerHello worker) {
+    Build build = addHolder(task.getWorkflow(), worker);
+    var earlierBuilds = build.findEarlierBuilds(run);
+    if (earlierBuilds != null) {
+      task.setEarlierBuilds(earlierBuilds);
+    }
+    return build;
+  }
+
+  /** Logs that {@code worker} may hold tasks of {@code workflow}, unless the log says so. */
+  Build addHolder(String workflow, WorkerHello worker) {
+    var key = new Key(workflow, worker.getBuildId(), worker.getProtocolVersion());
+    Build build = builds.computeIfAbsent(key, Build::new);
+    build.addHolder(worker.getInstanceId());
+    return build;
+  }
+
+  private BuildRecord getRecord(Key key) {
+    if (isLedgerStale) {
+      ledger = engine.getBuilds().createCopy();
+      isLedgerStale = false;
+    }
+    return ledger.getRecord(
+        BuildRecord.newBuilder()
+            .setWorkflow(key.workflow())
+            .setBuildId(key.buildId())
+            .setProtocolVersion(key.protocolVersion())
+            .build());
+  }
+
+  void onEntryApplied() {
+    isLedgerStale |= engine.isRestoring();
+    while (!deferredSends.isEmpty() && isApplied(deferredSends.getFirst().updateCount())) {
+      deferredSends.removeFirst().action().run();
+    }
+  }
+
+  /** Runs the remaining sends, whose assignments have ended, so that they return their credits. */
+  void onLeadershipEnd() {
+    deferredSends.forEach(send -> send.action().run());
+    deferredSends.clear();
+  }
+
+  void poll() {
+    long nowNanos = leadership.getContext().loop().getNanoTime();
+    if (nowNanos - lastDeactivationNanos >= DEACTIVATION_PERIOD_NANOS) {
+      lastDeactivationNanos = nowNanos;
+      builds.values().removeIf(Build::deactivateIfDetached);
+    }
+  }
+
+  private boolean isApplied(long updateCount) {
+    return engine.getBuilds().getUpdateCount() >= updateCount;
+  }
+
+  /** One build of one workflow. */
+  final class Build {
+    /** The holders that were not attached at the last check, and have had no task since. */
+    private final Set<Long> detachedHolderIds = new HashSet<>();
+
+    private BuildRecord record;
+    private long activationCount;
+    private boolean wasDetached;
+
+    private Build(Key key) {
+      record = getRecord(key);
+    }
+
+    @Nullable EarlierBuilds findEarlierBuilds(RunHandle run) {
+      return ledger.findEarlierBuilds(record, run);
+    }
+
+    private void addHolder(long instanceId) {
+      long holderId =
+          record.getHolderIdsCount() < MAX_LISTED_HOLDERS || hasHolder(instanceId)
+              ? instanceId
+              : UNLISTED_HOLDER_ID;
+      wasDetached = false;
+      detachedHolderIds.remove(holderId);
+      // Earlier protocols have no instance ID.
+      boolean isNewHolder = record.getProtocolVersion() >= 3 && !hasHolder(holderId);
+      if ((isNewHolder || !record.getActive())
+          && engine.getPolicy().getStateMachineVersion() >= 2) {
+        BuildRecord.Builder changed = record.toBuilder().setActive(true);
+        propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
+        activationCount = proposedUpdateCount;
+      }
+    }
+
+    private boolean hasHolder(long holderId) {
+      return record.getHolderIdsList().contains(holderId);
+    }
+
+    /**
+     * Runs {@code send} once the log has the build and its holders, or the leadership has ended.
+     */
+    void runWhenActive(Runnable send) {
+      if (isApplied(activationCount)) {
+        send.run();
+      } else {
+        deferredSends.add(new DeferredSend(activationCount, send));
+      }
+    }
+
+    /** Learns from a command that a worker of this build has submitted. */
+    void onCommand(Command command) {
+      if (command.hasFailTask()
+          && (command.getFailTask().getStepStarted() || record.getProtocolVersion() < 2)) {
+        onTaskLost();
+      }
+      for (int index = 0; index < command.getCommit().getEntriesCount(); index++) {
+        MarkerEntry marker = command.getCommit().getEntries(index).getMarker();
+        if (marker.getKind() == MarkerKind.MARKER_KIND_VERSION
+            && record.getActive()
+            && !record.getChangeIdsList().contains(marker.getName())
+            && record.getSerializedSize() < MAX_RECORD_BYTES) {
+          propose(record.toBuilder().addChangeIds(marker.getName()));
+        }
+      }
+    }
+
+    /** Reports a task that ended without a commit of all that its handler did. */
+    void onTaskLost() {
+      long indexTime = engine.getLogTime() + engine.getTotalRewindMillis();
+      if (record.getTaskLostAt() < indexTime) {
+        record = record.toBuilder().setTaskLostAt(indexTime).build();
+        ledger.update(record);
+      }
+    }
+
+    /** Waits for a whole period without a worker, by which time all its tasks have ended. */
+    private boolean deactivateIfDetached() {
+      List<Long> attachedIds =
+          attachedWorkers.listInstanceIds(
+              record.getWorkflow(), record.getBuildId(), record.getProtocolVersion());
+      boolean deactivates = attachedIds.isEmpty() && wasDetached;
+      wasDetached = attachedIds.isEmpty();
+      if (!deactivates) {
+        removeDetachedHolders(attachedIds);
+      } else if (record.getActive()) {
+        propose(record.toBuilder().setActive(false).clearHolderIds());
+      }
+      return deactivates;
+    }
+
+    private void removeDetachedHolders(List<Long> attachedIds) {
+      Set<Long> absentIds = new HashSet<>(record.getHolderIdsList());
+      attachedIds.forEach(id -> absentIds.remove(hasHolder(id) ? id : UNLISTED_HOLDER_ID));
+      List<Long> holderIds = new ArrayList<>(record.getHolderIdsList());
+      if (holderIds.removeIf(id -> absentIds.contains(id) && detachedHolderIds.contains(id))) {
+        propose(record.toBuilder().clearHolderIds().addAllHolderIds(holderIds));
+      }
+      detachedHolderIds.clear();
+      detachedHolderIds.addAll(absentIds);
+    }
+
+    private void propose(BuildRecord.Builder changed) {
+      record = changed.build();
+      ledger.update(record);
+      proposedUpdateCount++;
+      leadership.proposeBuild(record);
+    }
+  }
+}

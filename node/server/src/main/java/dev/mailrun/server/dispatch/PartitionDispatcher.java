@@ -1,0 +1,171 @@
+package dev.mailrun.server.dispatch;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.server.partition.Leadership;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the runnable runs of one leadership into the queues of their workflows, and polls those. */
+final class PartitionDispatcher implements Leadership.Service {
+  private final Leadership leadership;
+  private final TaskRouter router;
+  private final ReclaimWindow reclaimWindow;
+  private final PauseDetector pauseDetector;
+  private final BuildTracker builds;
+  private final AssignmentTable assignments;
+  private final Runnable onEnd;
+  private final Map<String, WorkflowQueue> queuesByWorkflow = new HashMap<>();
+
+  /** The queues that are not idle, so that a turn costs nothing for a workflow without work. */
+  private final Set<WorkflowQueue> activeQueues = new LinkedHashSet<>();
+
+  private boolean isolated;
+
+  PartitionDispatcher(
+      Leadership leadership,
+      ReconnectPeriod reconnectPeriod,
+      Function<String, WorkerPool> poolsByWorkflow,
+      BuildTracker.AttachedWorkers attachedWorkers,
+      Runnable onEnd) {
+    this.leadership = leadership;
+    this.router =
+        new TaskRouter(leadership, new RunHints(), leadership.getContext().loop().getNanoTime());
+    this.reclaimWindow = new ReclaimWindow(leadership, reconnectPeriod);
+    this.pauseDetector = new PauseDetector(leadership);
+    this.builds = new BuildTracker(leadership, attachedWorkers);
+    this.assignments =
+        new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
+    this.onEnd = onEnd;
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  ReclaimWindow getReclaimWindow() {
+    return reclaimWindow;
+  }
+
+  AssignmentTable getAssignments() {
+    return assignments;
+  }
+
+  /** Starts to queue the runs of a workflow. Until then they are only in the due indexes. */
+  void addWorkflow(WorkerPool pool) {
+    var queue = new WorkflowQueue(router, assignments, reclaimWindow, pool);
+    queuesByWorkflow.put(pool.workflow, queue);
+    activeQueues.add(queue);
+  }
+
+  void removeWorkflow(String workflow) {
+    activeQueues.remove(queuesByWorkflow.remove(workflow));
+  }
+
+  void retryParkedRuns(String workflow, String buildId) {
+    WorkflowQueue queue = activateQueue(workflow);
+    if (queue != null) {
+      queue.retryParkedRuns(buildId);
+    }
+  }
+
+  void onBuildDiscovered(String workflow) {
+    WorkflowQueue queue = activateQueue(workflow);
+    if (queue != null) {
+      queue.onBuildDiscovered();
+    }
+  }
+
+  @Override
+  public void onDue(Table index, RunHandle run, long expiredDeadline) {
+    if ((index != Table.RUNNABLE && index != Table.PARKED)
+        || assignments.isAssigned(run.getRunId())) {
+      return;
+    }
+    // The backlog is held while the window is open, so it must get exactly the inherited runs.
+    boolean isLive =
+        reclaimWindow.isOpen()
+            ? !reclaimWindow.isInherited(run)
+            : expiredDeadline == Long.MAX_VALUE;
+    WorkflowQueue queue = enqueue(run, isLive, expiredDeadline);
+    if (queue != null && leadership.findRefusal() == null && checkLeadership()) {
+      queue.startOnlyLiveRun();
+    }
+  }
+
+  private void requeue(Assignment assignment) {
+    boolean wasReleased = assignment.wasAbandoned && assignment.worker.isAttached();
+    WorkflowQueue queue =
+        wasReleased && !assignment.isRedelivery ? activateQueue(assignment.workflow) : null;
+    if (queue == null || !queue.tryAddReleasedRun(assignment.run)) {
+      enqueue(assignment.run, true, Long.MAX_VALUE);
+    }
+  }
+
+  /** Returns the queue of the run, or null if it has no work or its workflow has no queue. */
+  private @Nullable WorkflowQueue enqueue(RunHandle run, boolean isLive, long expiredDeadline) {
+    boolean hasWork = run.getDueTime(WorkflowQueue.getIndex(run)) != Long.MAX_VALUE;
+    WorkflowQueue queue = hasWork ? activateQueue(run.getWorkflow()) : null;
+    if (queue != null) {
+      queue.addRun(run, isLive, expiredDeadline);
+    }
+    return queue;
+  }
+
+  private @Nullable WorkflowQueue activateQueue(String workflow) {
+    WorkflowQueue queue = queuesByWorkflow.get(workflow);
+    if (queue != null) {
+      activeQueues.add(queue);
+    }
+    return queue;
+  }
+
+  @Override
+  public void onLogTime(long logTime) {
+    builds.onEntryApplied();
+  }
+
+  @Override
+  public void poll() {
+    if (!checkLeadership()) {
+      return;
+    }
+    builds.poll();
+    for (WorkflowQueue queue : List.copyOf(activeQueues)) {
+      queue.poll();
+      if (queue.isIdle()) {
+        activeQueues.remove(queue);
+      }
+    }
+  }
+
+  /** Returns whether tasks may be dispatched. An isolated leader may have a successor. */
+  private boolean checkLeadership() {
+    boolean wasIsolated = isolated;
+    isolated = leadership.getReplica().isIsolated();
+    if (isolated && !wasIsolated) {
+      assignments.onLeaderIsolated();
+    }
+    return pauseDetector.checkLeadership() && !isolated;
+  }
+
+  int countDelayedRuns() {
+    int count = 0;
+    for (WorkflowQueue queue : activeQueues) {
+      count += queue.countDelayedRuns();
+    }
+    return count;
+  }
+
+  @Override
+  public void onEnd() {
+    onEnd.run();
+    assignments.onLeadershipEnd();
+    builds.onLeadershipEnd();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.server.partition.Leadership;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which workers may get the task of a run, and builds that task. */
+record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
+  /** From this many lost workers in a row, a run is suspected of killing them. */
+  static final int SUSPECT_LOSS_COUNT = 2;
+
+  /** Higher, because a worker of protocol 1 executes its suspects one after another. */
+  private static final int PROTOCOL_1_SUSPECT_LOSS_COUNT = 4;
+
+  /** After a mere exception, a due retry waits this long for a credit of another build. */
+  private static final long OTHER_BUILD_TIMEOUT_MILLIS = 2_000;
+
+  /** Returns false for a worker whose commits the partition's version cannot apply. */
+  boolean supportsWorker(WorkerSession worker) {
+    return worker.usesProtocol1()
+        || leadership.getEngine().getPolicy().getStateMachineVersion()
+            >= Math.min(worker.hello.getProtocolVersion(), Limits.WORKER_PROTOCOL_VERSION);
+  }
+
+  /**
+   * Returns the workers that can execute {@code run}, as far as its record shows. Its idempotency
+   * keys must not depend on which of them has a credit, or a restore could change them.
+   */
+  Predicate<WorkerSession> createCompatibilityFilter(RunHandle run, WorkerPool pool) {
+    int keyVersion = run.expectsOccurrenceKeys() && pool.mixesProtocols() ? 2 : 0;
+    int minVersion = Math.max(run.getMinWorkerProtocolVersion(), keyVersion);
+    return worker ->
+        supportsWorker(worker)
+            && worker.hello.getProtocolVersion() >= minVersion
+            && !run.isParkedForKillingBuild(worker.hello.getBuildId());
+  }
+
+  /**
+   * Returns the compatible workers that may execute what others failed to, or null if no worker has
+   * declined {@code run}, or if none is left to try. The result matches no worker of {@code pool}
+   * while the run waits for one that is attached, or may be attached, to another node.
+   */
+  @Nullable Predicate<WorkerSession> createUntriedFilter(RunHandle run, WorkerPool pool) {
+    RunHints.Declines declines = hints.getDeclines(run.getRunId());
+    if (declines == null) {
+      return null;
+    }
+    Predicate<WorkerSession> otherBuilds = createOtherBuildFilter(run, pool);
+    if (otherBuilds != null || !declines.hasUnknownVersion()) {
+      return otherBuilds;
+    }
+    Predicate<WorkerSession> untried =
+        createCompatibilityFilter(run, pool).and(declines::isUntriedWorker);
+    return pool.hasWorker(untried) || mayDiscoverBuild(run, pool) ? untried : null;
+  }
+
+  /** Returns whether {@code run} may return to a build that has only thrown an exception on it. */
+  boolean mayRetryOnSameBuild(RunHandle run, long dueTime) {
+    RunHints.Declines declines = hints.getDeclines(run.getRunId());
+    return declines != null
+        && declines.cause() == RunHints.DeclineCause.EXCEPTION
+        && leadership.getTime() - dueTime >= OTHER_BUILD_TIMEOUT_MILLIS;
+  }
+
+  /** Returns null if no node is known to have a build that has not declined {@code run}. */
+  @Nullable Predicate<WorkerSession> createOtherBuildFilter(RunHandle run, WorkerPool pool) {
+    RunHints.Declines declines = requireNonNull(hints.getDeclines(run.getRunId()));
+    Predicate<WorkerSession> otherBuilds =
+        createCompatibilityFilter(run, pool).and(declines::isOtherBuild);
+    return pool.hasWorker(otherBuilds) || pool.remoteBuilds.requestOtherBuilds(declines.buildIds())
+        ? otherBuilds
+        : null;
+  }
+
+  /** Returns whether the build that marked {@code run} may be running, unknown to this node. */
+  private boolean mayDiscoverBuild(RunHandle run, WorkerPool pool) {
+    long termMillis =
+        NANOSECONDS.toMillis(leadership.getContext().loop().getNanoTime() - termStartNanos);
+    long runnableMillis = leadership.getTime() - leadership.getEngine().getRunnableSince(run);
+    return Math.min(termMillis, runnableMillis) < pool.remoteBuilds.getDiscoveryMillis();
+  }
+
+  /** Returns a worker with a credit that passes {@code filter}, preferring a cached handler's. */
+  @Nullable WorkerSession findWorker(
+      RunHandle run, WorkerPool pool, Predicate<WorkerSession> filter) {
+    if (run.isAtLastAttempt()) {
+      return pool.findWorker(filter.and(createStabilityFilter(run)));
+    }
+    RunHints.CachedHandler cached = hints.getCachedHandler(run.getRunId());
+    return cached != null
+            && cached.worker().canTakeTask(pool.workflow)
+            && filter.test(cached.worker())
+        ? cached.worker()
+        : pool.findWorker(filter);
+  }
+
+  /**
+   * Excludes the workers of a crashed build that have not yet survived without {@code run} for
+   * longer than the lost ones did with it. A crash loop with another cause thus does not park it.
+   */
+  private Predicate<WorkerSession> createStabilityFilter(RunHandle run) {
+    RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
+    long nowNanos = leadership.getContext().loop().getNanoTime();
+    Set<String> crashedBuildIds = run.getCrashedBuildIds();
+    return worker ->
+        (!losses.affectsAllBuilds() && !crashedBuildIds.contains(worker.hello.getBuildId()))
+            || NANOSECONDS.toMicros(nowNanos - worker.attachNanos) >= losses.stableAgeMicros();
+  }
+
+  @Nullable ItemPrefetch createTaskPrefetch(RunHandle run, WorkerSession worker) {
+    RunHints.CachedHandler cached = restrictTo(worker, hints.getCachedHandler(run.getRunId()));
+    return leadership.getEngine().createTaskPrefetch(run, cached.generation(), cached.position());
+  }
+
+  /** Builds the task of a run that has handler work. */
+  Task.Builder buildTask(RunHandle run, WorkerSession worker, TaskToken token) {
+    RunHints.CachedHandler cached = restrictTo(worker, hints.removeCachedHandler(run.getRunId()));
+    Task.Builder task =
+        requireNonNull(
+            leadership.getEngine().buildTask(run, cached.generation(), cached.position()));
+    RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
+    if (worker.usesProtocol1()) {
+      HistoryBlocks.expandTask(task).setIsolated(losses.count() >= PROTOCOL_1_SUSPECT_LOSS_COUNT);
+    } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
+      task.setWorkerLossCount(losses.count())
+          .setWorkerSurvivalMicros(losses.survivalMicros())
+          .setIsLastAttempt(run.isAtLastAttempt());
+    }
+    return task.setToken(token).setClusterTime(leadership.getClusterTime());
+  }
+
+  private static RunHints.CachedHandler restrictTo(
+      WorkerSession worker, RunHints.@Nullable CachedHandler cached) {
+    return cached != null && cached.worker() == worker
+        ? cached
+        : new RunHints.CachedHandler(worker, 0, 0, 0);
+  }
+}

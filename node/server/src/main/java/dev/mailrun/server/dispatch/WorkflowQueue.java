@@ -1,0 +1,425 @@
+package dev.mailrun.server.dispatch;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.server.partition.DueQueue;
+import dev.mailrun.server.partition.DueRun;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.Scheduler.Flow;
+import dev.mailrun.server.partition.Scheduler.WorkClass;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The runs of one workflow in one partition that need a worker, as flows of the scheduler. */
+final class WorkflowQueue {
+  private static final int MAX_LOADING = 256;
+
+  /** How long other runs overtake one whose compatible workers are busy or absent. */
+  private static final long DEFERRAL_MILLIS = 100;
+
+  private static final long END_OF_TIME = Long.MAX_VALUE - 1;
+
+  /** Bounds the builds whose sweeps run at once. A further one displaces the oldest. */
+  private static final int MAX_SWEEPS = 8;
+
+  /** One pass over all parked runs, whatever their retry time, for workers of a new build. */
+  private final class ParkedSweep {
+    final Predicate<WorkerSession> filter;
+    final DueQueue queue;
+
+    /** The runs that this sweep has yielded, and whose tasks have not ended. */
+    final Set<String> assignedRunIds = new HashSet<>();
+
+    /** Until its first poll, a sweep takes the announced runs that a scan cannot see yet. */
+    boolean isNew = true;
+
+    ParkedSweep(String buildId) {
+      filter = supportedWorkers.and(worker -> worker.hello.getBuildId().equals(buildId));
+      queue = createQueue(Table.PARKED, WorkClass.MAINTENANCE, this);
+    }
+
+    boolean hasEnded() {
+      return (queue.isIdle() && loadingCount == 0 && assignedRunIds.isEmpty())
+          || !pool.hasWorker(filter);
+    }
+  }
+
+  /**
+   * A run that has left its queue and is being loaded.
+   *
+   * @param sweep the sweep that yielded the run, or null
+   * @param requeue returns the run to its queue if the credits run out while it loads. A live run
+   *     must stay in the live queue, which admission control counts.
+   */
+  private record Candidate(
+      String runId,
+      boolean isLive,
+      boolean isRedelivery,
+      @Nullable ParkedSweep sweep,
+      Runnable requeue) {}
+
+  /** Keeps a worker's credit from later runs while a run waits for a read. */
+  private final class CreditReservation {
+    private final int sizeBytes = pool.getRecentTaskBytes();
+    private @Nullable WorkerSession worker;
+    private boolean isReleased;
+
+    /** Does nothing if the read has already completed. */
+    void acquire(WorkerSession worker) {
+      if (!isReleased) {
+        this.worker = worker;
+        worker.reserveCredits(pool.workflow, 1, sizeBytes);
+      }
+    }
+
+    void release() {
+      isReleased = true;
+      if (worker != null) {
+        worker.reserveCredits(pool.workflow, -1, -sizeBytes);
+        requestTurn();
+      }
+    }
+  }
+
+  private final Leadership leadership;
+  private final TaskRouter router;
+  private final AssignmentTable assignments;
+  private final ReclaimWindow reclaimWindow;
+  private final WorkerPool pool;
+  private final Predicate<WorkerSession> supportedWorkers;
+  private final int capacity;
+  private final ArrayDeque<String> live = new ArrayDeque<>();
+
+  /** The scheduler has already charged these runs, so they precede all flows. */
+  private final ArrayDeque<String> released = new ArrayDeque<>();
+
+  private final DueQueue backlog;
+  private final DueQueue parked;
+  private final Flow liveFlow;
+  private final SequencedMap<String, ParkedSweep> sweepsByBuildId = new LinkedHashMap<>();
+
+  /** Whether a run has left {@link #backlog} until the reclaim window closes. */
+  private boolean hasSkippedInheritedRun;
+
+  /** Whether a run has left {@link #parked} until a build appears that it has not killed. */
+  private boolean hasSkippedParkedRun;
+
+  private int loadingCount;
+
+  WorkflowQueue(
+      TaskRouter router,
+      AssignmentTable assignments,
+      ReclaimWindow reclaimWindow,
+      WorkerPool pool) {
+    this.leadership = router.leadership();
+    this.router = router;
+    this.assignments = assignments;
+    this.reclaimWindow = reclaimWindow;
+    this.pool = pool;
+    this.supportedWorkers = router::supportsWorker;
+    this.capacity = leadership.getContext().limits().queueCapacity();
+    this.liveFlow = new Flow(WorkClass.LIVE_TASK, pool.flowGroup, () -> startLiveRun(live, false));
+    this.backlog = createQueue(Table.RUNNABLE, WorkClass.BACKLOG_TASK, null);
+    this.parked = createQueue(Table.PARKED, WorkClass.MAINTENANCE, null);
+  }
+
+  private DueQueue createQueue(Table index, WorkClass workClass, @Nullable ParkedSweep sweep) {
+    return new DueQueue(
+        leadership,
+        index,
+        pool.workflow,
+        _ -> true,
+        workClass,
+        pool.flowGroup,
+        queue -> startDueRun(queue, sweep));
+  }
+
+  /** Returns the due index that has the handler work of {@code run}, if any. */
+  static Table getIndex(RunHandle run) {
+    return run.getDueTime(Table.PARKED) == Long.MAX_VALUE ? Table.RUNNABLE : Table.PARKED;
+  }
+
+  /**
+   * Adds a run. The task of a timeout counts as live if it can start at once, and otherwise keeps
+   * its {@code deadline} as its rank in the backlog.
+   */
+  void addRun(RunHandle run, boolean isLive, long deadline) {
+    Table index = getIndex(run);
+    long dueTime = run.getDueTime(index);
+    if (index == Table.PARKED) {
+      parked.addRun(createEntry(run, dueTime));
+      for (ParkedSweep sweep : sweepsByBuildId.values()) {
+        if (sweep.isNew) {
+          sweep.queue.addRun(createEntry(run, 0));
+        }
+      }
+    } else if (dueTime > leadership.getTime()) {
+      backlog.addRun(createEntry(run, dueTime));
+    } else if (isLive ? live.size() < capacity : deadline != Long.MAX_VALUE && canStartRun()) {
+      live.add(run.getRunId());
+      requestTurn();
+    } else {
+      backlog.addRun(createEntry(run, Math.min(dueTime, deadline)));
+      if (deadline != Long.MAX_VALUE) {
+        leadership.getScheduler().refundTaskToken();
+      }
+    }
+  }
+
+  /**
+   * Starts a live run that waits behind no other, while its command has left it decoded. Once
+   * credits are scarce, live runs queue up and the scheduler shares the credits.
+   */
+  void startOnlyLiveRun() {
+    if (live.size() == 1 && released.isEmpty()) {
+      startLiveRun(live, false);
+    }
+  }
+
+  /** Returns false if {@code run} is not due, or if too many released runs wait. */
+  boolean tryAddReleasedRun(RunHandle run) {
+    return run.getDueTime(Table.RUNNABLE) <= leadership.getTime()
+        && released.size() < capacity
+        && released.add(run.getRunId());
+  }
+
+  private boolean canStartRun() {
+    return live.isEmpty()
+        && !backlog.hasDueRun(leadership.getTime())
+        && pool.hasWorker(worker -> worker.canTakeTask(pool.workflow));
+  }
+
+  private static DueRun createEntry(RunHandle run, long readyTime) {
+    return new DueRun(run.getRunId(), run.getSlot(), 0, run.getDueTime(getIndex(run)), readyTime);
+  }
+
+  void onBuildDiscovered() {
+    if (hasSkippedParkedRun) {
+      hasSkippedParkedRun = false;
+      parked.rescanIndex();
+    }
+  }
+
+  void retryParkedRuns(String buildId) {
+    onBuildDiscovered();
+    sweepsByBuildId.values().removeIf(sweep -> !pool.hasWorker(sweep.filter));
+    sweepsByBuildId.putLast(buildId, new ParkedSweep(buildId));
+    if (sweepsByBuildId.size() > MAX_SWEEPS) {
+      sweepsByBuildId.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Offers the flows of one turn. An open reclaim window holds all that a scan may yield, which
+   * saves loading the inherited runs twice. Once it is extended, it holds only those.
+   */
+  void poll() {
+    sweepsByBuildId.values().forEach(sweep -> sweep.isNew = false);
+    int releasedCount = released.size();
+    while (releasedCount > 0 && startLiveRun(released, true)) {
+      releasedCount--;
+    }
+    if (!live.isEmpty()) {
+      leadership.getScheduler().offerFlow(liveFlow);
+    }
+    if (reclaimWindow.isOpen()) {
+      if (reclaimWindow.isExtended()) {
+        backlog.refill(leadership.getTime());
+      }
+      return;
+    }
+    if (hasSkippedInheritedRun) {
+      hasSkippedInheritedRun = false;
+      backlog.rescanIndex();
+    }
+    sweepsByBuildId.values().removeIf(ParkedSweep::hasEnded);
+    sweepsByBuildId.values().forEach(sweep -> sweep.queue.refill(END_OF_TIME));
+    backlog.refill(leadership.getTime());
+    parked.refill(leadership.getTime());
+  }
+
+  /** Returns whether {@link #poll} has nothing to do until the next run or sweep is added. */
+  boolean isIdle() {
+    return live.isEmpty()
+        && released.isEmpty()
+        && loadingCount == 0
+        && sweepsByBuildId.isEmpty()
+        && !hasSkippedInheritedRun
+        && backlog.isIdle()
+        && parked.isIdle();
+  }
+
+  /** Returns the number of live runs that wait because this node commits tasks too slowly. */
+  int countDelayedRuns() {
+    return pool.isLimitedByCommits() ? live.size() : 0;
+  }
+
+  private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {
+    WorkerSession worker = runIds.isEmpty() ? null : findWorkerForLoad(supportedWorkers);
+    if (worker == null) {
+      return false;
+    }
+    String runId = runIds.removeFirst();
+    loadRun(new Candidate(runId, true, isRedelivery, null, () -> runIds.addFirst(runId)), worker);
+    return true;
+  }
+
+  private boolean startDueRun(DueQueue queue, @Nullable ParkedSweep sweep) {
+    long now = sweep == null ? leadership.getTime() : END_OF_TIME;
+    Predicate<WorkerSession> filter = sweep == null ? supportedWorkers : sweep.filter;
+    WorkerSession worker = queue.hasDueRun(now) ? findWorkerForLoad(filter) : null;
+    if (worker == null) {
+      return false;
+    }
+    DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
+    DueRun retry = sweep == null ? entry : entry.withReadyTime(0);
+    loadRun(new Candidate(entry.runId(), false, false, sweep, () -> queue.addRun(retry)), worker);
+    return true;
+  }
+
+  /** Returns a worker with a credit for one more run, or null if no run may start loading. */
+  private @Nullable WorkerSession findWorkerForLoad(Predicate<WorkerSession> filter) {
+    WorkerSession worker = pool.findWorker(filter);
+    if (worker == null) {
+      pool.markStarved();
+    }
+    return loadingCount < MAX_LOADING && leadership.canLoadTask() ? worker : null;
+  }
+
+  private void loadRun(Candidate candidate, WorkerSession worker) {
+    if (awaitAssignment(candidate)) {
+      return;
+    }
+    loadingCount++;
+    var reservation = new CreditReservation();
+    leadership.loadRun(
+        candidate.runId(),
+        run -> {
+          reservation.release();
+          loadItems(candidate, run);
+        });
+    reservation.acquire(worker);
+  }
+
+  private void loadItems(Candidate candidate, RunHandle run) {
+    WorkerSession worker = findWorkerOrRequeue(candidate, run);
+    ItemPrefetch prefetch = worker == null ? null : router.createTaskPrefetch(run, worker);
+    if (worker == null || prefetch == null) {
+      finishLoad(candidate, run, worker);
+      return;
+    }
+    var reservation = new CreditReservation();
+    leadership.loadItems(
+        prefetch,
+        () -> {
+          reservation.release();
+          finishLoad(candidate, run, findWorkerOrRequeue(candidate, run));
+        });
+    reservation.acquire(worker);
+  }
+
+  private void finishLoad(Candidate candidate, RunHandle run, @Nullable WorkerSession worker) {
+    loadingCount--;
+    if (worker == null) {
+      run.unpin();
+    } else {
+      Assignment assignment = assignments.assign(run, worker);
+      assignment.isRedelivery = candidate.isRedelivery();
+      trackSweptTask(candidate, assignment);
+      leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());
+    }
+  }
+
+  /** Returns whether the run already has a task, whose end queues it again if necessary. */
+  private boolean awaitAssignment(Candidate candidate) {
+    Assignment assignment = assignments.findAssignment(candidate.runId());
+    if (assignment != null) {
+      trackSweptTask(candidate, assignment);
+    }
+    return assignment != null;
+  }
+
+  private void trackSweptTask(Candidate candidate, Assignment assignment) {
+    ParkedSweep sweep = candidate.sweep();
+    if (sweep != null) {
+      sweep.assignedRunIds.add(candidate.runId());
+      assignment.sweepListener = () -> onSweptTaskEnded(assignment);
+    }
+  }
+
+  /** A build has not retried a run if its worker released the task, or another build had it. */
+  private void onSweptTaskEnded(Assignment assignment) {
+    for (ParkedSweep sweep : sweepsByBuildId.values()) {
+      if (sweep.assignedRunIds.remove(assignment.run.getRunId())
+          && (assignment.wasAbandoned || !sweep.filter.test(assignment.worker))
+          && getIndex(assignment.run) == Table.PARKED) {
+        sweep.queue.addRun(createEntry(assignment.run, 0));
+      }
+    }
+  }
+
+  /** Returns null if {@code run} needs no task, or if it was queued again for lack of a worker. */
+  private @Nullable WorkerSession findWorkerOrRequeue(Candidate candidate, RunHandle run) {
+    if (!leadership.isActive()) {
+      return null;
+    }
+    ParkedSweep sweep = candidate.sweep();
+    Predicate<WorkerSession> sweepFilter = sweep == null ? null : sweep.filter;
+    Table index = getIndex(run);
+    boolean ignoresRetryTime = sweep != null && index == Table.PARKED;
+    if (run.getDueTime(index) > (ignoresRetryTime ? END_OF_TIME : leadership.getTime())
+        || !run.getWorkflow().equals(pool.workflow)
+        || awaitAssignment(candidate)) {
+      return null;
+    }
+    if (!candidate.isLive() && reclaimWindow.isOpen() && reclaimWindow.isInherited(run)) {
+      hasSkippedInheritedRun = true;
+      return null;
+    }
+    Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run, pool);
+    WorkerSession worker =
+        router.findWorker(
+            run,
+            pool,
+            sweepFilter == null
+                ? Objects.requireNonNullElse(router.createUntriedFilter(run, pool), compatible)
+                : compatible.and(sweepFilter));
+    if (worker == null
+        && sweepFilter == null
+        && router.mayRetryOnSameBuild(run, run.getDueTime(index))) {
+      worker = router.findWorker(run, pool, compatible);
+    }
+    if (worker != null) {
+      return worker;
+    }
+    if (pool.findWorker(sweepFilter == null ? supportedWorkers : sweepFilter) == null) {
+      candidate.requeue().run();
+    } else if (sweepFilter == null) {
+      deferRun(index, run);
+    }
+    return null;
+  }
+
+  private void deferRun(Table index, RunHandle run) {
+    if (pool.hasWorker(worker -> !run.isParkedForKillingBuild(worker.hello.getBuildId()))) {
+      pool.markStarved();
+    } else if (!pool.remoteBuilds.requestOtherBuilds(run.getCrashedBuildIds())) {
+      // The run waits for a deploy, possibly for days.
+      hasSkippedParkedRun = true;
+      return;
+    }
+    DueQueue queue = index == Table.PARKED ? parked : backlog;
+    queue.addRun(createEntry(run, leadership.getTime() + DEFERRAL_MILLIS));
+  }
+
+  private void requestTurn() {
+    leadership.getContext().turns().requestTurn();
+  }
+}

@@ -1,0 +1,236 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.engine.restore.RunRowReader;
+import dev.mailrun.engine.time.TimeAdjustment;
+import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in a backup: the partitions that it led when the session was opened.
+ *
+ * <p>The coordinator completes each step on all nodes before it starts the next one on any: open
+ * (which blocks deliveries), {@link #takeSnapshot}, {@link #confirmSnapshot} (which unblocks them)
+ * and {@link #readChunk}. A delivery between runs is thus applied either before its receiver's
+ * snapshot, having been committed by its sender before any snapshot, or after all snapshots. That
+ * needs the same leaders throughout, so a change of leadership before the confirmation fails the
+ * session. A failed or silent session closes itself.
+ */
+public final class BackupSession {
+  /** Bounds how long a coordinator that died can block deliveries. */
+  private static final long BLOCKING_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** Bounds how long a coordinator that died can keep overwritten data on the disk. */
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  private enum State {
+    BLOCKING,
+    SNAPSHOT_TAKEN,
+    CONFIRMED,
+    BUSY,
+    CLOSED
+  }
+
+  /** The unread rows of one partition. */
+  private record Export(RunRowReader rows, TimeAdjustment times) {}
+
+  private final String backupId;
+  private final PartitionContext context;
+  private final DeliveryGate gate;
+  private final List<Leadership> leaderships;
+  private final List<SlotRange> slotRanges;
+  private State state = State.BLOCKING;
+  private EventLoop.ScheduledTask timeout;
+  private StateStore.@Nullable Snapshot snapshot;
+  private final ArrayDeque<Export> exports = new ArrayDeque<>();
+  private long nextChunkIndex;
+
+  /** Opens a session. The node's previous one must be closed. */
+  public BackupSession(String backupId, Partitions partitions) {
+    this.backupId = backupId;
+    context = partitions.getContext();
+    gate = partitions.getDeliveryGate();
+    leaderships = List.copyOf(partitions.getLeaderships());
+    slotRanges = leaderships.stream().map(leader -> leader.getReplica().getSlots()).toList();
+    gate.setBlocked(true);
+    timeout = context.loop().schedule(BLOCKING_TIMEOUT_NANOS, this::close);
+  }
+
+  public String getBackupId() {
+    return backupId;
+  }
+
+  public List<SlotRange> getSlotRanges() {
+    return slotRanges;
+  }
+
+  public boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  /**
+   * Returns a lower bound of true time that the log times of the session's partitions do not
+   * exceed.
+   */
+  public long getTime() {
+    return leaderships.stream().mapToLong(Leadership::getClusterTime).max().orElse(0);
+  }
+
+  /** Opens a view of the store that holds everything acknowledged before this call. */
+  public void takeSnapshot(Consumer<Boolean> callback) {
+    if (!beginStep(State.BLOCKING)) {
+      callback.accept(false);
+      return;
+    }
+    Runnable checkpoint =
+        () ->
+            checkLeaderships(
+                (leadership, onDone) -> leadership.getReader().awaitCheckpoint(onDone),
+                stored -> {
+                  if (stored) {
+                    openSnapshot(callback);
+                  } else {
+                    callback.accept(false);
+                  }
+                });
+    // The gate drains in the middle of applying an entry.
+    gate.afterDrain(() -> context.loop().execute(checkpoint));
+  }
+
+  private void openSnapshot(Consumer<Boolean> callback) {
+    context
+        .scanExecutor()
+        .execute(
+            () -> {
+              StateStore.Snapshot opened = context.store().openSnapshot();
+              context.loop().execute(() -> callback.accept(adoptSnapshot(opened)));
+            });
+  }
+
+  private boolean adoptSnapshot(StateStore.Snapshot opened) {
+    snapshot = opened;
+    opened.restrictTo(slotRanges);
+    for (int index = 0; index < leaderships.size(); index++) {
+      exports.add(
+          new Export(
+              new RunRowReader(opened, List.of(slotRanges.get(index))),
+              leaderships.get(index).getEngine().getTimeAdjustment()));
+    }
+    return endStep(State.SNAPSHOT_TAKEN);
+  }
+
+  /** Confirms that no other node has led the partitions until now, and unblocks deliveries. */
+  public void confirmSnapshot(Consumer<Boolean> callback) {
+    if (!beginStep(State.SNAPSHOT_TAKEN)) {
+      callback.accept(false);
+      return;
+    }
+    checkLeaderships(
+        (leadership, onDone) -> leadership.getReader().confirmLeadership(onDone),
+        _ -> {
+          if (endStep(State.CONFIRMED)) {
+            gate.setBlocked(false);
+            restartIdleTimeout();
+          }
+          callback.accept(!isClosed());
+        });
+  }
+
+  /**
+   * Reads the chunks in order from index 0. The callback receives a serialized chunk, which is
+   * empty after the last row, or null if the session has failed.
+   */
+  public void readChunk(long index, Consumer<byte @Nullable []> callback) {
+    if (index != nextChunkIndex || !beginStep(State.CONFIRMED)) {
+      callback.accept(null);
+      return;
+    }
+    nextChunkIndex++;
+    restartIdleTimeout();
+    context
+        .scanExecutor()
+        .execute(
+            () -> {
+              byte[] chunk = exportChunk().toByteArray();
+              context
+                  .loop()
+                  .execute(() -> callback.accept(endStep(State.CONFIRMED) ? chunk : null));
+            });
+  }
+
+  private BackupChunk exportChunk() {
+    for (; !exports.isEmpty(); exports.removeFirst()) {
+      BackupChunk chunk = exports.getFirst().rows().readChunk();
+      if (chunk.getRowsCount() > 0) {
+        return exports.getFirst().times().exportChunk(chunk);
+      }
+    }
+    return BackupChunk.getDefaultInstance();
+  }
+
+  public void close() {
+    if (!isClosed()) {
+      boolean busy = state == State.BUSY;
+      state = State.CLOSED;
+      timeout.cancel();
+      gate.setBlocked(false);
+      if (!busy) {
+        releaseSnapshot();
+      }
+    }
+  }
+
+  private boolean beginStep(State expected) {
+    if (state != expected) {
+      return false;
+    }
+    state = State.BUSY;
+    return true;
+  }
+
+  private boolean endStep(State next) {
+    if (isClosed()) {
+      releaseSnapshot();
+      return false;
+    }
+    state = next;
+    return true;
+  }
+
+  private void releaseSnapshot() {
+    if (snapshot != null) {
+      context.scanExecutor().execute(snapshot::close);
+      snapshot = null;
+    }
+  }
+
+  private void restartIdleTimeout() {
+    timeout.cancel();
+    timeout = context.loop().schedule(IDLE_TIMEOUT_NANOS, this::close);
+  }
+
+  /** Runs {@code check} for all leaderships at once. A failure closes the session. */
+  private void checkLeaderships(
+      BiConsumer<Leadership, Consumer<Boolean>> check, Consumer<Boolean> callback) {
+    int[] pendingCount = {leaderships.size() + 1};
+    Consumer<Boolean> onResult =
+        passed -> {
+          if (!passed) {
+            close();
+          }
+          if (--pendingCount[0] == 0) {
+            callback.accept(!isClosed());
+          }
+        };
+    leaderships.forEach(leadership -> check.accept(leadership, onResult));
+    onResult.accept(true);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Delivers the commands that runs address to other runs. A command is repeated until its answer is
+ * recorded; the receiver deduplicates it.
+ *
+ * <p>Each destination partition is a group of the queue, so an unavailable one delays no other. A
+ * run is in group 0 until it is loaded, which reveals its destination. Each start of a batch of
+ * children counts toward its own destination until it is answered.
+ */
+final class OutboxService extends DueIndexService {
+  private static final int MAX_TOKENS_IN_FLIGHT = 512;
+  private static final long LOG_TIME_CHECK_INTERVAL_MILLIS = 20;
+
+  private record Attempt(Command command, int group, int tokenCount, int reservedBytes) {
+    int getSizeBytes() {
+      return command.getSerializedSize();
+    }
+  }
+
+  private final CommandRouter router;
+  private final DestinationBudget destinations;
+  private boolean isLogTimeChecked;
+
+  OutboxService(Leadership leadership, CommandRouter router, DestinationBudget destinations) {
+    super(
+        leadership,
+        Table.OUTBOX,
+        Scheduler.WorkClass.DELIVERY,
+        limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
+    this.router = router;
+    this.destinations = destinations;
+  }
+
+  /** A send states that it preceded a rewind, so a new leader logs a due rewind first. */
+  @Override
+  public void poll() {
+    NodeTime time = leadership.getContext().time();
+    isLogTimeChecked =
+        isLogTimeChecked || (time.isConfirmed() && !leadership.getProposer().isRewindDue());
+    if (isLogTimeChecked) {
+      super.poll();
+    } else {
+      time.requestTurnAfter(LOG_TIME_CHECK_INTERVAL_MILLIS);
+    }
+  }
+
+  @Override
+  boolean hasRoom(int group) {
+    return super.hasRoom(group) && destinations.hasRoom(group);
+  }
+
+  @Override
+  void handle(RunHandle run, Job job) {
+    ItemPrefetch prefetch = leadership.getEngine().createDeliveryPrefetch(run);
+    leadership.loadItems(
+        ReadBudget.Purpose.DELIVERY, prefetch, reservation -> sendDelivery(run, reservation, job));
+  }
+
+  private void sendDelivery(RunHandle run, ReadBudget.Reservation reservation, Job job) {
+    Delivery delivery = leadership.isActive() ? leadership.getEngine().getNextDelivery(run) : null;
+    if (delivery == null) {
+      // The run or the leadership ended while the items were loaded.
+      reservation.releaseBytes();
+      job.complete(run, true);
+      return;
+    }
+    job.holdTokens(0, 0);
+    List<Attempt> attempts = admitCommands(delivery, reservation);
+    reservation.shrinkTo(
+        destinations.isExhausted() ? attempts.stream().mapToInt(Attempt::getSizeBytes).sum() : 0);
+    if (attempts.isEmpty()) {
+      job.deferToGroup(run, getDestinationGroup(delivery.command()));
+      return;
+    }
+    Map<String, CommandResult> answersByRunId = new LinkedHashMap<>();
+    int firstSlot = leadership.getReplica().getSlots().firstSlot();
+    for (Attempt attempt : attempts) {
+      router.submit(
+          leadership.getDependencies().addPosition(attempt.command(), firstSlot),
+          answer -> {
+            answersByRunId.put(attempt.command().getRunId(), answer);
+            addTokensInFlight(attempt.group(), -attempt.tokenCount());
+            destinations.addHeldBytes(attempt.group(), -attempt.reservedBytes());
+            reservation.shrinkBy(attempt.getSizeBytes());
+            leadership.getContext().turns().requestTurn();
+            if (answersByRunId.size() == attempts.size()) {
+              reservation.releaseBytes();
+              // Unsent commands must not wait in the group of another destination.
+              boolean isPartial = attempts.size() < delivery.commands().size();
+              job.holdTokens(isPartial ? 0 : attempt.group(), attempt.tokenCount());
+              recordAnswers(run, delivery, answersByRunId, job);
+            }
+          });
+    }
+  }
+
+  /** Takes tokens for the commands whose destinations have room. A later job sends the others. */
+  private List<Attempt> admitCommands(Delivery delivery, ReadBudget.Reservation reservation) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (Command command : delivery.commands()) {
+      int group = getDestinationGroup(command);
+      int tokenCount = 1 + leadership.getScheduler().chargeBytes(command.getSerializedSize());
+      if (hasRoom(group)) {
+        addTokensInFlight(group, tokenCount);
+        int reservedBytes = reservation.isEmpty() ? 0 : command.getSerializedSize();
+        destinations.addHeldBytes(group, reservedBytes);
+        attempts.add(new Attempt(command, group, tokenCount, reservedBytes));
+      }
+    }
+    return attempts;
+  }
+
+  private int getDestinationGroup(Command command) {
+    return 1 + router.getPartitionIndex(command.getRunId());
+  }
+
+  private void recordAnswers(
+      RunHandle run, Delivery delivery, Map<String, CommandResult> answersByRunId, Job job) {
+    boolean needsRetry = answersByRunId.values().removeIf(answer -> !isFinal(answer));
+    if (answersByRunId.isEmpty()) {
+      job.complete(run, false);
+    } else {
+      leadership.submit(
+          delivery.createCompletion(run.getRunId(), answersByRunId),
+          result -> job.complete(run, !needsRetry && !Results.isRetryable(result)));
+    }
+  }
+
+  /** A denial concerns this node's token, which differs between nodes while it is replaced. */
+  private static boolean isFinal(CommandResult answer) {
+    return !Results.isRetryable(answer)
+        && answer.getCode() != ResultCode.RESULT_CODE_UNAUTHENTICATED
+        && answer.getCode() != ResultCode.RESULT_CODE_PERMISSION_DENIED;
+  }
+}

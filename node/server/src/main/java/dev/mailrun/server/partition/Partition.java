@@ -1,0 +1,260 @@
+package dev.mailrun.server.partition;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandEffects;
+import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.replication.Replica;
+import dev.mailrun.replication.StateMachine;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a partition: it prefetches the runs of appended entries and applies committed
+ * ones. Everything that only the leader does belongs to its {@link Leadership}.
+ */
+public final class Partition implements StateMachine.Reloadable {
+  /** What the node keeps track of. */
+  interface Listener {
+    void onLeadershipStart(Leadership leadership);
+
+    void onLeadershipEnd(Leadership leadership);
+
+    void onCommandsProposed(int count);
+
+    void onCommandsApplied(int count);
+
+    void onClose(Partition partition);
+  }
+
+  private final PartitionContext context;
+  private final Scheduler scheduler;
+  private final Listener listener;
+  private final Replica replica;
+  private final RunLoader loader;
+  private final RunLoader itemLoader;
+  private final BatchTimer batchTimer;
+  private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
+  private PartitionEngine engine;
+  private DeliveryDependencies dependencies;
+  private long cacheBytes;
+  private @Nullable Leadership leadership;
+  private long commandCount;
+  private boolean closed;
+
+  Partition(
+      PartitionContext context,
+      RunLoader loader,
+      RunLoader itemLoader,
+      Scheduler scheduler,
+      Listener listener,
+      Replica replica,
+      ByteString metadata) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.listener = listener;
+    this.replica = replica;
+    this.loader = loader;
+    this.itemLoader = itemLoader;
+    this.batchTimer = new BatchTimer(context.time());
+    reload(metadata);
+  }
+
+  @Override
+  public void reload(ByteString metadata) {
+    onTruncate(0);
+    engine =
+        new PartitionEngine(
+            replica.getSlots(), metadata, context.store(), cacheBytes, context.limits().inline());
+    dependencies = new DeliveryDependencies(metadata);
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Returns the number of commands that this instance has applied. */
+  long getCommandCount() {
+    return commandCount;
+  }
+
+  int getPinnedRunCount() {
+    return engine.getPinnedRunCount();
+  }
+
+  void setCacheBytes(long cacheBytes) {
+    this.cacheBytes = cacheBytes;
+    engine.setCacheBytes(cacheBytes);
+  }
+
+  @Override
+  public void onCommandLogged() {
+    batchTimer.onBatchLogged();
+  }
+
+  @Override
+  public void onTruncate(long fromIndex) {
+    while (!announced.isEmpty() && announced.getLast().index >= fromIndex) {
+      announced.removeLast().discard();
+    }
+  }
+
+  @Override
+  public void onAppend(long index, long term, ByteString data) {
+    Proposer.Proposal proposal =
+        leadership != null && leadership.getTerm() == term
+            ? leadership.getProposer().announceProposal(index)
+            : null;
+    AnnouncedEntry entry;
+    if (proposal == null) {
+      entry = parseEntry(index, data);
+    } else {
+      listener.onCommandsProposed(proposal.commands.getCount());
+      entry =
+          new AnnouncedEntry(
+              index, proposal.header, proposal.commands, engine, loader, context.readBudget());
+    }
+    entry.startLoading();
+    announced.add(entry);
+    loader.requestLoads();
+  }
+
+  @Override
+  public boolean apply(long index, long term, ByteString data) {
+    AnnouncedEntry entry = announced.getFirst();
+    if (entry.index != index) {
+      throw new IllegalStateException(
+          "Entry " + index + " is applied, but entry " + entry.index + " was announced next");
+    }
+    if (!entry.isLoaded()) {
+      loader.afterNextBatch(this::resumeApply);
+      loader.requestLoads();
+      return false;
+    }
+    announced.removeFirst();
+    if (leadership != null && leadership.getTerm() != term) {
+      throw new IllegalStateException(
+          "The leader of term " + leadership.getTerm() + " applies an entry of term " + term);
+    }
+    applyCommands(entry);
+    entry.releaseItems();
+    return true;
+  }
+
+  private void applyCommands(AnnouncedEntry entry) {
+    int entrySize = entry.commands.getCount();
+    commandCount += entrySize;
+    listener.onCommandsApplied(entrySize);
+    engine.beginBatch(entry.header);
+    dependencies.beginEntry(entry.header, engine.getPolicy(), engine.getLogTime());
+    Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
+    for (int position = 0; position < entrySize; position++) {
+      entry.commands.prefetchMemory(position);
+      RunHandle run = entry.commands.getRun(position);
+      Command command = entry.commands.parseCommand(position);
+      long expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
+      ItemPrefetch prefetch = entry.getItemPrefetch(position);
+      CommandEffects effects =
+          prefetch == null
+              ? engine.apply(run, command)
+              : prefetch.callWithItems(() -> engine.apply(run, command));
+      boolean isDelivery = CommandValidator.isOutboxCommand(command);
+      if (isDelivery) {
+        dependencies.recordDelivery(command);
+      } else if (command.hasCompleteDelivery()) {
+        dependencies.recordCompletion(command.getCompleteDelivery());
+      }
+      if (leadership != null) {
+        leadership.handleEffects(run, effects, expiredDeadline);
+      }
+      if (proposal != null) {
+        proposal
+            .callbacks
+            .get(position)
+            .accept(
+                isDelivery
+                    ? dependencies.addPosition(effects.result(), replica.getSlots().firstSlot())
+                    : effects.result());
+      }
+      run.unpin();
+    }
+  }
+
+  private void resumeApply() {
+    if (!closed) {
+      replica.resumeApply();
+    }
+  }
+
+  private AnnouncedEntry parseEntry(long index, ByteString data) {
+    CommandBatch batch = EntryCompression.parseEntry(data);
+    var commands = new EncodedCommands(engine, loader, data.size());
+    batch.getCommandsList().forEach(commands::addCommand);
+    CommandBatch header = batch.toBuilder().clearCommands().build();
+    return new AnnouncedEntry(index, header, commands, engine, loader, context.readBudget());
+  }
+
+  @Override
+  public void onLeadershipStart(long term) {
+    leadership =
+        new Leadership(
+            context,
+            loader,
+            itemLoader,
+            scheduler,
+            replica,
+            engine,
+            dependencies,
+            term,
+            batchTimer);
+    listener.onLeadershipStart(leadership);
+    leadership.announceUnstoredRuns();
+  }
+
+  @Override
+  public void onLeadershipEnd() {
+    Leadership ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      listener.onLeadershipEnd(ended);
+      ended.end();
+    }
+  }
+
+  @Override
+  public long getDirtyBytes() {
+    return engine.getDirtyBytes();
+  }
+
+  @Override
+  public ByteString drainWrites(WriteBatch batch) {
+    if (leadership != null) {
+      leadership.onCheckpointStart();
+    }
+    return engine.drainWrites(batch).concat(dependencies.encodeMetadata());
+  }
+
+  @Override
+  public void onWritesStored() {
+    engine.onWritesStored();
+    if (leadership != null) {
+      leadership.onCheckpointStored();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    onTruncate(0);
+    listener.onClose(this);
+  }
+}

@@ -1,0 +1,261 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.Policies;
+import dev.mailrun.engine.command.CommandVersions;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches the commands of one leadership into stamped log entries, and keeps their callbacks until
+ * the entries are applied. Its callers bound the number of commands that they have in flight.
+ */
+final class Proposer {
+  private static final int MAX_BATCH_COMMANDS = 512;
+  private static final int MAX_PREALLOCATED_BYTES = 128 << 10;
+  private static final long MAX_BLOCKED_NANOS = SECONDS.toNanos(1);
+  private static final long BLOCKED_RETRY_MILLIS = 5;
+  private static final long LAG_ENTRY_INTERVAL_MILLIS = 100;
+
+  private static final CommandResult UPGRADE_IN_PROGRESS =
+      Results.create(
+          ResultCode.RESULT_CODE_UNAVAILABLE,
+          "The command needs a newer state machine version; upgrade every node first");
+
+  /** A queued or proposed entry, with one callback per command. */
+  final class Proposal {
+    final EncodedCommands commands;
+    final List<Consumer<CommandResult>> callbacks = new ArrayList<>();
+
+    /** The fields of the entry other than its commands. */
+    CommandBatch header = CommandBatch.getDefaultInstance();
+
+    long proposedNanos;
+
+    /** Whether the partition has taken over the pins of {@link #commands}. */
+    private boolean announced;
+
+    private Proposal(int expectedBytes) {
+      commands = new EncodedCommands(engine, loader, expectedBytes);
+    }
+
+    private boolean isFull() {
+      return commands.getCount() == MAX_BATCH_COMMANDS
+          || commands.getSizeBytes() >= Limits.PAGE_BYTES;
+    }
+
+    private void failCommands(CommandResult result) {
+      if (!announced) {
+        commands.unpinRuns();
+      }
+      callbacks.forEach(callback -> callback.accept(result));
+    }
+  }
+
+  private final PartitionContext context;
+  private final Replica replica;
+  private final PartitionEngine engine;
+  private final BatchTimer batchTimer;
+  private final RunLoader loader;
+  private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+  private final Map<Long, Proposal> proposalsByIndex = new LinkedHashMap<>();
+  private final List<BuildRecord> queuedBuilds = new ArrayList<>();
+  private long queuedSinceNanos;
+  private int lastBatchBytes;
+  private boolean lastBatchMayLag;
+  private boolean forkVerificationQueued;
+
+  Proposer(
+      PartitionContext context,
+      RunLoader loader,
+      Replica replica,
+      PartitionEngine engine,
+      BatchTimer batchTimer) {
+    this.context = context;
+    this.loader = loader;
+    this.replica = replica;
+    this.engine = engine;
+    this.batchTimer = batchTimer;
+  }
+
+  void enqueue(Command submitted, Consumer<CommandResult> callback) {
+    int version = getNextPolicy().getStateMachineVersion();
+    Command command = CommandVersions.removeUnsupportedDetails(submitted, version);
+    if (!CommandVersions.isSupported(command, version)) {
+      callback.accept(UPGRADE_IN_PROGRESS);
+      return;
+    }
+    if (queue.isEmpty()) {
+      queuedSinceNanos = context.loop().getNanoTime();
+      context.turns().requestTurn();
+    }
+    if (queue.isEmpty() || queue.getLast().isFull()) {
+      queue.add(
+          new Proposal(Math.min(lastBatchBytes + lastBatchBytes / 4, MAX_PREALLOCATED_BYTES)));
+    }
+
+    queue.getLast().commands.addCommand(command);
+    queue.getLast().callbacks.add(callback);
+  }
+
+  void enqueueBuild(BuildRecord record) {
+    queuedBuilds.add(record);
+    context.turns().requestTurn();
+  }
+
+  void enqueueForkVerification() {
+    forkVerificationQueued = true;
+    context.turns().requestTurn();
+  }
+
+  /** Proposes the queue. Commands that cannot be proposed for a second are refused. */
+  void proposeQueued() {
+    while (!queue.isEmpty() && context.time().isConfirmed() && proposeBatch()) {
+      queuedSinceNanos = context.loop().getNanoTime();
+    }
+    if (queue.isEmpty()) {
+      proposeNewerPolicy();
+      if ((forkVerificationQueued || !queuedBuilds.isEmpty())
+          && !(context.time().isConfirmed() && proposeBatch())) {
+        context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
+      }
+      proposeTimeIfLagPossible();
+      return;
+    }
+    if (context.loop().getNanoTime() - queuedSinceNanos > MAX_BLOCKED_NANOS) {
+      refuseQueued(NodeResults.UNAVAILABLE);
+    }
+    context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
+  }
+
+  /**
+   * A restarted leader cannot tell the time since the previous entry from a catch-up, so the engine
+   * adds it to timeouts if a possible lag ends then. Entries without commands keep that time short.
+   */
+  private void proposeTimeIfLagPossible() {
+    if (!engine.isLagPossible() && !isRewindDue()) {
+      return;
+    }
+    NodeTime time = context.time();
+    long dueTime = engine.getLogTime() + LAG_ENTRY_INTERVAL_MILLIS;
+    if (proposalsByIndex.isEmpty()
+        && time.isConfirmed()
+        && (time.getEarliest() >= dueTime || isRewindDue())) {
+      proposeBatch();
+    }
+    time.requestTurnAfter(LAG_ENTRY_INTERVAL_MILLIS);
+  }
+
+  /** Switches the state machine version or the settings of a partition that has no commands. */
+  private void proposeNewerPolicy() {
+    if (Policies.isOlder(engine.getPolicy(), context.policy().get())
+        && proposalsByIndex.isEmpty()
+        && !(context.time().isConfirmed() && proposeBatch())) {
+      context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
+    }
+  }
+
+  /** Returns the policy of the next entry. The log can be ahead of this node's cluster map. */
+  private PartitionPolicy getNextPolicy() {
+    PartitionPolicy policy = context.policy().get();
+    return Policies.isOlder(policy, engine.getPolicy()) ? engine.getPolicy() : policy;
+  }
+
+  boolean isRewindDue() {
+    NodeTime time = context.time();
+    return time.isConfirmed() && engine.isRewindDue(time.getLatest() + time.getPossibleLagMillis());
+  }
+
+  private boolean proposeBatch() {
+    CommandBatch.Builder builder =
+        CommandBatch.newBuilder()
+            .setEarliest(context.time().getEarliest())
+            .setLatest(context.time().getLatest())
+            .setPossibleLagMs(context.time().getPossibleLagMillis());
+    PartitionPolicy policy = getNextPolicy();
+    if (!policy.equals(engine.getPolicy())) {
+      builder.setPolicy(policy);
+    }
+    if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 3) {
+      batchTimer.setElapsedTime(builder);
+    }
+    if ((builder.hasElapsedMs() || builder.getPossibleLagMs() > 0 || isRewindDue())
+        && policy.getStateMachineVersion() >= 3) {
+      builder.addAllUptimes(context.time().listUptimes());
+    }
+    if (context.time().getEpoch() != engine.getTimeEpoch()
+        && policy.getStateMachineVersion() >= 3) {
+      builder.setTimeEpoch(context.time().getEpoch());
+      builder.setTimeCorrectionMs(context.time().getCorrectionMillis());
+    }
+    CommandBatch batch =
+        builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
+    Proposal proposal = queue.isEmpty() ? new Proposal(0) : queue.getFirst();
+    byte[] data = proposal.commands.encodeEntry(batch);
+    long index =
+        replica.propose(
+            engine.getPolicy().getStateMachineVersion() >= 3
+                ? EntryCompression.compressEntry(data)
+                : UnsafeByteOperations.unsafeWrap(data));
+    if (index == 0) {
+      return false;
+    }
+    lastBatchMayLag = batch.getPossibleLagMs() > 0;
+    queuedBuilds.clear();
+    forkVerificationQueued = false;
+    queue.pollFirst();
+    lastBatchBytes = proposal.commands.getSizeBytes();
+    proposal.header = batch;
+    proposal.proposedNanos = context.loop().getNanoTime();
+    proposalsByIndex.put(index, proposal);
+    return true;
+  }
+
+  /** Returns the proposal at {@code index} at most once. The caller takes over its pins. */
+  @Nullable Proposal announceProposal(long index) {
+    Proposal proposal = proposalsByIndex.get(index);
+    if (proposal == null || proposal.announced) {
+      return null;
+    }
+    proposal.announced = true;
+    return proposal;
+  }
+
+  @Nullable Proposal takeProposal(long index) {
+    return proposalsByIndex.remove(index);
+  }
+
+  /** Answers every command. A proposed entry may still commit under the next leader. */
+  void abort() {
+    refuseQueued(NodeResults.NOT_LEADER);
+    for (Proposal proposal : proposalsByIndex.values()) {
+      proposal.failCommands(NodeResults.UNKNOWN);
+    }
+    proposalsByIndex.clear();
+  }
+
+  private void refuseQueued(CommandResult refusal) {
+    // A callback may enqueue another command.
+    List<Proposal> refused = List.copyOf(queue);
+    queue.clear();
+    refused.forEach(proposal -> proposal.failCommands(refusal));
+    queuedSinceNanos = context.loop().getNanoTime();
+  }
+}

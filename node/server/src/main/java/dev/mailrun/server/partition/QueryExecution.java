@@ -1,0 +1,206 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.query.Listings;
+import dev.mailrun.engine.time.TimeAdjustment;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.transport.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One linearizable query on a leader. Its callback runs exactly once.
+ *
+ * <p>A query is suspended while it waits for its run to close, or for its caller to read earlier
+ * results. It then holds neither its run nor any loaded value, and starts again when it resumes.
+ */
+public final class QueryExecution {
+  private static final QueryResult NOT_LEADER = Results.toQueryResult(NodeResults.NOT_LEADER);
+  private static final QueryResult OVERLOADED = Results.toQueryResult(NodeResults.OVERLOADED);
+
+  /** A caller that reads nothing holds the admission of its queries for this long. */
+  private static final long WRITABLE_TIMEOUT_MILLIS = 10_000;
+
+  /** A page ends with the item that reaches {@link Limits#PAGE_BYTES}. */
+  private static final long MAX_LISTING_BYTES = Limits.PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES;
+
+  private final Leadership leadership;
+  private final Query query;
+  private final QueryCaller caller;
+  private final Consumer<QueryResult> callback;
+  private final Runnable resumeListener = this::resume;
+  private int waitMillis;
+  private boolean cancelled;
+
+  /** Present exactly while the query is suspended. */
+  private EventLoop.@Nullable ScheduledTask timeout;
+
+  /** Creates the execution of a valid {@code query}. */
+  public QueryExecution(
+      Leadership leadership, Query query, QueryCaller caller, Consumer<QueryResult> callback) {
+    this.leadership = leadership;
+    this.query = query;
+    this.caller = caller;
+    this.callback = callback;
+    waitMillis = query.getDescribe().getWaitMs();
+  }
+
+  public void start() {
+    leadership.getReader().confirmLeadership(this::onConfirmation);
+  }
+
+  /** Ends the query at its next step, with a retryable result, because its caller has left. */
+  public void cancel() {
+    cancelled = true;
+    if (endSuspension()) {
+      callback.accept(OVERLOADED);
+    }
+  }
+
+  private void onConfirmation(boolean confirmed) {
+    CommandResult refusal = leadership.findRefusal();
+    if (!confirmed) {
+      callback.accept(NOT_LEADER);
+    } else if (query.getDescribe().getForkPositionOnly()) {
+      callback.accept(readForkPosition());
+    } else if (refusal != null) {
+      callback.accept(Results.toQueryResult(refusal));
+    } else if (query.hasListRuns() || query.hasListDeadLetters()) {
+      leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));
+    } else {
+      readRun();
+    }
+  }
+
+  private QueryResult readForkPosition() {
+    DeliveryDependencies dependencies = leadership.getDependencies();
+    return dependencies.hasAppliedFork(leadership.getContext().policy().get())
+        ? QueryResult.newBuilder()
+            .setCode(ResultCode.RESULT_CODE_OK)
+            .setForkPosition(dependencies.getForkPosition())
+            .build()
+        : Results.toQueryResult(NodeResults.UNAVAILABLE);
+  }
+
+  private boolean canAnswer() {
+    return leadership.isActive() && !cancelled && caller.isWritable();
+  }
+
+  /** Runs {@code step} if its result can be sent, and otherwise ends or suspends the query. */
+  private void continueWith(Runnable step) {
+    if (canAnswer()) {
+      step.run();
+    } else if (cancelled) {
+      callback.accept(OVERLOADED);
+    } else if (!leadership.isActive()) {
+      callback.accept(NOT_LEADER);
+    } else {
+      suspend(WRITABLE_TIMEOUT_MILLIS, this::cancel);
+      caller.addWritableListener(resumeListener);
+    }
+  }
+
+  private void readListing() {
+    SlotRange slots = leadership.getReplica().getSlots();
+    TimeAdjustment times = leadership.getEngine().getTimeAdjustment();
+    Query listing = Listings.addTime(query, leadership.getTime());
+    leadership
+        .getContext()
+        .scanStore(
+            ReadBudget.Purpose.QUERY,
+            MAX_LISTING_BYTES,
+            store -> Listings.list(store, slots, listing, times),
+            // A former leader's slots may have been cleared during the scan.
+            result -> continueWith(() -> callback.accept(result)));
+  }
+
+  private void readRun() {
+    leadership.loadRun(query.getRunId(), this::loadItems);
+  }
+
+  private void loadItems(RunHandle run) {
+    ItemPrefetch prefetch =
+        canAnswer() && !mustAwaitClose(run)
+            ? leadership.getEngine().createQueryPrefetch(run, query)
+            : null;
+    if (prefetch == null) {
+      finishRead(run);
+      return;
+    }
+    PartitionContext context = leadership.getContext();
+    ReadBudget.Share share = context.readBudget().getShare(ReadBudget.Purpose.QUERY);
+    new ItemRead.Loader(share, context::scanItems, this::canAnswer)
+        .loadItems(
+            prefetch,
+            reservation -> {
+              finishRead(run);
+              reservation.releaseBytes();
+            });
+  }
+
+  private boolean mustAwaitClose(RunHandle run) {
+    return waitMillis > 0 && leadership.isActive() && !cancelled && run.exists() && !run.isClosed();
+  }
+
+  private void finishRead(RunHandle run) {
+    if (mustAwaitClose(run)) {
+      leadership.getReader().addCloseListener(query.getRunId(), resumeListener);
+      suspend(waitMillis, resumeListener);
+    } else {
+      continueWith(() -> answerQuery(run));
+    }
+    waitMillis = 0;
+    run.unpin();
+  }
+
+  private void answerQuery(RunHandle run) {
+    if (run.getDeadline() > leadership.getEngine().getLogTime()
+        || leadership.getEngine().isTimeoutHeld(run)) {
+      callback.accept(leadership.getEngine().query(run, query));
+      return;
+    }
+    // The log has decided the wait. Recording that first gives all readers the same entry.
+    leadership.submit(
+        TimerService.createExpiry(query.getRunId()),
+        result -> {
+          if (Results.isRetryable(result)) {
+            callback.accept(NOT_LEADER);
+          } else {
+            readRun();
+          }
+        });
+  }
+
+  private void suspend(long timeoutMillis, Runnable onTimeout) {
+    timeout =
+        leadership.getContext().loop().schedule(MILLISECONDS.toNanos(timeoutMillis), onTimeout);
+  }
+
+  private void resume() {
+    if (endSuspension()) {
+      // The caller may be in the middle of applying an entry.
+      leadership.getContext().loop().execute(this::start);
+    }
+  }
+
+  /** Returns whether the query was suspended. */
+  private boolean endSuspension() {
+    if (timeout == null) {
+      return false;
+    }
+    timeout.cancel();
+    timeout = null;
+    caller.removeWritableListener(resumeListener);
+    leadership.getReader().removeCloseListener(query.getRunId(), resumeListener);
+    return true;
+  }
+}

@@ -1,0 +1,375 @@
+package dev.mailrun.server.rpc;
+
+import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.NodeResults;
+import dev.mailrun.server.partition.Partition;
+import dev.mailrun.server.partition.PartitionContext;
+import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.server.partition.QueryExecution;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes, validates and admits each request, and passes it to the leader of its slot. */
+public final class RequestHandler {
+  private static final CommandResult MALFORMED =
+      Results.create(
+          ResultCode.RESULT_CODE_INVALID_ARGUMENT,
+          "The request is not a command or query that a client can submit");
+
+  /** A client that is still waiting repeats the request at the leader that the response names. */
+  private static final CommandResult EXPIRED =
+      Results.create(ResultCode.RESULT_CODE_NOT_LEADER, "The request arrived after its timeout");
+
+  private static final CommandResult REPEATED_ID =
+      Results.create(
+          ResultCode.RESULT_CODE_INVALID_ARGUMENT, "An unanswered request has the same ID");
+
+  private static final CommandResult UNIDENTIFIED_DELIVERY =
+      Results.create(
+          ResultCode.RESULT_CODE_UNAVAILABLE,
+          "The delivery has neither a node hello nor a sender position");
+
+  private static final int SENDER_POSITION_VERSION = 3;
+
+  /** The longest valid query has a few names. */
+  private static final int MAX_QUERY_BYTES = 4 << 10;
+
+  /** Leaves room in a frame for the requests that a relay sends together with this one. */
+  private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_COMMIT_BYTES;
+
+  private final PartitionContext context;
+  private final Partitions partitions;
+  private final Dispatcher dispatcher;
+  private final AdmissionControl admission;
+  private final OutcomeLimiter outcomeLimiter;
+  private final LongSupplier mapVersion;
+
+  public RequestHandler(
+      Partitions partitions,
+      Dispatcher dispatcher,
+      AdmissionControl admission,
+      LongSupplier mapVersion) {
+    this.context = partitions.getContext();
+    this.partitions = partitions;
+    this.dispatcher = dispatcher;
+    this.admission = admission;
+    this.outcomeLimiter = new OutcomeLimiter(partitions);
+    this.mapVersion = mapVersion;
+  }
+
+  void handle(ClientSession session, Request request) {
+    CommandResult refusal = checkRequest(session, request);
+    if (refusal == null && !(isRelayable(session, request) && session.relayRequest(request))) {
+      refusal = executeRequest(session, request);
+    }
+    if (refusal != null) {
+      new Responder(session, request).accept(refusal);
+    }
+  }
+
+  private static @Nullable CommandResult checkRequest(ClientSession session, Request request) {
+    int maxBytes = request.hasQuery() ? MAX_QUERY_BYTES : MAX_REQUEST_BYTES;
+    if (request.getSerializedSize() > maxBytes) {
+      return Results.create(
+          request.hasQuery()
+              ? ResultCode.RESULT_CODE_INVALID_ARGUMENT
+              : ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE,
+          "The request has %d bytes, and the limit is %d bytes"
+              .formatted(request.getSerializedSize(), maxBytes));
+    }
+    return session.isUnanswered(request.getId()) ? REPEATED_ID : null;
+  }
+
+  private @Nullable CommandResult executeRequest(ClientSession session, Request request) {
+    return switch (request.getCommand().getKindCase()) {
+      case KIND_NOT_SET ->
+          request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
+      case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
+      case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
+      case START,
+          SEND,
+          CANCEL,
+          TERMINATE,
+          RESUME,
+          SET_TIMEOUT_HOLD,
+          ACKNOWLEDGE_DEAD_LETTER,
+          RESEND_DEAD_LETTER,
+          RESTORE ->
+          handleCommand(session, request);
+    };
+  }
+
+  /** Returns whether {@code request} is permitted, and names its leader as unreachable. */
+  private boolean isRelayable(ClientSession session, Request request) {
+    // A task's commands are valid only on the connection that delivered its token.
+    if (request.getUnreachableNodeId() == 0 || request.getCommand().hasCommit()) {
+      return false;
+    }
+    CommandResult refusal =
+        request.hasQuery()
+            ? checkQuery(session, request.getQuery())
+            : checkCommand(session, request.getCommand());
+    Partition partition = refusal == null ? partitions.findPartition(computeSlot(request)) : null;
+    return partition != null
+        && partition.getReplica().getLeaderNodeId() == request.getUnreachableNodeId();
+  }
+
+  /** This and the other handlers return a refusal, or null if they will answer later. */
+  private @Nullable CommandResult handleCommand(ClientSession session, Request request) {
+    if (session.isExpired(request)) {
+      return EXPIRED;
+    }
+    if (request.getFollowingSendsCount() == 0) {
+      return submitCommand(session, request.getCommand(), new Responder(session, request));
+    }
+    if (SendGroup.isFullBatch(request)) {
+      context.turns().recordAwaitedTurn();
+      context.turns().expediteTurn();
+    }
+    var responder = new Responder(session, request);
+    SendGroup.submitSends(
+        request,
+        (command, callback) -> {
+          CommandResult refusal = submitCommand(session, command, callback);
+          if (refusal != null) {
+            callback.accept(refusal);
+          }
+        },
+        results ->
+            session.respond(
+                responder
+                    .createResponse(results.getFirst())
+                    .addAllFollowingResults(results.subList(1, results.size()))
+                    .build()));
+    return null;
+  }
+
+  private @Nullable CommandResult submitCommand(
+      ClientSession session, Command command, Consumer<CommandResult> callback) {
+    CommandResult refusal = checkCommand(session, command);
+    if (refusal != null) {
+      return refusal;
+    }
+    Partition partition = partitions.findPartition(Slots.computeSlot(command.getRunId()));
+    Leadership leadership = partition == null ? null : partition.getLeadership();
+    if (leadership == null) {
+      return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
+    }
+    if (command.getSend().getIsVersion1Resend()) {
+      Command plain =
+          command.toBuilder()
+              .setSend(command.getSend().toBuilder().clearIsVersion1Resend())
+              .build();
+      refusal =
+          leadership.getEngine().getPolicy().getStateMachineVersion() == 1
+              ? null
+              : CommandValidator.validate(plain);
+      return refusal != null ? refusal : submitToLeader(session, leadership, plain, callback);
+    }
+    return submitToLeader(session, leadership, command, callback);
+  }
+
+  private @Nullable CommandResult submitToLeader(
+      ClientSession session,
+      Leadership leadership,
+      Command command,
+      Consumer<CommandResult> callback) {
+    Command.KindCase kind = command.getKindCase();
+    int sizeBytes = command.getSerializedSize();
+    long arrivalNanos = session.getLastFrameNanos();
+    boolean isDelivery = CommandValidator.isOutboxCommand(command);
+    // A delivered event only leaves an outbox, whose run cannot be purged until then.
+    boolean addsData =
+        (command.hasSend() && !isDelivery) || command.hasStart() || command.hasRestore();
+    CommandResult refusal =
+        addsData && !leadership.getReplica().hasDiskSpace()
+            ? NodeResults.DISK_FULL
+            : admission.admitCommand(command, dispatcher.getDelayedRunCount());
+    if (refusal != null) {
+      recordSend(kind, refusal, 0);
+      return refusal;
+    }
+    if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
+      admission.releaseCommand(sizeBytes);
+      return NodeResults.DELIVERIES_BLOCKED;
+    }
+    String stoppedRunId = command.hasCancel() || command.hasTerminate() ? command.getRunId() : null;
+    leadership.submit(
+        command,
+        result -> {
+          long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
+          admission.releaseCommand(sizeBytes);
+          if (isDelivery) {
+            partitions.getDeliveryGate().releaseDelivery();
+          }
+          if (stoppedRunId != null && result.getCode() == ResultCode.RESULT_CODE_OK) {
+            dispatcher.onStopRequested(leadership, stoppedRunId);
+          }
+          recordSend(kind, result, latencyNanos);
+          callback.accept(result);
+        });
+    return null;
+  }
+
+  private void recordSend(Command.KindCase kind, CommandResult result, long latencyNanos) {
+    if (kind == Command.KindCase.SEND) {
+      context.metrics().recordSend(result.getCode(), latencyNanos);
+    }
+  }
+
+  private @Nullable CommandResult handleTaskCommand(ClientSession session, Request request) {
+    WorkerSession worker = session.getWorker();
+    if (worker == null) {
+      return NodeResults.TASK_LOST;
+    }
+
+    var responder = new Responder(session, request);
+    outcomeLimiter.admitCommand(
+        session,
+        request.getCommand(),
+        onAnswered ->
+            dispatcher.submit(
+                worker,
+                request,
+                result -> {
+                  responder.accept(result);
+                  onAnswered.run();
+                }));
+    return null;
+  }
+
+  private @Nullable CommandResult handleReclaim(ClientSession session, Request request) {
+    WorkerSession worker = session.getWorker();
+    if (worker == null || !request.hasReclaimTask()) {
+      return MALFORMED;
+    }
+    if (request.getReclaimTask().getRunIdBytes().size() > Limits.MAX_NAME_BYTES) {
+      return NodeResults.TASK_LOST;
+    }
+    dispatcher.reclaim(
+        worker, request, response -> session.respond(response.setId(request.getId()).build()));
+    return null;
+  }
+
+  private @Nullable CommandResult checkCommand(ClientSession session, Command command) {
+    Right right = Right.forCommand(command);
+    if (!session.getRights().contains(right)) {
+      return createDenial(right);
+    }
+    return isUnidentifiedDelivery(session, command)
+        ? UNIDENTIFIED_DELIVERY
+        : CommandValidator.validate(command);
+  }
+
+  /**
+   * From version 3, such a delivery can only come from a copy that runs 0.1.0. One that a member
+   * sends through a relay has no node hello either, but it has a position.
+   */
+  private boolean isUnidentifiedDelivery(ClientSession session, Command command) {
+    return CommandValidator.isOutboxCommand(command)
+        && !session.hasNodeHello()
+        && command.getSenderPosition() == 0
+        && context.policy().get().getStateMachineVersion() >= SENDER_POSITION_VERSION;
+  }
+
+  private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {
+    return session.getRights().stream().anyMatch(right -> right.permits(query))
+        ? CommandValidator.validate(query)
+        : createDenial(Right.READ);
+  }
+
+  private @Nullable CommandResult handleQuery(ClientSession session, Request request) {
+    Query query = request.getQuery();
+    CommandResult refusal = checkQuery(session, query);
+    if (refusal != null) {
+      return refusal;
+    }
+    Partition partition = partitions.findPartition(computeSlot(request));
+    Leadership leadership = partition == null ? null : partition.getLeadership();
+    if (leadership == null) {
+      return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
+    }
+    boolean waitsForClose = query.getDescribe().getWaitMs() > 0;
+    if (!admission.admitRead(waitsForClose)) {
+      return NodeResults.OVERLOADED;
+    }
+    // The callback must not keep the request, of which only the query is needed.
+    long requestId = request.getId();
+    var responder = new Responder(session, request);
+    Consumer<QueryResult> onResult =
+        result -> {
+          session.endQuery(requestId);
+          admission.releaseRead(waitsForClose);
+          if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
+            responder.accept(NodeResults.NOT_LEADER);
+          } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
+            responder.accept(NodeResults.OVERLOADED);
+          } else {
+            session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());
+          }
+        };
+    session.startQuery(requestId, new QueryExecution(leadership, query, session, onResult));
+    return null;
+  }
+
+  static CommandResult createDenial(Right right) {
+    return Results.create(
+        ResultCode.RESULT_CODE_PERMISSION_DENIED,
+        "The access token lacks the " + right.name().toLowerCase(Locale.ROOT) + " right");
+  }
+
+  private static int computeSlot(Request request) {
+    Query query = request.getQuery();
+    return switch (query.getKindCase()) {
+      case KIND_NOT_SET -> Slots.computeSlot(request.getCommand().getRunId());
+      case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
+      case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
+      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY -> Slots.computeSlot(query.getRunId());
+    };
+  }
+
+  /** Answers one request. It keeps no part of the request, which is garbage once it is encoded. */
+  private final class Responder implements Consumer<CommandResult> {
+    private final ClientSession session;
+    private final long requestId;
+    private final int slot;
+
+    Responder(ClientSession session, Request request) {
+      this.session = session;
+      this.requestId = request.getId();
+      this.slot = computeSlot(request);
+    }
+
+    @Override
+    public void accept(CommandResult result) {
+      session.respond(createResponse(result).build());
+    }
+
+    Response.Builder createResponse(CommandResult result) {
+      Response.Builder response = Response.newBuilder().setId(requestId).setResult(result);
+      if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER
+          || result.getCode() == ResultCode.RESULT_CODE_SLOT_MOVED) {
+        Partition partition = partitions.findPartition(slot);
+        response
+            .setLeaderNodeId(partition == null ? 0 : partition.getReplica().getLeaderNodeId())
+            .setMapVersion(mapVersion.getAsLong());
+      }
+      return response;
+    }
+  }
+}

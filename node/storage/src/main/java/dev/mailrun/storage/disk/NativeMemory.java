@@ -1,0 +1,74 @@
+package dev.mailrun.storage.disk;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * The C allocator. A direct buffer is freed only by a full collection once it is old, and closing a
+ * shared arena interrupts every thread.
+ */
+@SuppressWarnings("restricted")
+public final class NativeMemory {
+  private static final MethodHandle CALLOC =
+      findFunction("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE =
+      findFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final ValueLayout.OfInt BIG_ENDIAN_INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private NativeMemory() {}
+
+  /** Returns the address of new memory, or 0 if {@code sizeBytes} is 0. */
+  public static long allocateZeroed(long sizeBytes) {
+    long address;
+    try {
+      address = sizeBytes == 0 ? 0 : (long) CALLOC.invokeExact(1L, sizeBytes);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call calloc", e);
+    }
+    if (address == 0 && sizeBytes > 0) {
+      throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes outside the heap");
+    }
+    return address;
+  }
+
+  /** The view must not be used after the memory is freed. */
+  public static ByteBuffer createView(long address, int sizeBytes) {
+    return ADDRESS_SPACE.asSlice(address, sizeBytes).asByteBuffer();
+  }
+
+  /** Reads like a view, without a check of the bounds. */
+  public static int readInt(long address) {
+    return ADDRESS_SPACE.get(BIG_ENDIAN_INT, address);
+  }
+
+  public static void writeInt(long address, int value) {
+    ADDRESS_SPACE.set(BIG_ENDIAN_INT, address, value);
+  }
+
+  public static void writeBytes(long address, byte[] source, int offset, int length) {
+    MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
+  }
+
+  /** Frees a result of {@link #allocateZeroed}. */
+  public static void freeMemory(long address) {
+    try {
+      FREE.invokeExact(address);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call free", e);
+    }
+  }
+
+  static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

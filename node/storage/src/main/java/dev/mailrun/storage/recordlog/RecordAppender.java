@@ -1,0 +1,112 @@
+package dev.mailrun.storage.recordlog;
+
+import dev.mailrun.storage.disk.Checksums;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records to one segment after another. It writes whole blocks, because the kernel would
+ * read the rest of a partial one from the disk. One thread uses it at a time.
+ */
+final class RecordAppender {
+  private static final int MAX_BLOCK_BYTES = 4096;
+  private static final int BLOCKS_PER_BUFFER = 64;
+
+  private final RecordManifest manifest;
+  private final int segmentBytes;
+  private final int blockBytes;
+  private final ByteBuffer encodedEntry =
+      ByteBuffer.allocate(RecordEntry.KEY_OFFSET + RecordEntry.MAX_KEY_BYTES);
+  private final ByteBuffer encodedChecksum = ByteBuffer.allocate(Checksums.BYTES);
+  private final CRC32C checksum = new CRC32C();
+
+  /** The end of the segment, from the block at {@link #bufferOffset} on. */
+  private final byte[] buffer;
+
+  private int bufferOffset;
+  private int bufferedBytes;
+  private boolean hasUnsyncedBytes;
+  private @Nullable RecordSegment segment;
+
+  /** Continues {@code segment}, unless it is null. */
+  RecordAppender(RecordManifest manifest, int segmentBytes, @Nullable RecordSegment segment) {
+    this.manifest = manifest;
+    this.segmentBytes = segmentBytes;
+    this.blockBytes = Math.min(MAX_BLOCK_BYTES, Math.ceilDiv(segmentBytes, BLOCKS_PER_BUFFER));
+    this.buffer = new byte[blockBytes * BLOCKS_PER_BUFFER];
+    this.segment = segment;
+    if (segment != null) {
+      bufferedBytes = segment.getDataBytes() % blockBytes;
+      bufferOffset = segment.getDataBytes() - bufferedBytes;
+      segment.file.readBytes(bufferOffset, ByteBuffer.wrap(buffer, 0, bufferedBytes));
+    }
+  }
+
+  RecordEntry appendRecord(byte[] key, byte[] value, long listingKey, long dueKey) {
+    if (segment == null) {
+      segment = manifest.createSegment();
+    }
+    long location = segment.getNextLocation(RecordEntry.computeStoredBytes(key, value));
+    var entry = new RecordEntry(key, segment.id, location, listingKey, dueKey);
+    entry.writeTo(encodedEntry, 0);
+    checksum.reset();
+    checksum.update(encodedEntry.array(), 0, entry.getEncodedBytes());
+    checksum.update(value, 0, value.length);
+    int storedChecksum = segment.file.maskChecksum(checksum);
+    appendBytes(segment, encodedChecksum.putInt(0, storedChecksum).array(), Checksums.BYTES);
+    appendBytes(segment, encodedEntry.array(), entry.getEncodedBytes());
+    appendBytes(segment, value, value.length);
+    segment.addRecord(entry, encodedEntry.array(), storedChecksum);
+    if (segment.isFull(segmentBytes)) {
+      sealSegment(segment);
+    }
+    return entry;
+  }
+
+  /** Makes the appended records durable, and reports the new extent to the manifest. */
+  void syncRecords() {
+    if (segment != null && hasUnsyncedBytes) {
+      writeBuffer(segment);
+      segment.file.handle.sync();
+      manifest.markChanged(segment);
+      hasUnsyncedBytes = false;
+    }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray")
+  private void sealSegment(RecordSegment target) {
+    ByteBuffer summary = target.seal();
+    appendBytes(target, summary.array(), summary.limit());
+    syncRecords();
+    segment = null;
+    bufferOffset = 0;
+    bufferedBytes = 0;
+  }
+
+  private void appendBytes(RecordSegment target, byte[] bytes, int length) {
+    hasUnsyncedBytes = true;
+    for (int offset = 0; offset < length; ) {
+      if (bufferedBytes == buffer.length) {
+        writeBuffer(target);
+        target.file.handle.startWriteback((long) bufferOffset - buffer.length, buffer.length);
+      }
+      int copiedBytes = Math.min(length - offset, buffer.length - bufferedBytes);
+      System.arraycopy(bytes, offset, buffer, bufferedBytes, copiedBytes);
+      bufferedBytes += copiedBytes;
+      offset += copiedBytes;
+    }
+  }
+
+  /** Keeps a partial block, which the next write repeats with the same first bytes. */
+  private void writeBuffer(RecordSegment target) {
+    int paddedBytes = Math.ceilDiv(bufferedBytes, blockBytes) * blockBytes;
+    Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
+    target.file.handle.write(bufferOffset, ByteBuffer.wrap(buffer, 0, paddedBytes));
+    int partialBytes = bufferedBytes % blockBytes;
+    System.arraycopy(buffer, bufferedBytes - partialBytes, buffer, 0, partialBytes);
+    bufferOffset += bufferedBytes - partialBytes;
+    bufferedBytes = partialBytes;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.mailrun.storage.recordlog;
+
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Empties sealed segments, to bound the log's garbage and the index's memory. It rewrites their
+ * live records, or moves them to the ordered store if the index has too many of their kind. One
+ * thread uses it at a time.
+ */
+final class RecordCleaner {
+  /** The garbage that is allowed, as a fraction of the live data of the whole store. */
+  private static final double GARBAGE_RATIO = 0.5;
+
+  /** The least garbage that is allowed, which saves a small store most of its cleaning. */
+  private static final int MIN_GARBAGE_SEGMENTS = 16;
+
+  // Bounds of the garbage as a fraction of the log's live records. The first holds on a full disk.
+  private static final double MIN_LOG_GARBAGE_RATIO = 0.15;
+  private static final double MAX_LOG_GARBAGE_RATIO = 3;
+
+  /** Closed runs may take one part in this many of the index. */
+  private static final int CLOSED_RUN_DIVISOR = 4;
+
+  /** Open runs are evicted above this fraction of a limit, which leaves room for active ones. */
+  private static final double EVICTION_THRESHOLD = 0.9;
+
+  /** A disk read counts like copying this part of a segment. */
+  private static final int READ_COST_DIVISOR = 2048;
+
+  private final RecordLog log;
+  private final RecordLogSettings settings;
+  private volatile long orderedStoreBytes;
+  private volatile long freeDiskBytes = Long.MAX_VALUE;
+  private @Nullable RecordSegment victim;
+  private long[] locations = {};
+  private int nextIndex;
+
+  RecordCleaner(RecordLog log, RecordLogSettings settings) {
+    this.log = log;
+    this.settings = settings;
+  }
+
+  /** May be called from any thread. */
+  void setDiskUsage(long orderedStoreBytes, long freeDiskBytes) {
+    this.orderedStoreBytes = orderedStoreBytes;
+    this.freeDiskBytes = freeDiskBytes;
+  }
+
+  boolean isDue() {
+    return selectPolicy() != null;
+  }
+
+  /** Does and commits about {@code budgetBytes} of work. Returns whether more may be due. */
+  boolean cleanLog(long budgetBytes) {
+    // Copies must not fill the disk before a flush or the end of a snapshot frees their originals.
+    long reservedBytes = (1L + log.countDroppedSegments()) * settings.segmentBytes();
+    if (!isDue() || log.manifest.files.getFreeBytes() < budgetBytes + reservedBytes) {
+      return false;
+    }
+    long costBytes = 0;
+    while (costBytes < budgetBytes) {
+      RecordSegment segment = findVictim();
+      if (segment == null) {
+        break;
+      }
+      int liveBytes = segment.getLiveBytes();
+      nextIndex =
+          segment.file.readRecords(
+              locations, nextIndex, (entry, value) -> cleanRecord(segment, entry, value));
+      costBytes += liveBytes - segment.getLiveBytes();
+      costBytes += Math.ceilDiv(settings.segmentBytes(), READ_COST_DIVISOR);
+      if (segment.getLiveBytes() == 0) {
+        // The next victim may hold records that were just moved, whose entries must be current.
+        log.commitChanges();
+      }
+    }
+    log.commitChanges();
+    return costBytes >= budgetBytes;
+  }
+
+  private void cleanRecord(RecordSegment segment, RecordEntry entry, byte[] value) {
+    if (!segment.isLive(entry)) {
+      return;
+    }
+    if ((entry.isClosed() && hasExcessClosedRuns()) || isEvictionDue()) {
+      log.keyCodec.unpackEntry(entry, value, log.getOrderedBatch());
+      log.removeRecord(entry);
+    } else {
+      log.moveRecord(entry, value);
+    }
+  }
+
+  /** Returns the segment with the next {@link #locations} to clean, or null if none is due. */
+  private @Nullable RecordSegment findVictim() {
+    ToDoubleFunction<RecordSegment> policy = selectPolicy();
+    if (policy == null) {
+      return null;
+    }
+    if (victim == null || victim.getLiveBytes() == 0) {
+      victim =
+          log.manifest.getSegments().stream()
+              .filter(segment -> segment.isSealed() && policy.applyAsDouble(segment) > 0)
+              .max(Comparator.comparingDouble(policy))
+              .orElse(null);
+      LongStream.Builder liveLocations = LongStream.builder();
+      if (victim != null) {
+        victim.forEachLiveEntry(
+            ByteBuffer.allocate(victim.getSummaryBytes()),
+            (entries, offset) ->
+                liveLocations.add(entries.getLong(offset + RecordEntry.LOCATION_OFFSET)));
+      }
+      locations = liveLocations.build().toArray();
+      nextIndex = 0;
+    }
+    return victim;
+  }
+
+  /** Returns the benefit of cleaning a segment, or null if no limit is exceeded. */
+  private @Nullable ToDoubleFunction<RecordSegment> selectPolicy() {
+    if (hasExcessGarbage()) {
+      return this::computeBenefitPerCost;
+    }
+    if (hasExcessClosedRuns()) {
+      return segment -> segment.hasClosedRuns() ? getAge(segment) : 0;
+    }
+    return isEvictionDue() ? this::getAge : null;
+  }
+
+  /** The rule of Rosenblum and Ousterhout: an old segment is unlikely to empty by itself. */
+  private double computeBenefitPerCost(RecordSegment segment) {
+    double liveFraction = (double) segment.getLiveBytes() / segment.getSizeBytes();
+    return (1 - liveFraction) * getAge(segment) / (1 + liveFraction);
+  }
+
+  private double getAge(RecordSegment segment) {
+    return log.manifest.getNextSegmentId() - segment.id;
+  }
+
+  double computeLimitUsage() {
+    return Math.max(
+        (double) log.index.getEntryBytes() / (double) settings.getMaxEntryBytes(),
+        (double) log.manifest.getSegments().size() / settings.maxSegmentCount());
+  }
+
+  private boolean hasExcessClosedRuns() {
+    return log.index.getClosedRunEntryBytes() > settings.getMaxEntryBytes() / CLOSED_RUN_DIVISOR;
+  }
+
+  private boolean isEvictionDue() {
+    return computeLimitUsage() > EVICTION_THRESHOLD;
+  }
+
+  private boolean hasExcessGarbage() {
+    double liveBytes = 0;
+    // The cleaned part of the victim counts as freed, which spreads the work evenly.
+    double garbageBytes =
+        victim != null && victim.getLiveBytes() > 0
+            ? -RecordEntry.decodeOffset(locations[nextIndex])
+            : 0;
+    for (RecordSegment segment : log.manifest.getSegments()) {
+      liveBytes += segment.getLiveBytes();
+      garbageBytes += segment.isSealed() ? segment.getSizeBytes() - segment.getLiveBytes() : 0;
+    }
+    double allowedBytes =
+        Math.max(
+            GARBAGE_RATIO * (liveBytes + orderedStoreBytes),
+            (double) MIN_GARBAGE_SEGMENTS * settings.segmentBytes());
+    return garbageBytes - settings.segmentBytes()
+        > Math.clamp(
+            Math.min(allowedBytes, freeDiskBytes / 2.0),
+            MIN_LOG_GARBAGE_RATIO * liveBytes,
+            MAX_LOG_GARBAGE_RATIO * liveBytes);
+  }
+}

@@ -1,0 +1,350 @@
+package dev.mailrun.storage.rocksdb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.PatchChain;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.StoreKeys;
+import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.FileSystemDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.util.Environment;
+
+/**
+ * The store on RocksDB, without RocksDB's own log: the Raft log covers unflushed writes. Damaged
+ * data is a {@link CorruptionException}, and any other error an {@link UncheckedIOException}.
+ *
+ * <p>{@link #getAll} reads key by key, because RocksJava's {@code multiGetAsList} reports a failed
+ * read as a missing key.
+ */
+public final class RocksStateStore implements StateStore {
+  private static final String CURRENT_FILE = "CURRENT";
+
+  /** An empty column family. RocksDB refuses to open a database without naming all of them. */
+  private static final byte[] RECORD_LOG_MARKER = "record-log".getBytes(UTF_8);
+
+  /** The same for a {@code LegacyRecordLog}. */
+  private static final byte[] LEGACY_LOG_MARKER = "record-log-1".getBytes(UTF_8);
+
+  private final NativeGuard guard = new NativeGuard();
+  private final RocksOptions options;
+  private final RocksDB database;
+  private final List<ColumnFamilyHandle> families;
+  private final int[] familyIds;
+  private final RangeCompactor compactor;
+
+  /** Starts as true, because the previous process may have left deletions to reclaim. */
+  private final AtomicBoolean reclamationDue = new AtomicBoolean(true);
+
+  private @Nullable ColumnFamilyHandle recordLogMarker;
+  private @Nullable ColumnFamilyHandle legacyLogMarker;
+
+  private RocksStateStore(
+      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families, Disk disk)
+      throws RocksDBException {
+    this.options = options;
+    this.database = database;
+    this.families = families.subList(0, ColumnFamilies.COUNT);
+    for (ColumnFamilyHandle marker : families.subList(ColumnFamilies.COUNT, families.size())) {
+      if (Arrays.equals(marker.getName(), RECORD_LOG_MARKER)) {
+        recordLogMarker = marker;
+      } else {
+        legacyLogMarker = marker;
+      }
+    }
+    this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    this.compactor =
+        new RangeCompactor(database, options, disk::getFreeBytes, () -> reclamationDue.set(true));
+  }
+
+  /** Opens the store in {@code directory}, and creates it if there is none. */
+  public static RocksStateStore open(Path directory, StoreSettings settings) {
+    Disk disk = new FileSystemDisk(directory);
+    // RocksDB would create an empty database and delete the other files.
+    if (!disk.exists(CURRENT_FILE) && disk.list("").stream().anyMatch(n -> n.endsWith(".sst"))) {
+      throw new CorruptionException(directory.resolve(CURRENT_FILE) + " is missing");
+    }
+    loadLibrary(directory);
+    RocksOptions options = new RocksOptions(settings);
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    try {
+      List<ColumnFamilyDescriptor> descriptors = new ArrayList<>(options.families);
+      if (disk.exists(CURRENT_FILE)) {
+        for (byte[] name : listMarkers(directory)) {
+          descriptors.add(new ColumnFamilyDescriptor(name, options.emptyFamily));
+        }
+      }
+      RocksDB database =
+          RocksDB.open(options.database, directory.toString(), descriptors, families);
+      return new RocksStateStore(options, database, families, disk);
+    } catch (RocksDBException e) {
+      options.close();
+      throw NativeGuard.translateError(e);
+    }
+  }
+
+  private static List<byte[]> listMarkers(Path directory) throws RocksDBException {
+    try (var defaults = new Options()) {
+      return RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
+          .filter(
+              name ->
+                  Arrays.equals(name, RECORD_LOG_MARKER) || Arrays.equals(name, LEGACY_LOG_MARKER))
+          .toList();
+    }
+  }
+
+  /**
+   * Durably records that a {@code RecordLogStore} may hold some runs, so that a release that would
+   * miss them cannot open this store.
+   */
+  public void addRecordLogMarker() {
+    guard.run(
+        () -> {
+          if (recordLogMarker == null) {
+            recordLogMarker =
+                database.createColumnFamily(
+                    new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
+          }
+        });
+  }
+
+  /** Durably records that no {@code LegacyRecordLog} holds a run. */
+  public void dropLegacyLogMarker() {
+    guard.run(
+        () -> {
+          if (legacyLogMarker != null) {
+            database.dropColumnFamily(legacyLogMarker);
+            legacyLogMarker = null;
+          }
+        });
+  }
+
+  /** Extracts the library under a fixed name and unlinks it, so a killed process leaves no copy. */
+  private static void loadLibrary(Path directory) {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+      RocksDB.loadLibrary();
+      Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot extract RocksDB's library to " + directory, e);
+    }
+  }
+
+  @Override
+  public void write(WriteBatch batch) {
+    byte[] encoded = RocksBatchEncoder.encode(batch, familyIds);
+    guard.run(
+        () -> {
+          try (var nativeBatch = new org.rocksdb.WriteBatch(encoded)) {
+            database.write(options.write, nativeBatch);
+          }
+        });
+    if (batch.getMutations().stream()
+        .anyMatch(row -> row.value() == null && row.table() != Table.REPLICAS)) {
+      reclamationDue.set(true);
+    }
+  }
+
+  @Override
+  public void deleteSlots(SlotRange slots) {
+    guard.run(
+        () -> {
+          List<KeyRange> ranges = listRanges(slots);
+          List<KeyRange> largeRanges = ranges.stream().filter(this::isWorthCompacting).toList();
+          try (var nativeBatch = new org.rocksdb.WriteBatch()) {
+            for (KeyRange range : ranges) {
+              nativeBatch.deleteRange(families.get(range.family()), range.start(), range.end());
+            }
+            database.write(options.write, nativeBatch);
+          }
+          for (KeyRange range : largeRanges) {
+            compactor.scheduleCompaction(families.get(range.family()), range.start(), range.end());
+          }
+        });
+  }
+
+  @Override
+  public void flush() {
+    boolean isDue = reclamationDue.getAndSet(false);
+    guard.run(() -> database.flush(options.flush, families));
+    if (isDue) {
+      guard.run(() -> compactor.scheduleReclamation(families, false));
+    }
+  }
+
+  @Override
+  public boolean canFlushFreeSpace() {
+    return reclamationDue.get();
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+
+    return guard.call(() -> Optional.ofNullable(readValue(options.read, table, key))).orElse(null);
+  }
+
+  /** Answers only for a key that the filters in memory rule out. */
+  @Override
+  public byte @Nullable [] getIfCached(Table table, byte[] key) {
+    ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
+    byte[] storedKey = StoreKeys.encodeKey(table, key);
+    return guard.call(() -> isKnownAbsent(family, storedKey)) ? null : UNCACHED;
+  }
+
+  /**
+   * {@code keyMayExist} also returns false after an error, so a read confirms it. That read alone
+   * would throw an exception for each block that is not cached.
+   */
+  private boolean isKnownAbsent(ColumnFamilyHandle family, byte[] storedKey) {
+    try {
+      return !database.keyMayExist(family, options.read, storedKey, null)
+          && database.get(family, options.cachedRead, storedKey) == null;
+    } catch (RocksDBException e) {
+      // The caller's blocking read reports the error, unless it was an eviction from the cache.
+      return false;
+    }
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    return guard.call(() -> createCursor(options.read, table, endKey));
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return guard.call(RocksSnapshot::new);
+  }
+
+  @Override
+  public long estimateSizeBytes(SlotRange slots) {
+    return guard.call(() -> listRanges(slots).stream().mapToLong(this::estimateBytes).sum());
+  }
+
+  @Override
+  public void reclaimSpace() {
+    guard.run(() -> compactor.scheduleReclamation(families, true));
+  }
+
+  /** Flushes, and closes all cursors and snapshots. */
+  @Override
+  public void close() {
+    guard.close(
+        () -> {
+          compactor.stop();
+          try (options) {
+            database.closeE();
+          }
+        });
+  }
+
+  private byte @Nullable [] readValue(ReadOptions readOptions, Table table, byte[] key)
+      throws RocksDBException {
+    ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
+    byte[] stored = database.get(family, readOptions, StoreKeys.encodeKey(table, key));
+    return stored == null ? null : PatchChain.decodeValue(table, stored);
+  }
+
+  private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey)
+      throws RocksDBException {
+    List<ColumnFamilyHandle> scanned =
+        families.subList(
+            ColumnFamilies.findFamily(table, new byte[0]),
+            ColumnFamilies.findFamily(table, endKey) + 1);
+    return new RocksCursor(guard, database, scanned, readOptions, table, endKey);
+  }
+
+  /** Returns the keys of {@code slots} for each table and column family that can hold some. */
+  private static List<KeyRange> listRanges(SlotRange slots) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (Table table : StoreKeys.SLOTTED_TABLES) {
+      byte[] start = StoreKeys.encodeSlotStart(table, slots.firstSlot());
+      byte[] end = StoreKeys.encodeSlotStart(table, slots.endSlot());
+      int firstFamily = ColumnFamilies.findFamily(table, Slots.encodeKeyPrefix(slots.firstSlot()));
+      int lastFamily = ColumnFamilies.findFamily(table, Slots.encodeKeyPrefix(slots.endSlot() - 1));
+      for (int family = firstFamily; family <= lastFamily; family++) {
+        ranges.add(new KeyRange(family, start, end));
+      }
+    }
+    return ranges;
+  }
+
+  /** The indexes receive writes from every slot, and could only be compacted as a whole. */
+  private boolean isWorthCompacting(KeyRange range) {
+    return range.family() != ColumnFamilies.INDEXES
+        && estimateBytes(range) >= RangeCompactor.MIN_RECLAIMED_BYTES;
+  }
+
+  private long estimateBytes(KeyRange range) {
+    try (Slice start = new Slice(range.start());
+        Slice end = new Slice(range.end())) {
+      return database
+          .getApproximateSizes(
+              families.get(range.family()),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record KeyRange(int family, byte[] start, byte[] end) {}
+
+  private final class RocksSnapshot implements Snapshot {
+    private final ReadOptions readOptions;
+    private final NativeGuard.Resource resource;
+
+    RocksSnapshot() {
+      org.rocksdb.Snapshot snapshot = database.getSnapshot();
+      // A snapshot is read once in full, which must not evict the working set.
+      this.readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+      this.resource =
+          guard.register(
+              () -> {
+                readOptions.close();
+                database.releaseSnapshot(snapshot);
+              });
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return resource
+          .call(() -> Optional.ofNullable(readValue(readOptions, table, key)))
+          .orElse(null);
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] endKey) {
+      return resource.call(() -> createCursor(readOptions, table, endKey));
+    }
+
+    @Override
+    public void close() {
+      resource.close();
+    }
+  }
+}

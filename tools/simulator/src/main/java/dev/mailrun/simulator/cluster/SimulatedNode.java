@@ -1,0 +1,374 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.peer.FencedException;
+import dev.mailrun.cluster.time.MachineClocks;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.server.Node;
+import dev.mailrun.server.NodeConfig;
+import dev.mailrun.server.NodeEnvironment;
+import dev.mailrun.server.SystemMonotonicClock;
+import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.rpc.Right;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.MemoryDisk;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine that runs the production {@link Node}. A fatal error of the node fails the simulation,
+ * unless it is an injected I/O error or an expected fencing.
+ */
+public final class SimulatedNode {
+  private static final Latency READ_LATENCY = Latency.ofMicros(20, 500);
+  private static final Latency FLUSH_LATENCY = Latency.ofMillis(2, 50);
+  private static final Duration MAX_POWER_LOSS_DELAY = Duration.ofMillis(300);
+
+  private final Scheduler scheduler;
+  private final Machine machine;
+  private final NodeConfig config;
+  private final SplittableRandom random;
+  private final Latency healthyDiskLatency;
+  private NodeStorage storage = NodeStorage.createEmpty();
+  private @Nullable MemoryDisk witnessDisk = new MemoryDisk();
+  private KeyValueReader store = storage.store();
+  private Latency readLatency = READ_LATENCY;
+  private @Nullable Latency slowDiskLatency;
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+  private SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  private String nodeToken = "first-token";
+  private boolean ioErrorsExpected;
+  private boolean corruptionExpected;
+  private boolean fencingExpected;
+  private boolean powerLossPending;
+  private boolean shuttingDown;
+  private long startNanos;
+  private int lastNodeId;
+  private int startCount;
+  private long earlierCommandCount;
+
+  SimulatedNode(
+      Scheduler scheduler,
+      Machine machine,
+      NodeConfig config,
+      Latency diskLatency,
+      SplittableRandom random) {
+    this.scheduler = scheduler;
+    this.machine = machine;
+    this.config = config;
+    this.random = random;
+    this.healthyDiskLatency = diskLatency;
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  /** Returns null while the node is down. */
+  public @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns whether the current process has opened its disk, which follows {@link #start}. */
+  public boolean hasOpenedDisk() {
+    return node != null;
+  }
+
+  /** Returns null while the node is down or starting. */
+  public @Nullable ClusterMember getMember() {
+    return node == null ? null : node.getClusterMember();
+  }
+
+  /** Returns the ID of the running or the last process that had one, or else 0. */
+  public int getLastNodeId() {
+    ClusterMember member = getMember();
+    return member != null && member.getNodeId() != 0 ? member.getNodeId() : lastNodeId;
+  }
+
+  /** Returns the empty string in a cluster without zones. */
+  public String getZone() {
+    return config.member().zone();
+  }
+
+  boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  public boolean isReady() {
+    return node != null && node.getClusterMember().isReady();
+  }
+
+  /** Returns false for a node that is down, has not joined or knows that it was removed. */
+  public boolean isInMap() {
+    ClusterMember member = getMember();
+    ClusterMap map = member == null ? null : member.getMap();
+    return member != null
+        && map != null
+        && map.getNodesList().stream().anyMatch(info -> info.getId() == member.getNodeId());
+  }
+
+  public List<ReplicaStatus> listReplicas() {
+    return node == null ? List.of() : node.getClusterMember().listReplicas();
+  }
+
+  /** Returns the commands that all processes on this machine have proposed. */
+  public long getProposedCommandCount() {
+    return earlierCommandCount + (node == null ? 0 : node.getProposedCommandCount());
+  }
+
+  /** Returns a gauge of the running process. */
+  public long readGauge(String name) {
+
+    return (long) meters.get(name).gauge().value();
+  }
+
+  NodeConfig getConfig() {
+    return config;
+  }
+
+  public int getStartCount() {
+    return startCount;
+  }
+
+  public Duration getUptime() {
+    return Duration.ofNanos(process == null ? 0 : scheduler.getNowNanos() - startNanos);
+  }
+
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  /** Returns the store of the running or the last process. */
+  public KeyValueReader getStore() {
+    return store;
+  }
+
+  /** Kills the node first if it is running. */
+  public void replaceStorage(NodeStorage newStorage) {
+    kill();
+    storage = newStorage;
+    corruptionExpected = true;
+  }
+
+  /** Makes later processes run without a witness directory. */
+  public void removeWitnessDirectory() {
+    witnessDisk = null;
+  }
+
+  /** Kills the node, and runs {@code mailrun confirm-disk}. */
+  public void confirmDisk() {
+    kill();
+    scheduler.trace(this, "has its disk confirmed");
+    storage.disk().setCapacityBytes(1L << 40);
+    try (DataDirectory directory = DataDirectory.open(storage.disk())) {
+      directory.confirmIntact();
+    }
+  }
+
+  /** Delays every batch of store reads; null restores the healthy latency. */
+  public void setSlowReadLatency(@Nullable Latency latency) {
+    readLatency = latency == null ? READ_LATENCY : latency;
+  }
+
+  /** Delays every write; null restores the healthy latency. */
+  public void setSlowDiskLatency(@Nullable Latency latency) {
+    slowDiskLatency = latency;
+  }
+
+  /** Replaces the token with which nodes authenticate each other. The node must be down. */
+  public void setNodeToken(String token) {
+    nodeToken = token;
+  }
+
+  /** Clients and workers have no token, and every right. */
+  private Set<Right> getRights(String token) {
+    return (token.isEmpty() || token.equals(nodeToken))
+        ? Authorizer.OPEN.getRights(token)
+        : Set.of();
+  }
+
+  /** Lets the node stop at an I/O error, until it is next started. */
+  public void expectIoErrors() {
+    ioErrorsExpected = true;
+  }
+
+  /** Lets the node stop when a peer denies its right to its node ID. */
+  public void expectFencing() {
+    fencingExpected = true;
+  }
+
+  /** Runs {@code task} on the node's loop, or drops it if the node is down. */
+  public void execute(Consumer<Node> task) {
+    Node target = node;
+    if (process != null && target != null) {
+      process.execute(() -> task.accept(target));
+    }
+  }
+
+  /** Does nothing if the node is running. */
+  public void start() {
+    if (process != null) {
+      return;
+    }
+    scheduler.trace(this, "starts");
+    startCount++;
+    ioErrorsExpected = false;
+    storage.disk().setCapacityBytes(1L << 40);
+    startNanos = scheduler.getNowNanos();
+    SimulatedProcess started = machine.startProcess(this::onFatalError);
+    process = started;
+    started.execute(() -> startNode(started));
+  }
+
+  private void startNode(SimulatedProcess loop) {
+    meters = new SimpleMeterRegistry();
+    meters.config().meterFilter(MeterFilter.denyUnless(id -> id.getType() == Meter.Type.GAUGE));
+    var environment =
+        new NodeEnvironment(
+            loop,
+            new MachineClocks(
+                machine.getClock()::getWallMillis,
+                new SystemMonotonicClock(machine.getClock()::readLinuxClock),
+                machine.getClock().getBootId()),
+            loop.createRandom(),
+            new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
+            new NodeEnvironment.Storage(
+                DataDirectory.open(storage.disk(), witnessDisk),
+                openStore(),
+                loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
+                loop.createThread(() -> READ_LATENCY),
+                loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),
+                loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
+                loop.createThread(() -> readLatency),
+                loop.createThread(() -> readLatency)),
+            meters,
+            failure -> {
+              // Production halts here, so the rest of the current task must not run.
+              throw new IllegalStateException("fatal error", failure);
+            });
+    Node started = new Node(config, environment);
+    try {
+      started.start(() -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    node = started;
+  }
+
+  /** Replaces a corrupt store by an empty one, as a real process does. */
+  private StateStore openStore() {
+    StateStore opened;
+    try {
+      opened = SimulatedStores.openStore(storage, random);
+    } catch (CorruptionException e) {
+      if (!corruptionExpected) {
+        throw e;
+      }
+      scheduler.trace(this, "replaces its store after", e);
+      storage = storage.withEmptyStore();
+      opened = SimulatedStores.openStore(storage, random);
+    }
+    corruptionExpected = false;
+    store = opened;
+    return opened;
+  }
+
+  private Latency getWriteLatency(Latency healthyLatency) {
+    return slowDiskLatency == null ? healthyLatency : slowDiskLatency;
+  }
+
+  private void onFatalError(Throwable failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    boolean expected =
+        cause instanceof FencedException
+            ? fencingExpected
+            : ioErrorsExpected && cause instanceof IOException;
+    if (!expected) {
+      throw new Violation("crash", this + " stopped", failure);
+    }
+    scheduler.trace(this, "stops after", cause);
+    stop(powerLossPending);
+  }
+
+  public void kill() {
+    stop(false);
+  }
+
+  /** Also loses the unsynced writes of a process that was killed earlier. */
+  public void losePower() {
+    stop(true);
+  }
+
+  /** Cuts the power between two disk operations of a blocking call, or else after a delay. */
+  public void losePowerDuringIo() {
+    SimulatedProcess target = process;
+    if (target == null) {
+      return;
+    }
+    expectIoErrors();
+    powerLossPending = true;
+    storage.disk().failAfter(random.nextInt(8));
+    target.schedule(MAX_POWER_LOSS_DELAY.toNanos(), this::losePower);
+  }
+
+  /** Hands over the leaderships and exits. */
+  public void shutDown() {
+    if (!shuttingDown) {
+      shuttingDown = true;
+      execute(target -> target.getClusterMember().shutDown(this::kill));
+    }
+  }
+
+  private void stop(boolean powerLost) {
+    if (process != null) {
+      scheduler.trace(this, powerLost ? "loses power" : "exits");
+      if (powerLost) {
+        process.losePower();
+      } else {
+        process.kill();
+      }
+    }
+    if (powerLost) {
+      machine.getClock().resetMonotonicClock();
+    }
+    lastNodeId = getLastNodeId();
+    earlierCommandCount = getProposedCommandCount();
+    process = null;
+    node = null;
+    powerLossPending = false;
+    shuttingDown = false;
+    storage = storage.afterCrash(powerLost, random);
+    if (witnessDisk != null && powerLost) {
+      witnessDisk.losePower(random);
+    } else if (witnessDisk != null) {
+      witnessDisk.killProcess();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return machine.toString();
+  }
+}

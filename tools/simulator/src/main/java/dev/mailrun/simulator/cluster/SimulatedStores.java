@@ -1,0 +1,56 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.recordlog.IndexRowRules;
+import dev.mailrun.storage.recordlog.RecordLogSettings;
+import dev.mailrun.storage.recordlog.RecordLogStore;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Opens a node's store with record log settings that are drawn at each start, so that records
+ * migrate into and out of the log, and segments are cleaned after a few commands.
+ */
+final class SimulatedStores {
+  private SimulatedStores() {}
+
+  static StateStore openStore(NodeStorage storage, RandomGenerator random) {
+    var settings =
+        new RecordLogSettings(
+
+            /* segmentBytes= */ 512 << random.nextInt(6),
+            /* maxSegmentCount= */ random.nextInt(8) == 0 ? 4 : Integer.MAX_VALUE,
+            /* maxIndexBytes= */ random.nextInt(3) == 0
+                ? 256 << random.nextInt(4)
+                : Integer.MAX_VALUE,
+            /* minItemBytes= */ 1 << random.nextInt(10));
+    StateStore store =
+        new RecordLogStore(
+            storage.store(), storage.disk(), settings, () -> random.nextInt(10) == 0, random) {
+          @Override
+          public void write(WriteBatch batch) {
+            IndexRowRules.checkBatch(this, batch);
+            super.write(batch);
+          }
+        };
+
+    verifyRecords(store);
+    return store;
+  }
+
+  /** A later discovery of a damaged record would be a data loss that no fault has budgeted. */
+  private static void verifyRecords(StateStore store) {
+    for (Table table : List.of(Table.RUNS, Table.OVERFLOW, Table.PAYLOADS)) {
+      try (KeyValueReader.Cursor cursor =
+          store.openCursor(table, Slots.encodeKeyPrefix(Slots.COUNT))) {
+        for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+          cursor.getValue();
+        }
+      }
+    }
+  }
+}
