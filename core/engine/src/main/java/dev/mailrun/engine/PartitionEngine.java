@@ -77,7 +77,7 @@ import org.jspecify.annotations.Nullable;
  * have passed {@code CommandValidator}.
  */
 public final class PartitionEngine {
-  public static final int STATE_MACHINE_VERSION = 3;
+  public static final int STATE_MACHINE_VERSION = 4;
   public static final PartitionPolicy DEFAULT_POLICY =
       PartitionPolicy.newBuilder()
           .setStateMachineVersion(STATE_MACHINE_VERSION)

@@ -18,14 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 
 /**
  * The state machine version that each command needs. A replica of an earlier release would ignore a
- * newer field, so the leader refuses such a command until every node supports its version. Any
- * field or enum value that is not listed for an earlier version needs the current one.
+ * newer field, so the leader refuses such a command until every node supports its version. Fields
+ * and enum values of version 4 are numbered from {@link #FIRST_VERSION_4_NUMBER}.
  */
 public final class CommandVersions {
+  private static final int FIRST_VERSION_4_NUMBER = 300;
   private static final Map<String, Set<Integer>> VERSION_2_NUMBERS_BY_TYPE = loadVersion2Schema();
 
   private CommandVersions() {}
@@ -51,10 +53,13 @@ public final class CommandVersions {
   }
 
   private static int getRequiredVersion(Command command) {
+    if (!allNumbersMatch(command, (type, number) -> number < FIRST_VERSION_4_NUMBER)) {
+      return 4;
+    }
     SendEvent send = command.getSend();
     boolean isStampedForward = send.getRemainingForwardCount() > 0 && send.getDeliveryStamp() != 0;
-    if (isStampedForward || !isInVersion2Schema(command)) {
-      return PartitionEngine.STATE_MACHINE_VERSION;
+    if (isStampedForward || !allNumbersMatch(command, CommandVersions::isListed)) {
+      return 3;
     }
     return switch (command.getKindCase()) {
       case START -> command.getStart().getInstanceId() == 0 ? 1 : 2;
@@ -67,17 +72,19 @@ public final class CommandVersions {
     };
   }
 
-  private static boolean isInVersion2Schema(Object value) {
+  private static boolean allNumbersMatch(
+      Object value, BiPredicate<GenericDescriptor, Integer> predicate) {
     return switch (value) {
-      case List<?> elements -> elements.stream().allMatch(CommandVersions::isInVersion2Schema);
-      case EnumValueDescriptor constant -> isListed(constant.getType(), constant.getNumber());
+      case List<?> elements ->
+          elements.stream().allMatch(element -> allNumbersMatch(element, predicate));
+      case EnumValueDescriptor constant -> predicate.test(constant.getType(), constant.getNumber());
       case Message message ->
           message.getUnknownFields().isEmpty()
               && message.getAllFields().entrySet().stream()
                   .allMatch(
                       field ->
-                          isListed(message.getDescriptorForType(), field.getKey().getNumber())
-                              && isInVersion2Schema(field.getValue()));
+                          predicate.test(message.getDescriptorForType(), field.getKey().getNumber())
+                              && allNumbersMatch(field.getValue(), predicate));
       default -> true;
     };
   }
