@@ -33,17 +33,17 @@ between runs: holds and re-sends are in runs 5 to 8, and listings under faults i
 
 - Run 1 counted P7 from the launch of six JVMs, which took up to 7 s to open their ports. Later runs count
   from the open ports.
-- The sampled repeats of run 5 followed resets between nodes. They match [workers/04](bug-workers-04-isolated-leader.md),
+- The sampled repeats of run 5 followed resets between nodes. They match [workers/04](bugs/workers-04-isolated-leader.md),
   whose fix came later. The resets of run 6 repeated no sampled step.
 - The sampled repeats of run 6 followed a restart of all nodes, after which 600 TLS connections took 5 s on saturated
   cores. With two cores for the workers and three for three nodes, restarts repeated none of 200 steps, with
   60 or 300 workers.
 
 Reading the code led to four bugs, each with its own script:
-[zone loss during a move](bug-new-zone-loss-during-move.md),
-[child outcomes on nearly full disks](bug-new-low-disk-blocks-child-outcomes.md),
-[a small worker's backlog](bug-new-small-worker-overloads-nodes.md) and
-[stuck deliveries](bug-new-stuck-deliveries-exhaust-read-budget.md).
+[zone loss during a move](bugs/new-zone-loss-during-move.md),
+[child outcomes on nearly full disks](bugs/new-low-disk-blocks-child-outcomes.md),
+[a small worker's backlog](bugs/new-small-worker-overloads-nodes.md) and
+[stuck deliveries](bugs/new-stuck-deliveries-exhaust-read-budget.md).
 
 ## Limits
 

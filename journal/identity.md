@@ -132,6 +132,6 @@ controller had recorded the tokens. A replica now campaigns early only when it b
 
 - If every former replica of a partition was copied after it left, and every later one before it joined, no
   copy has the partition. It stays unavailable.
-- [Forks and unforked copies](bug-forks-and-copies.md) has the other gaps of copies.
-- Nodes that are named as lost, and that [nothing reaches](bug-replication-05-cut-off-nodes.md), are a second cluster until a ban arrives.
+- [Forks and unforked copies](bugs/forks-and-copies.md) has the other gaps of copies.
+- Nodes that are named as lost, and that [nothing reaches](bugs/replication-05-cut-off-nodes.md), are a second cluster until a ban arrives.
 - A restore of a backup from the last second of a process can leave `lock` unchanged.

@@ -102,7 +102,7 @@ An independent checker, a model that wrote none of them, read these. It ran each
 
 | Change | Verdict |
 |---|---|
-| `DispatcherTest.restartedWorkerDoesNotGet*`, scenario `steps` (c7638579) | Not accepted. Both required the periodic retry of HANDLER-5, and now forbid it for a `WorkerCrash`. That needs [a fix of the product](bug-new-crash-loop-parks-correct-run.md). Its author kept the change, because the requirements now ask for exactly that; the reviewer had not been given them. |
+| `DispatcherTest.restartedWorkerDoesNotGet*`, scenario `steps` (c7638579) | Not accepted. Both required the periodic retry of HANDLER-5, and now forbid it for a `WorkerCrash`. That needs [a fix of the product](bugs/new-crash-loop-parks-correct-run.md). Its author kept the change, because the requirements now ask for exactly that; the reviewer had not been given them. |
 | `GeneratedClassTest` | Weaker, and accepted: an event may lose a one-way property or the digits below its pattern, since ea95f00 says that annotations apply. It also still allowed an error. Tightened: none for a pattern or a read-only property. |
 | `EnginePropertyTest` | It ignored the remaining retention. Tightened: the model computes it. |
 | `AttemptExpiryTest` | It lost its send-with-start, which is back. The former expected failure imitates the node's refusal, which `ClientSessionTest` checks. |

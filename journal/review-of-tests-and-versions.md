@@ -10,7 +10,7 @@ By an independent checker, a model that wrote none of the changes. It found no b
 | `DispatcherTest.holdLastsWhileWorkersAttach*` | Narrower, and accepted. It needs a pending handshake, because its former inputs now require the hold to end within 5 s. A worker that has not connected after 3.5 s counts as cut off. |
 | `DispatcherTest.runsCountAsDelayedOnly*`, `runThatLoadsWhile*` | Narrower, and accepted. The same assertions follow one fast commit. The former expected failure covers commits that were always slow. |
 | `TimeWitnessTest` | Narrower, and accepted. A decrease within one known epoch is no correction, and a new test requires that. Four other pairs of epochs keep the bounds. |
-| `CodecVersionTest.*OfItsGeneration` | As exact, with another value. The former one required [a bug](bug-new-handler-decoding-switches-rules.md). |
+| `CodecVersionTest.*OfItsGeneration` | As exact, with another value. The former one required [a bug](bugs/new-handler-decoding-switches-rules.md). |
 | `DeliveryFenceTest.receiverThatStartsAfterARewind*` | Stricter: it must pass. Its rewind now has a new epoch, as a restart does. The former case, without one, has no test. |
 | `ConnectionMessengerTest.fencesACopy*` | As strict. For 0.1.0 it requires the message that stops that release, in place of a flag that it ignores. |
 | Two reclaim tests that let the reconnect period end | As strict. The bounds are unchanged, and the period has its own tests. |

@@ -20,7 +20,7 @@ one by 20 s.
 | | **That, and round robin over workflows** | Chosen (9fde15f): 66 and 161 ms. |
 | A timer's workflow | Read the run during the scan | Not built. On a cold disk the scan would take as long as the storm. |
 | | A prefix of the key | Not built. It needs a scan for each workflow. |
-| | **A hash of one byte as the entry's value** | Chosen, and [later widened](bug-k19-timeout-behind-a-storm.md). A flag in the record keeps the bytes of version 1 unchanged. |
+| | **A hash of one byte as the entry's value** | Chosen, and [later widened](bugs/k19-timeout-behind-a-storm.md). A flag in the record keeps the bytes of version 1 unchanged. |
 
 A queue has two cursors. One reads every entry shortly before it is due, and evicts the middle of the
 largest group when the buffer is full. The other reads the evicted entries again when there is room.

@@ -30,7 +30,7 @@ One of 12,000 further seeds timed out a wait of 400 ms after 156 ms. After four 
 | **Also count a single jump of over 50 ms, if the leader logged the previous entry** | The seed passes |
 
 That missed the first entry of a leader that has restarted or split since the previous one;
-[bug-clock-catch-ups.md](bug-clock-catch-ups.md) has its fix.
+[bug-clock-catch-ups.md](bugs/clock-catch-ups.md) has its fix.
 
 ## Rollback and upgrade
 
@@ -55,7 +55,7 @@ not examined. Purges of closed runs share the conversion's queue, so they lag du
 | Suspect | Check |
 |---|---|
 | Races between reads, snapshots, flushes and cleaning | `RecordLogConcurrencyTest` passed 120,000 writes. With 3,000, it fails without the commit counter, without the commit lock, and if snapshots do not retain segments |
-| `keyMayExist` reports a stored run as absent | It [did so for any error status](bug-new-cached-read-error.md), but it reads no file. 1.6 million lookups with blobs, patches, 20 open files and a cache of 1 MiB had no false answer |
+| `keyMayExist` reports a stored run as absent | It [did so for any error status](bugs/new-cached-read-error.md), but it reads no file. 1.6 million lookups with blobs, patches, 20 open files and a cache of 1 MiB had no false answer |
 | 0.1.0 cannot read blob files or partitioned filters | It read the same 151,270 records as the new code |
 | A fast-forward loses entries or crosses a split | With a threshold of 1 checkpoint for 8, 1,200 seeds of `RandomFaultTest` and 5,000 of the simulator passed |
 | `BatchRouter` takes a stored run for a new one | A stored run without a LISTING row has a RETENTION row, whose deletion keeps it in RocksDB, also in merged checkpoints |

@@ -15,7 +15,7 @@ into a value. Spring Boot's library versions kept a worker from starting.
 | A step result that would change | Decode it, compare, and park without recording | Comparing the JSON of both values, which misses a field that is never written |
 | A class without a usable constructor | Allocate it with Objenesis, and set the fields | Matching parameters by position, which can swap two values |
 | An untyped fraction | `Double` if exact, otherwise `BigDecimal` | Always `BigDecimal`, which breaks casts in handlers of live runs |
-| The order of a decoded `Set` | The stored order, under a [recorded codec version](bug-upgrade-01-set-order.md) | The stored order in all histories, which changes their replay |
+| The order of a decoded `Set` | The stored order, under a [recorded codec version](bugs/upgrade-01-set-order.md) | The stored order in all histories, which changes their replay |
 | Finding nondeterminism in tests | Compare the calls and captured variables of an execution and its replay | Comparing commits, which misses a random value that only a step uses |
 | Netty and protobuf | Relocated in the published jars only | Replacing the build's own artifact, on whose protobuf types other modules depend |
 

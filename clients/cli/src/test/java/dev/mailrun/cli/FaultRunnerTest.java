@@ -59,7 +59,7 @@ class FaultRunnerTest {
   /** {@code -Xint} holds the nodes in the state of a JVM whose compilers get no CPU. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-k20-limits-without-spare-cpu.md",
+      value = "journal/bugs/k20-limits-without-spare-cpu.md",
       withExceptions = AssertionError.class)
   void timeoutsAreOnTimeBeforeTheNodesHaveCompiledTheirCode(@TempDir Path directory)
       throws Exception {

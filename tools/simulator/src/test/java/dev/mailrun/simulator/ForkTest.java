@@ -198,7 +198,7 @@ class ForkTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-fork-check-counts-learner.md")
+  @ExpectedToFail("journal/bugs/new-fork-check-counts-learner.md")
   void forkServesARunWhoseDeliveryOnlyALearnerHas() {
     Simulation simulation = Simulation.start(Scenario.FORK_ACROSS_DELIVERIES, 20_122_837, null);
 

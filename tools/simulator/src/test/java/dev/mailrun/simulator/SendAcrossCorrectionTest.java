@@ -112,7 +112,7 @@ class SendAcrossCorrectionTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-new-suspended-sender-reaches-later-receiver.md",
+      value = "journal/bugs/new-suspended-sender-reaches-later-receiver.md",
       withExceptions = AssertionFailedError.class)
   void sendOfSuspendedNodesMissesALaterReceiver() {
     for (long seed = 1; seed <= 8; seed++) {

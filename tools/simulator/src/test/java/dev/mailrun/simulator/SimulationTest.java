@@ -137,7 +137,7 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-recovered-partition-needs-both-voters.md")
+  @ExpectedToFail("journal/bugs/new-recovered-partition-needs-both-voters.md")
   void recoveredPartitionServesAfterItsSecondVoterFails() {
     assertThatNoException()
         .isThrownBy(() -> Simulation.run(Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 9_100_236, null));

@@ -459,7 +459,7 @@ final class DecodingCheckTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-interface-clock-getter-parks-run.md")
+  @ExpectedToFail("journal/bugs/new-interface-clock-getter-parks-run.md")
   void elementsFromAClockWithAListFieldAreIgnored() throws IOException {
     assertThat(decodeJson("{\"id\": \"17\", \"retries\": [1]}", PickupSchedule.class).getRetries())
         .hasSize(1);
@@ -587,7 +587,7 @@ final class DecodingCheckTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-getter-without-setter-loses-input.md")
+  @ExpectedToFail("journal/bugs/new-getter-without-setter-loses-input.md")
   void valueForAFormulaOfAnUnassignedFieldIsRefused() {
     assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"euros\": 42}", Tariff.class))
         .hasMessageContaining("field /euros");

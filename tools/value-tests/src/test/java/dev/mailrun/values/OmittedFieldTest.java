@@ -139,7 +139,7 @@ final class OmittedFieldTest {
   record Week(@JsonIgnoreProperties("SUNDAY") Map<DayOfWeek, String> hours) {}
 
   @Test
-  @ExpectedToFail("journal/bug-new-annotated-map-hides-changed-value.md")
+  @ExpectedToFail("journal/bugs/new-annotated-map-hides-changed-value.md")
   void mapThatOmitsAnEnumKeyIsSent() {
     var week = new Week(Map.of(DayOfWeek.SUNDAY, "closed", DayOfWeek.MONDAY, "open"));
 

@@ -67,7 +67,7 @@ class BuildLedgerTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-rollback-after-backup-switches-branch.md")
+  @ExpectedToFail("journal/bugs/new-rollback-after-backup-switches-branch.md")
   void restoredRunHasTheEarlierBuildsOfItsSourceAfterARollback() {
     var source = new TestPartition(InlineLimits.DEFAULT);
     source.startRun("run");

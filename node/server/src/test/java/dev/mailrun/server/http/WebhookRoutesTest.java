@@ -46,7 +46,7 @@ class WebhookRoutesTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("journal/bug-k10-unsigned-reference-header.md")
+  @ExpectedToFail("journal/bugs/k10-unsigned-reference-header.md")
   void capturedRequestWithAnotherReferenceHeaderIsADuplicate() throws Exception {
     assertThat(sendEqualBodies().stream().distinct()).hasSize(1);
   }

@@ -198,7 +198,7 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-static-value-gets-earlier-rules.md")
+  @ExpectedToFail("journal/bugs/new-static-value-gets-earlier-rules.md")
   void setThatIsDecodedOutsideAHandlerKeepsItsOrderInAnEarlierRun() {
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addStep();

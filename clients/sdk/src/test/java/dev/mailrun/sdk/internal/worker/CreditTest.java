@@ -215,7 +215,7 @@ class CreditTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-repeated-worker-losses.md")
+  @ExpectedToFail("journal/bugs/repeated-worker-losses.md")
   void runsThatManyUnrelatedLossesHitStartWithinFiveSeconds() {
     var startCount = new AtomicInteger();
     Workflow<Integer, ?> handler = (context, input) -> 0;

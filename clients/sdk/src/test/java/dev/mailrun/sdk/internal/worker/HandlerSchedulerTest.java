@@ -85,7 +85,7 @@ final class HandlerSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-new-committing-tasks-exceed-byte-share.md")
+  @ExpectedToFail("journal/bugs/new-committing-tasks-exceed-byte-share.md")
   void taskThatHoldsAllMemoryBecomesOverdueAfterItsTimeSlice() {
     var input = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
     ActiveTask large = createTask(Task.newBuilder().setInput(input).build());

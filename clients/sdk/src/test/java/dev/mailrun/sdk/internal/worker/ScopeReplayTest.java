@@ -473,7 +473,7 @@ final class ScopeReplayTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-k5-rewritten-loop-changes-keys.md")
+  @ExpectedToFail("journal/bugs/k5-rewritten-loop-changes-keys.md")
   void rewrittenLoopKeepsTheKeyOfAnUnrecordedAttemptOfAnEarlierSdk() {
     harness.update(node -> node.dropsKeyContexts = true);
     assertRewrittenLoopKeepsKey(
