@@ -21,6 +21,7 @@
     <module>api/store-api</module>
     <module>core/engine</module>
     <module>node/storage</module>
+    <module>core/migration</module>
     <module>node/replication</module>
     <module>node/cluster</module>
     <module>node/server</module>

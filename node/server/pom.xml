@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-migration</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
