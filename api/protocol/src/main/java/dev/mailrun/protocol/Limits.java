@@ -29,8 +29,17 @@ public final class Limits {
   /** The prefix of the event names that carry a {@link ChildOutcome}. Clients cannot send them. */
   public static final String CHILD_EVENT_PREFIX = "mailrun:child:";
 
-  /** The version of the task protocol and of the history entries that this SDK understands. */
-  public static final int WORKER_PROTOCOL_VERSION = 3;
+  /**
+   * The version of the task protocol and of the history entries that this SDK understands. A worker
+   * serves every partition from {@link #MIN_SUPPORTED_VERSION} on, so a commit may use a field or
+   * an enum value only if {@code Task.state_machine_version} has it.
+   */
+  public static final int WORKER_PROTOCOL_VERSION = 4;
+
+  /**
+   * The worker protocol and state machine version of 0.3.0, the oldest release that may connect.
+   */
+  public static final int MIN_SUPPORTED_VERSION = 3;
 
   /** The most sends that one request carries after its first. */
   public static final int MAX_FOLLOWING_SENDS = 767;

@@ -29,7 +29,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   boolean supportsWorker(WorkerSession worker) {
     return worker.usesProtocol1()
         || leadership.getEngine().getPolicy().getStateMachineVersion()
-            >= Math.min(worker.hello.getProtocolVersion(), Limits.WORKER_PROTOCOL_VERSION);
+            >= Math.min(worker.hello.getProtocolVersion(), Limits.MIN_SUPPORTED_VERSION);
   }
 
   /**

@@ -102,6 +102,19 @@ class DispatcherTest {
     assertThat(harness.turns.pollAwaitedTurnCount()).isEqualTo(expectedExpeditedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 3, 1", "3, 4, 1", "4, 3, 1", "4, 4, 1", "2, 3, 0", "2, 4, 0"})
+  void workerOfEachSupportedProtocolGetsTasksFromVersion3On(
+      int stateMachineVersion, int protocolVersion, int expectedTaskCount) {
+    harness.setStateMachineVersion(stateMachineVersion);
+    harness.submit(createStart("run"));
+    var hello = TestWorker.createHello("build").setProtocolVersion(protocolVersion);
+    var worker = new TestWorker(harness, hello, 1);
+    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 20));
+
+    assertThat(worker.takeTasksAfter(500)).hasSize(expectedTaskCount);
+  }
+
   @Test
   void revocationThatCrossedATaskCountsAgainstLaterCredits() {
     harness.submit(createStart("first"));

@@ -44,7 +44,6 @@ public final class WorkerCore {
   private static final int TICKS_PER_MAP_REQUEST = 4;
   private static final int MAX_BACKOFF_TICKS = 4;
   private static final int TICKS_PER_VERSION_WARNING = 240;
-  private static final int MIN_STATE_MACHINE_VERSION = 3;
 
   private record Backoff(int failureCount, long retryTick) {}
 
@@ -69,7 +68,7 @@ public final class WorkerCore {
   private long tickCount;
   private long lastTickNanos;
   private long lastCommitId;
-  private int stateMachineVersion = MIN_STATE_MACHINE_VERSION;
+  private int stateMachineVersion = Limits.MIN_SUPPORTED_VERSION;
 
   /** Creates a worker whose handlers run on the executor of {@code environment}. */
   public WorkerCore(
@@ -183,7 +182,7 @@ public final class WorkerCore {
   }
 
   private void prepareFrames() {
-    boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= MIN_STATE_MACHINE_VERSION;
+    boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= Limits.MIN_SUPPORTED_VERSION;
     tasks.getCreditAllocator().prepareFrames(List.copyOf(sessions.values()), takesTasks);
     if (!stopListeners.isEmpty() && !tasks.hasUnfinishedTasks() && tryDrainSessions()) {
       closeAllSessions();
@@ -308,12 +307,12 @@ public final class WorkerCore {
   }
 
   private void warnIfClusterIsOutdated() {
-    if (stateMachineVersion < MIN_STATE_MACHINE_VERSION) {
+    if (stateMachineVersion < Limits.MIN_SUPPORTED_VERSION) {
       LOG.warn(
           "This worker takes no tasks: the cluster is at state machine version {}, and this SDK"
               + " needs version {}. Upgrade every node; workers of the previous release keep working",
           stateMachineVersion,
-          MIN_STATE_MACHINE_VERSION);
+          Limits.MIN_SUPPORTED_VERSION);
     }
   }
 
