@@ -3,13 +3,10 @@ package dev.mailrun.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import dev.mailrun.protocol.ClientFrame;
-import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.ReconfigurationStage;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -39,7 +36,6 @@ class SimulationTest {
     runSeeds(_ -> Scenario.PURGED_RECEIVER, 12);
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
     runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
-    runStormWithoutWorkflowLimits();
 
     assertThat(SeedCoverage.listUnreachedMethods()).isEmpty();
 
@@ -47,28 +43,6 @@ class SimulationTest {
       assertThat(counters).containsKey("faults." + kind);
     }
     assertThat(counters).containsKeys("refusals.overloaded", "refusals.quota");
-  }
-
-  /** Workers of earlier releases report no limits, so the nodes estimate them. */
-  private static void runStormWithoutWorkflowLimits() {
-    for (long seed = 1; seed <= 3; seed++) {
-      Simulation simulation = Simulation.start(Scenario.STORM, seed, null);
-      for (SimulatedWorker worker : simulation.cluster.getWorkers()) {
-        worker.kill();
-        worker
-            .getMachine()
-            .setFrameTransformer(
-                message ->
-                    message instanceof ClientFrame frame
-                        ? frame.toBuilder().clearWorkflowLimits().build()
-                        : message);
-        worker.start();
-      }
-      simulation.scheduler.runFor(Duration.ofSeconds(1));
-      Scenario.STORM.run(simulation);
-
-      assertThat(simulation.auditRuns()).isNotEmpty();
-    }
   }
 
   /** The default rotation has so few of these seeds that some stages occur about once. */

@@ -87,14 +87,10 @@ final class AssignmentTable {
 
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
   Assignment assign(RunHandle run, WorkerSession worker) {
-    WorkerSession protocol1Worker = poolsByWorkflow.apply(run.getWorkflow()).findProtocol1Worker();
-    if (protocol1Worker != null) {
-      // Only runs that start while its build is active in the log get keys that it supports.
-      builds.addHolder(run.getWorkflow(), protocol1Worker.hello);
-    }
+
     Task.Builder builder = router.buildTask(run, worker, createToken());
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
-    Task task = (worker.usesProtocol2() ? Protocol2Adapter.adaptTask(builder) : builder).build();
+    Task task = builder.build();
     Assignment assignment =
         addAssignment(run, worker, task.getToken(), build, HistoryBlocks.computeExpandedSize(task));
     if (task.getWorkerLossCount() == 0) {
@@ -171,10 +167,7 @@ final class AssignmentTable {
 
   /** Proposes the CommitTask or FailTask of {@code request}, if the worker holds that task. */
   void submit(WorkerSession worker, Request request, Consumer<CommandResult> callback) {
-    Command command =
-        worker.usesProtocol2() && leadership.getEngine().getPolicy().getStateMachineVersion() >= 3
-            ? Protocol2Adapter.adaptCommand(request.getCommand())
-            : request.getCommand();
+    Command command = request.getCommand();
     Assignment assignment = findHeld(worker, request.getTaskToken());
     if (assignment == null) {
       // A split starts a new leadership in the same term, from which earlier tasks are reclaimed.
@@ -252,9 +245,7 @@ final class AssignmentTable {
     if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING && commit.retriesStep()) {
       leadership.getContext().metrics().countCancellationRetry();
     }
-    boolean mayRepeat =
-        result.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE
-            && !assignment.worker.usesProtocol1();
+    boolean mayRepeat = result.getCode() == ResultCode.RESULT_CODE_UNAVAILABLE;
     boolean continues = assignment.isHeld() && (result.getTaskContinues() || mayRepeat);
     if (continues) {
       assignment.markResumed(getNanoTime());
@@ -354,7 +345,7 @@ final class AssignmentTable {
   }
 
   private static void sendNotice(Assignment assignment, TaskNotice.Kind kind) {
-    if (assignment.isHeld() && !assignment.worker.usesProtocol1()) {
+    if (assignment.isHeld()) {
       assignment.worker.link.sendTaskNotice(
           TaskNotice.newBuilder().setToken(assignment.token).setKind(kind).build());
     }

@@ -168,10 +168,8 @@ final class BuildTracker {
               : UNLISTED_HOLDER_ID;
       wasDetached = false;
       detachedHolderIds.remove(holderId);
-      // Earlier protocols have no instance ID.
-      boolean isNewHolder = record.getProtocolVersion() >= 3 && !hasHolder(holderId);
-      if ((isNewHolder || !record.getActive())
-          && engine.getPolicy().getStateMachineVersion() >= 2) {
+      boolean isNewHolder = !hasHolder(holderId);
+      if (isNewHolder || !record.getActive()) {
         BuildRecord.Builder changed = record.toBuilder().setActive(true);
         propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
         activationCount = proposedUpdateCount;
@@ -195,8 +193,7 @@ final class BuildTracker {
 
     /** Learns from a command that a worker of this build has submitted. */
     void onCommand(Command command) {
-      if (command.hasFailTask()
-          && (command.getFailTask().getStepStarted() || record.getProtocolVersion() < 2)) {
+      if (command.hasFailTask() && command.getFailTask().getStepStarted()) {
         onTaskLost();
       }
       for (int index = 0; index < command.getCommit().getEntriesCount(); index++) {

@@ -267,9 +267,7 @@ public final class Dispatcher {
   /** Handles the reports, releases and credits of {@code frame}, after its requests. */
   public void handleWorkerFrame(WorkerSession session, ClientFrame frame) {
     lastFrameNanosBySession.replace(session, loop.getNanoTime());
-    for (TaskToken token : frame.getStartedIsolatedTasksList()) {
-      withAssignments(token, table -> table.markStarted(session, token, true));
-    }
+
     for (SuspectReport report : frame.getSuspectReportsList()) {
       TaskToken token = report.getToken();
       withAssignments(token, table -> table.markStarted(session, token, report.getAlone()));
@@ -303,8 +301,8 @@ public final class Dispatcher {
     long limitBytes = MAX_PENDING_COMMAND_BYTES / (sizeBytes > LARGE_COMMAND_BYTES ? 2 : 1);
     if (table == null) {
       callback.accept(NodeResults.NOT_LEADER);
-    } else if (pendingCommandBytes >= limitBytes && !session.usesProtocol1()) {
-      // The worker keeps the task and repeats the command. One of protocol 1 would drop both.
+    } else if (pendingCommandBytes >= limitBytes) {
+      // The worker keeps the task and repeats the command.
       callback.accept(NodeResults.OVERLOADED);
     } else {
       long submitMicros = getUptimeMicros();

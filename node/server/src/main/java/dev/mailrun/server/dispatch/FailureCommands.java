@@ -68,11 +68,7 @@ final class FailureCommands {
   /** Names the build in a failure that each of its tasks reaches before it starts a step. */
   static Command addDecodeFailureBuild(Command command, WorkerHello worker) {
     FailTask failure = command.getFailTask();
-    // Workers of earlier protocols report only the type of an uncaught error.
-    boolean isDecodeFailure =
-        failure.getDecodingFailed()
-            || failure.getCause().getType().equals("dev.mailrun.sdk.PayloadDecodeException");
-    if (!isDecodeFailure || failure.getStepStarted()) {
+    if (!failure.getDecodingFailed() || failure.getStepStarted()) {
       return command;
     }
     Command.Builder changed = command.toBuilder();

@@ -76,10 +76,6 @@ final class ReclaimWindow {
             .build();
     for (BuildRecord build : engine.getBuilds().listRecords()) {
       unreportedHolderIds.addAll(build.getHolderIdsList());
-      // Workers of protocol 2 reclaim, but have no instance ID. Those of protocol 1 do neither.
-      if (build.getActive() && build.getProtocolVersion() == 2) {
-        unreportedHolderIds.add(BuildTracker.UNLISTED_HOLDER_ID);
-      }
     }
     open = !unreportedHolderIds.isEmpty();
     scheduleTimeout(MILLISECONDS.toNanos(MAX_DURATION_MILLIS), this::close);
@@ -112,9 +108,8 @@ final class ReclaimWindow {
               MILLISECONDS.toNanos(MIN_UPTIME_MILLIS) - reconnectPeriod.getUptimeNanos());
       scheduleTimeout(delayNanos, this::markWorkersComplete);
     }
-    if (!worker.usesProtocol1()
-        && (unreportedHolderIds.contains(worker.hello.getInstanceId())
-            || unreportedHolderIds.contains(BuildTracker.UNLISTED_HOLDER_ID))) {
+    if (unreportedHolderIds.contains(worker.hello.getInstanceId())
+        || unreportedHolderIds.contains(BuildTracker.UNLISTED_HOLDER_ID)) {
       unreportedWorkers.add(worker);
       worker.link.sendTaskNotice(announcement);
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
@@ -19,28 +18,20 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** From this many lost workers in a row, a run is suspected of killing them. */
   static final int SUSPECT_LOSS_COUNT = 2;
 
-  /** Higher, because a worker of protocol 1 executes its suspects one after another. */
-  private static final int PROTOCOL_1_SUSPECT_LOSS_COUNT = 4;
-
   /** After a mere exception, a due retry waits this long for a credit of another build. */
   private static final long OTHER_BUILD_TIMEOUT_MILLIS = 2_000;
 
-  /** Returns false for a worker whose commits the partition's version cannot apply. */
-  boolean supportsWorker(WorkerSession worker) {
-    return worker.usesProtocol1()
-        || leadership.getEngine().getPolicy().getStateMachineVersion()
-            >= Math.min(worker.hello.getProtocolVersion(), Limits.MIN_SUPPORTED_VERSION);
+  /** Returns false until a partition of 0.1.0 or 0.2.0 has switched to a supported version. */
+  boolean acceptsCommits() {
+    return leadership.getEngine().getPolicy().getStateMachineVersion()
+        >= Limits.MIN_SUPPORTED_VERSION;
   }
 
-  /**
-   * Returns the workers that can execute {@code run}, as far as its record shows. Its idempotency
-   * keys must not depend on which of them has a credit, or a restore could change them.
-   */
-  Predicate<WorkerSession> createCompatibilityFilter(RunHandle run, WorkerPool pool) {
-    int keyVersion = run.expectsOccurrenceKeys() && pool.mixesProtocols() ? 2 : 0;
-    int minVersion = Math.max(run.getMinWorkerProtocolVersion(), keyVersion);
+  /** Returns the workers that can execute {@code run}, as far as its record shows. */
+  Predicate<WorkerSession> createCompatibilityFilter(RunHandle run) {
+    int minVersion = run.getMinWorkerProtocolVersion();
     return worker ->
-        supportsWorker(worker)
+        acceptsCommits()
             && worker.hello.getProtocolVersion() >= minVersion
             && !run.isParkedForKillingBuild(worker.hello.getBuildId());
   }
@@ -60,7 +51,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
       return otherBuilds;
     }
     Predicate<WorkerSession> untried =
-        createCompatibilityFilter(run, pool).and(declines::isUntriedWorker);
+        createCompatibilityFilter(run).and(declines::isUntriedWorker);
     return pool.hasWorker(untried) || mayDiscoverBuild(run, pool) ? untried : null;
   }
 
@@ -76,7 +67,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   @Nullable Predicate<WorkerSession> createOtherBuildFilter(RunHandle run, WorkerPool pool) {
     RunHints.Declines declines = requireNonNull(hints.getDeclines(run.getRunId()));
     Predicate<WorkerSession> otherBuilds =
-        createCompatibilityFilter(run, pool).and(declines::isOtherBuild);
+        createCompatibilityFilter(run).and(declines::isOtherBuild);
     return pool.hasWorker(otherBuilds) || pool.remoteBuilds.requestOtherBuilds(declines.buildIds())
         ? otherBuilds
         : null;
@@ -129,9 +120,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
         requireNonNull(
             leadership.getEngine().buildTask(run, cached.generation(), cached.position()));
     RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
-    if (worker.usesProtocol1()) {
-      HistoryBlocks.expandTask(task).setIsolated(losses.count() >= PROTOCOL_1_SUSPECT_LOSS_COUNT);
-    } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
+    if (losses.count() >= SUSPECT_LOSS_COUNT) {
       task.setWorkerLossCount(losses.count())
           .setWorkerSurvivalMicros(losses.survivalMicros())
           .setIsLastAttempt(run.isAtLastAttempt());

@@ -136,7 +136,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   private void addLocalSightings(WorkerPool pool, DiscoveryMessage.Builder message) {
     pool.getSessions().stream()
-        .collect(groupingBy(WorkerDiscovery::getBuildId, LinkedHashMap::new, toList()))
+        .collect(groupingBy(worker -> worker.hello.getBuildId(), LinkedHashMap::new, toList()))
         .entrySet()
         .stream()
         .limit(MAX_BUILDS_PER_WORKFLOW)
@@ -148,11 +148,6 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
                     .setNodeId(nodeId)
                     .setBuildId(build.getKey())
                     .setWorkerHash(pickRandom(build.getValue()).hello.getWorkerId().hashCode()));
-  }
-
-  /** Omits the build of a worker of protocol 1, whose sightings thus remain those of 0.1.0. */
-  private static String getBuildId(WorkerSession worker) {
-    return worker.usesProtocol1() ? "" : worker.hello.getBuildId();
   }
 
   /** Tells {@code pool} the builds that only other nodes have, and asks for those that it needs. */
@@ -181,7 +176,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   }
 
   private static Predicate<WorkerSession> createBuildFilter(WorkerSighting sighting) {
-    return worker -> getBuildId(worker).equals(sighting.getBuildId());
+    return worker -> worker.hello.getBuildId().equals(sighting.getBuildId());
   }
 
   /** Counting starts only if {@code needsWorker}, but continues after the leaderships have left. */

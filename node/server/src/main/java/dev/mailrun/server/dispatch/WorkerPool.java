@@ -7,7 +7,6 @@ import dev.mailrun.server.partition.Scheduler.FlowGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ final class WorkerPool {
   final FlowGroup flowGroup = new FlowGroup();
   final RemoteBuilds remoteBuilds = new RemoteBuilds();
   private final List<WorkerSession> sessions = new ArrayList<>();
-  private final List<WorkerSession> protocol1Sessions = new ArrayList<>();
+
   private int currentIndex;
 
   /** The tasks of the current slice, from the oldest one that has not been answered. */
@@ -53,15 +52,12 @@ final class WorkerPool {
 
   void add(WorkerSession session) {
     sessions.add(session);
-    if (session.usesProtocol1()) {
-      protocol1Sessions.add(session);
-    }
   }
 
   void remove(WorkerSession session) {
     int index = sessions.indexOf(session);
     sessions.remove(index);
-    protocol1Sessions.remove(session);
+
     if (index < currentIndex) {
       currentIndex--;
     }
@@ -69,20 +65,6 @@ final class WorkerPool {
 
   List<WorkerSession> getSessions() {
     return sessions;
-  }
-
-  @Nullable WorkerSession findProtocol1Worker() {
-    return protocol1Sessions.isEmpty() ? null : protocol1Sessions.getFirst();
-  }
-
-  /**
-   * Returns whether a worker of protocol 1 is attached, and a newer one exists. If only other nodes
-   * have a newer one, this requests it.
-   */
-  boolean mixesProtocols() {
-    return !protocol1Sessions.isEmpty()
-        && (sessions.size() > protocol1Sessions.size()
-            || remoteBuilds.requestOtherBuilds(Set.of()));
   }
 
   /** Returns a worker that passes {@code filter} and can take a task. */

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attached worker and its credits, in tasks and in bytes.
@@ -22,9 +21,6 @@ public final class WorkerSession {
   private static final int MAX_CREDITS = 1 << 16;
   private static final long MAX_CREDIT_BYTES = 1L << 40;
   private static final int MAX_USED_PER_UNUSED_CREDIT = 3;
-
-  /** The size of all tasks of a worker of protocol 1, which grants no credits in bytes. */
-  private static final long PROTOCOL_1_MAX_BYTES = 16 << 20;
 
   /** The worker's connection. */
   public interface Link {
@@ -56,8 +52,8 @@ public final class WorkerSession {
   private final Map<String, Usage> usageByWorkflow = new LinkedHashMap<>();
   private final Usage totalUsage = new Usage();
 
-  /** The rest of the last {@code WorkflowLimits}. It is null for an SDK that reports none. */
-  private @Nullable Map<String, Integer> workflowLimits;
+  /** The rest of the last {@code WorkflowLimits}. */
+  private Map<String, Integer> workflowLimits = new HashMap<>();
 
   private boolean attached = true;
   private int credits;
@@ -82,16 +78,6 @@ public final class WorkerSession {
 
   Set<String> getWorkflows() {
     return usageByWorkflow.keySet();
-  }
-
-  /** Returns whether the worker predates reclaiming, notices and credits in bytes. */
-  boolean usesProtocol1() {
-    return hello.getProtocolVersion() < 2;
-  }
-
-  /** Returns whether the worker needs the {@link Protocol2Adapter}. */
-  boolean usesProtocol2() {
-    return hello.getProtocolVersion() == 2;
   }
 
   boolean isAttached() {
@@ -120,9 +106,7 @@ public final class WorkerSession {
   /** Uses credits for tasks of {@code workflow}. Negative amounts refund an unsent task. */
   void chargeTasks(String workflow, int count, long bytes) {
     addCredits(-count, -bytes);
-    if (workflowLimits != null) {
-      workflowLimits.computeIfPresent(workflow, (_, limit) -> limit - count);
-    }
+    workflowLimits.computeIfPresent(workflow, (_, limit) -> limit - count);
   }
 
   void addUsage(String workflow, int executingDelta, long bytesDelta) {
@@ -161,21 +145,12 @@ public final class WorkerSession {
   }
 
   private boolean isWithinWorkflowLimit(String workflow, Usage usage) {
-    return workflowLimits == null
-        || usage.reservedCount < workflowLimits.getOrDefault(workflow, Integer.MAX_VALUE);
+    return usage.reservedCount < workflowLimits.getOrDefault(workflow, Integer.MAX_VALUE);
   }
 
   private boolean isWithinShare(Usage usage) {
     return usageByWorkflow.size() == 1
-        || ((workflowLimits != null || isWithinEstimatedTaskShare(usage))
-            && usage.heldBytes + usage.reservedBytes
-                < MAX_USED_PER_UNUSED_CREDIT * getCreditBytes());
-  }
-
-  private boolean isWithinEstimatedTaskShare(Usage usage) {
-    int usedCount = usage.executingCount + usage.reservedCount;
-    return usedCount == 0
-        || (getTaskCredits() > 1 && usedCount < MAX_USED_PER_UNUSED_CREDIT * getTaskCredits());
+        || usage.heldBytes + usage.reservedBytes < MAX_USED_PER_UNUSED_CREDIT * getCreditBytes();
   }
 
   private int getTaskCredits() {
@@ -183,7 +158,6 @@ public final class WorkerSession {
   }
 
   private long getCreditBytes() {
-    return (usesProtocol1() ? PROTOCOL_1_MAX_BYTES - totalUsage.heldBytes : creditBytes)
-        - totalUsage.reservedBytes;
+    return creditBytes - totalUsage.reservedBytes;
   }
 }

@@ -123,7 +123,7 @@ final class WorkflowQueue {
     this.assignments = assignments;
     this.reclaimWindow = reclaimWindow;
     this.pool = pool;
-    this.supportedWorkers = router::supportsWorker;
+    this.supportedWorkers = _ -> router.acceptsCommits();
     this.capacity = leadership.getContext().limits().queueCapacity();
     this.liveFlow = new Flow(WorkClass.LIVE_TASK, pool.flowGroup, () -> startLiveRun(live, false));
     this.backlog = createQueue(Table.RUNNABLE, WorkClass.BACKLOG_TASK, null);
@@ -383,7 +383,7 @@ final class WorkflowQueue {
       hasSkippedInheritedRun = true;
       return null;
     }
-    Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run, pool);
+    Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run);
     WorkerSession worker =
         router.findWorker(
             run,

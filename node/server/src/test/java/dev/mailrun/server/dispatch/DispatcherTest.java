@@ -39,7 +39,6 @@ import dev.mailrun.server.partition.TestWorker;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -610,57 +609,17 @@ class DispatcherTest {
   }
 
   @Test
-  void tasksAreBoundedInBytesForWorkersOfBothProtocols() {
+  void tasksAreBoundedInBytes() {
     var input = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
     for (int index = 0; index < 30; index++) {
       Command.Builder start = createStart("run-" + index).toBuilder();
       start.getStartBuilder().setInput(input);
       harness.submit(start.build());
     }
-    TestWorker previous = attachProtocol1Worker("previous");
-    assertThat(previous.takeTasksAfter(1_000)).hasSize(16);
 
     var current = new TestWorker(harness, TestWorker.createHello("current"), 1_000);
     current.sendFrame(ClientFrame.newBuilder().setCreditBytes(3 << 20));
     assertThat(current.takeTasksAfter(1_000)).hasSize(3);
-    assertThat(previous.takeTasksAfter(0)).isEmpty();
-  }
-
-  /** A backup may hold the earlier run, and a new worker would give it other keys there. */
-  @Test
-  void returningWorkerOfProtocol1GetsOnlyRunsThatStartAfterItsReturn() {
-    var current = new TestWorker(harness, "current", 0);
-    harness.submit(createStart("earlier"));
-    harness.advanceMillis(50);
-
-    TestWorker previous = attachProtocol1Worker("previous");
-    assertThat(previous.takeTasksAfter(500)).isEmpty();
-    current.addCredits(1);
-    assertThat(current.takeTasksAfter(200)).map(Task::getRunId).containsExactly("earlier");
-
-    harness.submit(createStart("later"));
-    assertThat(previous.takeTasksAfter(50)).singleElement().matches(Task::getInheritsPositionKeys);
-  }
-
-  @Test
-  void positionKeysEndAfterAnUpgradeOfTheSdkThatKeepsTheBuildId() {
-    harness.submit(createStart("earlier"));
-    TestWorker previous = attachProtocol1Worker("build");
-    previous.commit(createCompletion(previous.takeTasksAfter(50).getFirst()));
-    var current = new TestWorker(harness, "build", 1);
-    harness.dispatcher.detach(previous.session);
-    runTurns(11_000);
-    harness.catchUpClusterTime(Duration.ofDays(2).toMillis());
-
-    harness.submit(createStart("later"));
-
-    assertThat(current.takeTasksAfter(50))
-        .map(Task::getInheritsPositionKeys)
-        .containsExactly(false);
-  }
-
-  private TestWorker attachProtocol1Worker(String buildId) {
-    return new TestWorker(harness, TestWorker.createHello(buildId).clearProtocolVersion(), 1_000);
   }
 
   @Test

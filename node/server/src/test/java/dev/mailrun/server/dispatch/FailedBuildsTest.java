@@ -12,7 +12,6 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Request;
-import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.server.partition.LeaderHarness;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the failed task of one build means for the later tasks of its run. */
 class FailedBuildsTest {
@@ -37,8 +35,8 @@ class FailedBuildsTest {
   @ParameterizedTest
   @CsvSource({
     "java.lang.Error, true, false, true",
-    "dev.mailrun.sdk.PayloadDecodeException, false, false, true",
-    "dev.mailrun.sdk.PayloadDecodeException, false, true, false",
+    "dev.mailrun.sdk.PayloadDecodeException, false, false, false",
+    "dev.mailrun.sdk.PayloadDecodeException, true, true, false",
     "java.lang.Error, false, false, false"
   })
   void buildThatFailedToDecodeCannotHaveActedInALostTask(
@@ -53,46 +51,6 @@ class FailedBuildsTest {
 
     assertThat(task.hasEarlierBuilds()).isTrue();
     assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void decodingFailureIsRecordedAtEarlierVersions(int version) {
-    var earlier = new LeaderHarness();
-    earlier.setStateMachineVersion(version);
-    earlier.submit(createStart("run"));
-    var worker =
-        new TestWorker(earlier, TestWorker.createHello("old").setProtocolVersion(version), 1);
-    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-    Task task = worker.takeTasksAfter(50).getFirst();
-    var request = Request.newBuilder().setTaskToken(task.getToken());
-    FailTask.Builder failure = request.getCommandBuilder().setRunId("run").getFailTaskBuilder();
-    failure.setInstanceId(task.getInstanceId()).setDecodingFailed(true);
-    failure.getCauseBuilder().setType("dev.mailrun.sdk.PayloadDecodeException");
-    worker.commit(request.build());
-    earlier.advanceMillis(50);
-
-    assertThat(earlier.appliedCommands).filteredOn(Command::hasFailTask).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void workerCrashIsRecordedAtEarlierVersions(int version) {
-    var earlier = new LeaderHarness();
-    earlier.setStateMachineVersion(version);
-    earlier.submit(createStart("run"));
-    for (int count = 0; count < 10; count++) {
-      var worker =
-          new TestWorker(earlier, TestWorker.createHello("old").setProtocolVersion(version), 1);
-      worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-      for (Task task : worker.takeTasksAfter(5_000)) {
-        var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
-        worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
-      }
-      earlier.dispatcher.detach(worker.session);
-    }
-
-    assertThat(earlier.appliedCommands).anyMatch(Command::hasFailTask);
   }
 
   @Test
@@ -161,22 +119,6 @@ class FailedBuildsTest {
     Task task = new TestWorker(harness, "new", 1).takeTasksAfter(500).getFirst();
 
     assertThat(task.hasEarlierBuilds()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "Protocol 2 releases idle tasks and interrupted steps with the same frame")
-  void idleTaskOfAnEarlierSdkIsNotLost() {
-    var leader = new LeaderHarness();
-    leader.submit(createStart("run"));
-    var worker = new TestWorker(leader, TestWorker.createHello("old").setProtocolVersion(2), 1);
-    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-    releaseTask(worker, false);
-
-    Task task = new TestWorker(leader, "new", 1).takeTasksAfter(500).getFirst();
-
-    assertThat(task.hasEarlierBuilds()).isFalse();
   }
 
   @Test

@@ -42,19 +42,6 @@ class TaskHistoryTest {
         .containsExactly(tuple("evicted", 0, true), tuple("cached", STEP_COUNT, false));
   }
 
-  @Test
-  void workerOfProtocol1GetsNoBlocks() {
-    var worker =
-        new TestWorker(harness, TestWorker.createHello("build").clearProtocolVersion(), 10);
-    worker.commit(createLongCommit(worker, "run").build());
-
-    cancelRun("run");
-
-    assertThat(worker.takeTasksAfter(50).getFirst().getHistoryList())
-        .hasSize(STEP_COUNT + 1)
-        .noneMatch(HistoryEntry::hasBlock);
-  }
-
   private Request.Builder createLongCommit(TestWorker worker, String runId) {
     harness.submit(TestCommands.createStart(runId));
     Task task = worker.takeTasksAfter(50).getFirst();

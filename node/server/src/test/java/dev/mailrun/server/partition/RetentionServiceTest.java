@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
-import dev.mailrun.protocol.Request;
-import dev.mailrun.protocol.Task;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -45,14 +43,8 @@ class RetentionServiceTest {
   /** Each run needs one purge of the sweep, and four that seal up to 256 spilled entries each. */
   @Test
   void conversionOfLongRunsIsPacedByTheirEntries() {
-    harness.policy = harness.policy.toBuilder().setStateMachineVersion(1).build();
-    var oldWorker =
-        new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), 1_000);
     int runCount = 100;
-    for (int index = 0; index < runCount; index++) {
-      harness.submit(TestCommands.createStart("run-" + index));
-      oldWorker.commit(createSteps(oldWorker.takeTasksAfter(50).getFirst(), 999));
-    }
+    startRunsWithStepsAtVersion1(runCount);
     harness.advanceMillis(1_000);
 
     harness.policy = PartitionEngine.DEFAULT_POLICY;
@@ -83,11 +75,7 @@ class RetentionServiceTest {
 
   @Test
   void sweepDoesNotSealRunsThatASendHasConvertedSinceItsScan() {
-    TestWorker oldWorker = switchToVersion1();
-    for (int index = 0; index < 100; index++) {
-      harness.submit(TestCommands.createStart("run-" + index));
-      oldWorker.commit(createSteps(oldWorker.takeTasksAfter(50).getFirst(), 999));
-    }
+    startRunsWithStepsAtVersion1(100);
     harness.advanceMillis(1_000);
     harness.scanExecutor =
         scan -> {
@@ -137,11 +125,6 @@ class RetentionServiceTest {
     }
   }
 
-  private TestWorker switchToVersion1() {
-    harness.setStateMachineVersion(1);
-    return new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), 1_000);
-  }
-
   /** Returns the most keys that commands write which are in flight together. */
   private long countMaxKeysPerCommitDelay() {
     harness.setCommitDelayMillis(1_000);
@@ -152,6 +135,19 @@ class RetentionServiceTest {
       maxKeyCount = Math.max(maxKeyCount, harness.writtenKeyCount);
     }
     return maxKeyCount;
+  }
+
+  private void startRunsWithStepsAtVersion1(int runCount) {
+    harness.setStateMachineVersion(1);
+    var commit = CommitTask.newBuilder();
+    for (int index = 0; index < 999; index++) {
+      commit.addEntriesBuilder().getStepBuilder().setName("step").getResultBuilder();
+    }
+    commit.addEntriesBuilder().getWaitBuilder().addNames("event");
+    for (int index = 0; index < runCount; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+      submitCommit("run-" + index, commit);
+    }
   }
 
   private void startRunWithEvents(String runId) {
@@ -205,15 +201,6 @@ class RetentionServiceTest {
       harness.advanceMillis(10);
       assertThat(description.get().getRun().getHistoryPurged()).isTrue();
     }
-  }
-
-  private static Request createSteps(Task task, int stepCount) {
-    var commit = CommitTask.newBuilder();
-    for (int index = 0; index < stepCount; index++) {
-      commit.addEntriesBuilder().getStepBuilder().setName("step").getResultBuilder();
-    }
-    commit.addEntriesBuilder().getWaitBuilder().addNames("event");
-    return TestCommands.createCommit(task, commit);
   }
 
   private long countPurgesOfRuns() {

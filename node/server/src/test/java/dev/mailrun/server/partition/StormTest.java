@@ -8,14 +8,16 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
-import dev.mailrun.protocol.WorkerHello;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tests the order and the rate of timeouts when more are due than a queue keeps in memory. */
 class StormTest {
   private static final int STORM_SIZE = 12_000;
+  private static final int OTHER_COUNT = 50;
+  private static final long OTHER_INTERVAL_MILLIS = 20;
   private static final int CREDIT_COUNT = 60_000;
 
   private final LeaderHarness harness = new LeaderHarness();
@@ -50,29 +54,28 @@ class StormTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 40, 1_000})
   void stormDoesNotDelayTimeoutsOfAnotherWorkflow(long spreadMillis) {
-    assertWorkflowOvertakesStorm(TestWorker.createHello("other"), "other", worker, spreadMillis);
+    assertWorkflowOvertakesStorm("other", spreadMillis);
   }
 
   /** With only 255 groups, the waits of this workflow share the group of the storm. */
   @Test
   void stormDoesNotDelayAWorkflowWithASimilarHash() {
-    assertWorkflowOvertakesStorm(TestWorker.createHello("other"), "w228", worker, 1_000);
+    assertWorkflowOvertakesStorm("w228", 1_000);
   }
 
   @Test
   void stormOfVersion1DoesNotDelayTimeoutsOfAnotherWorkflow() {
-    harness.policy = harness.policy.toBuilder().setStateMachineVersion(1).build();
-    WorkerHello.Builder hello = TestWorker.createHello("old").clearProtocolVersion();
-    var oldWorker = new TestWorker(harness, hello.clone(), CREDIT_COUNT);
-    assertWorkflowOvertakesStorm(hello.setWorkerId("other"), "other", oldWorker, 1_000);
+    var otherWorker = attachWorker("other");
+    openWaitsAtVersion1("other", OTHER_COUNT, index -> deadline + index * OTHER_INTERVAL_MILLIS);
+    openWaitsAtVersion1(
+        TestCommands.WORKFLOW, STORM_SIZE, index -> deadline + index * 1_000L / STORM_SIZE);
+    assertWorkerOvertakesStorm(otherWorker);
   }
 
   /** A scan of the timers reads the record of each entry without a group. */
   @Test
   void sweepStoresTheGroupsOfWaitsFromVersion1() {
-    harness.setStateMachineVersion(1);
-    new TestWorker(harness, TestWorker.createHello("old").clearProtocolVersion(), CREDIT_COUNT)
-        .openWaits(1_000, deadline);
+    openWaitsAtVersion1(TestCommands.WORKFLOW, 1_000, _ -> deadline);
     harness.policy = PartitionEngine.DEFAULT_POLICY;
     harness.advanceMillis(2_000);
 
@@ -87,33 +90,65 @@ class StormTest {
     assertThat(countExpiries()).isEqualTo(1_000);
   }
 
-  private void assertWorkflowOvertakesStorm(
-      WorkerHello.Builder hello, String workflow, TestWorker stormWorker, long spreadMillis) {
-    var otherWorker = new TestWorker(harness, hello.setWorkflows(0, workflow), 1_000);
+  /** No worker gets a task at version 1, so this submits the commits that a log of it holds. */
+  private void openWaitsAtVersion1(String workflow, int runCount, IntToLongFunction deadlines) {
+    harness.setStateMachineVersion(1);
+    List<AtomicReference<QueryResult>> results = new ArrayList<>();
+    for (int index = 0; index < runCount; index++) {
+      Command.Builder start = TestCommands.createStart(workflow + "-" + index).toBuilder();
+      start.getStartBuilder().setWorkflow(workflow);
+      harness.submit(start.build());
+    }
+    harness.advanceMillis(1_000);
+    for (int index = 0; index < runCount; index++) {
+      results.add(harness.describe(workflow + "-" + index, 0));
+    }
+    harness.advanceMillis(100);
+    for (int index = 0; index < runCount; index++) {
+      Task.Builder task = Task.newBuilder().setRunId(workflow + "-" + index);
+      task.setInstanceId(results.get(index).get().getRun().getInstanceId());
+      harness.submit(
+          TestCommands.createWait(task.build(), deadlines.applyAsLong(index)).getCommand());
+    }
+    harness.advanceMillis(1_000);
+  }
+
+  private TestWorker attachWorker(String workflow) {
+    var hello = TestWorker.createHello("other").setWorkflows(0, workflow);
+    var otherWorker = new TestWorker(harness, hello, 1_000);
     otherWorker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-    int otherCount = 50;
-    long intervalMillis = 20;
-    for (int index = 0; index < otherCount; index++) {
+    return otherWorker;
+  }
+
+  private void assertWorkflowOvertakesStorm(String workflow, long spreadMillis) {
+    TestWorker otherWorker = attachWorker(workflow);
+    for (int index = 0; index < OTHER_COUNT; index++) {
       Command.Builder start = TestCommands.createStart("other-" + index).toBuilder();
       start.getStartBuilder().setWorkflow(workflow);
       harness.submit(start.build());
       Task task = otherWorker.takeTasksAfter(10).getFirst();
-      otherWorker.commit(TestCommands.createWait(task, deadline + index * intervalMillis));
+      otherWorker.commit(TestCommands.createWait(task, deadline + index * OTHER_INTERVAL_MILLIS));
     }
     IntStream.range(0, STORM_SIZE)
         .forEach(index -> harness.submit(TestCommands.createStart("run-" + index)));
-    List<Task> tasks = stormWorker.takeTasksAfter(5_000);
+    List<Task> tasks = worker.takeTasksAfter(5_000);
     for (int index = 0; index < STORM_SIZE; index++) {
-      stormWorker.commit(
+      worker.commit(
           TestCommands.createWait(tasks.get(index), deadline + index * spreadMillis / STORM_SIZE));
     }
+    assertWorkerOvertakesStorm(otherWorker);
+  }
+
+  private void assertWorkerOvertakesStorm(TestWorker otherWorker) {
     harness.advanceMillis(deadline - harness.getTime() - 700);
+    // An upgrade leaves too little time to convert the waits of version 1.
+    harness.policy = PartitionEngine.DEFAULT_POLICY;
     // This lowers the budget to its minimum.
     harness.setCheckpointDelayMillis(3_000);
     harness.advanceMillis(699);
 
-    for (int index = 0; index < otherCount; index++) {
-      assertThat(otherWorker.takeTasksAfter(intervalMillis))
+    for (int index = 0; index < OTHER_COUNT; index++) {
+      assertThat(otherWorker.takeTasksAfter(OTHER_INTERVAL_MILLIS))
           .extracting(Task::getRunId)
           .containsExactly("other-" + index);
     }

@@ -33,7 +33,7 @@ public final class TestWorker implements WorkerSession.Link {
   public TestWorker(LeaderHarness harness, WorkerHello.Builder hello, int credits) {
     this.harness = harness;
     this.hello = hello;
-    if (hello.getProtocolVersion() >= 3 && hello.getInstanceId() == 0) {
+    if (hello.getInstanceId() == 0) {
       hello.setInstanceId(LAST_INSTANCE_ID.incrementAndGet());
     }
     session = harness.dispatcher.attach(this, hello.build());

@@ -39,7 +39,7 @@ final class CommitBuffer {
   private final int generation;
   private final List<HistoryEntry> entries = new ArrayList<>(2);
 
-  /** The scheme that the handler uses, if the run can record one and has not. */
+  /** The scheme that the handler uses, if the run has not recorded one. */
   private final @Nullable KeyScheme unrecordedKeyScheme;
 
   private final @Nullable CodecRecord unrecordedCodec;
@@ -47,21 +47,18 @@ final class CommitBuffer {
   /** The indexes of the entries that begin a commit because of earlier decoding errors. */
   private final BitSet splitIndexes = new BitSet(0);
 
-  private final boolean marksPartialCommits;
   private int undecodableBytes;
   private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
   private @Nullable UnreadEventPolicy policy;
 
   CommitBuffer(Task task, UnreadEventPolicy policy, CodecRecord codec) {
-    this.unrecordedCodec = task.hasCodec() || task.getStateMachineVersion() < 3 ? null : codec;
-    this.marksPartialCommits = task.getStateMachineVersion() >= 3;
+    this.unrecordedCodec = task.hasCodec() ? null : codec;
     this.runId = task.getRunId();
     this.instanceId = task.getInstanceId();
     this.generation = task.getGeneration();
     this.unrecordedKeyScheme =
-        task.getStateMachineVersion() >= 2
-                && task.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
+        task.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
             ? StepKeys.selectScheme(task)
             : null;
     if (task.getHistoryLength() == 0 || !policy.equals(task.getUnreadEventPolicy())) {
@@ -70,7 +67,7 @@ final class CommitBuffer {
   }
 
   private CommitBuffer(CommitBuffer previous) {
-    this.marksPartialCommits = previous.marksPartialCommits;
+
     this.runId = previous.runId;
     this.instanceId = previous.instanceId;
     this.generation = previous.generation;
@@ -141,7 +138,7 @@ final class CommitBuffer {
       if (commitBytes + addedBytes > MAX_ENTRY_BYTES_PER_COMMIT
           || splitIndexes.get(index)
           || commit.getEntriesCount() + addedCount > Limits.MAX_COMMIT_ENTRIES) {
-        commands.add(toCommand(commit.setPartial(marksPartialCommits && !beginsAnnouncements)));
+        commands.add(toCommand(commit.setPartial(!beginsAnnouncements)));
         commit = startCommit(firstPosition + index);
         commitBytes = 0;
       }
@@ -195,12 +192,8 @@ final class CommitBuffer {
     return commit;
   }
 
-  /** A recorded scheme excludes workers of protocol version 1, so it is sent only where it must. */
   private Command toCommand(CommitTask.Builder commit) {
-    if (unrecordedKeyScheme != null
-        && (unrecordedKeyScheme != KeyScheme.KEY_SCHEME_POSITION
-            || commit.hasContinueAsNew()
-            || commit.getEntriesList().stream().anyMatch(MarkerRecorder::isVersionMarker))) {
+    if (unrecordedKeyScheme != null) {
       commit.setKeyScheme(unrecordedKeyScheme);
     }
     if (unrecordedCodec != null) {

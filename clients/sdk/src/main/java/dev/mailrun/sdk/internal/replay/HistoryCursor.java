@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * record at its end, and the position jumps when the handler passes that record.
  *
  * <p>When the handler needs an answer from the node, it unwinds if a replay is cheap, and blocks
- * its thread otherwise. See journal/replay-and-suspension.md.
+ * its thread otherwise.
  */
 final class HistoryCursor implements ScopedState {
   /** The replay cost from which a handler blocks. An entry, an event and 1 KiB each cost 1. */
@@ -104,9 +104,7 @@ final class HistoryCursor implements ScopedState {
   public void saveState(ScopeRecord.Builder scope) {
     scope.setUnkeyedMarkerCount(unkeyedMarkerCount);
     versions.saveState(scope);
-    if (getTask().getStateMachineVersion() >= 3) {
-      reads.saveState(scope);
-    }
+    reads.saveState(scope);
   }
 
   @Override
@@ -220,10 +218,7 @@ final class HistoryCursor implements ScopedState {
   /** Returns whether a worker of an earlier SDK may still get this generation. */
   boolean lacksCodecRecord() {
     Task task = getTask();
-    return task.getStateMachineVersion() >= 3
-        && !task.hasCodec()
-        && historyLength == task.getHistoryLength()
-        && !reachedStep;
+    return !task.hasCodec() && historyLength == task.getHistoryLength() && !reachedStep;
   }
 
   /** Notes that an earlier SDK would decode an uncommitted value or the input differently. */

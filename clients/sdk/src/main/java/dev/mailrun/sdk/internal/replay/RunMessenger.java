@@ -194,8 +194,7 @@ final class RunMessenger implements ScopedState {
   }
 
   private boolean needsCodecVersion(Claim claim) {
-    return cursor.getTask().getStateMachineVersion() >= 3
-        && claim.codecVersion() != values.getDefaultClaimVersion(cursor.getPosition());
+    return claim.codecVersion() != values.getDefaultClaimVersion(cursor.getPosition());
   }
 
   @Override

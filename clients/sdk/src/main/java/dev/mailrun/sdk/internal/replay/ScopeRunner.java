@@ -109,10 +109,6 @@ final class ScopeRunner {
     return lastOrdinal + 1;
   }
 
-  private boolean canRecord() {
-    return cursor.peek() == null && cursor.getTask().getStateMachineVersion() >= 2;
-  }
-
   private static int computeClaimBytes(ScopeRecordOrBuilder scope) {
     int claimBytes = 0;
     for (int index = 0; index < scope.getClaimedOutcomesCount(); index++) {
@@ -188,7 +184,7 @@ final class ScopeRunner {
       }
       iterationCount++;
       stepKeys.limitNameCount(startPosition);
-      Loop<S> recorded = canRecord() ? recordOutcome(outcome) : replayOutcome();
+      Loop<S> recorded = cursor.peek() == null ? recordOutcome(outcome) : replayOutcome();
       return recorded == null ? outcome : recorded;
     }
 
@@ -254,7 +250,7 @@ final class ScopeRunner {
       MarkerEntry recorded = peekRecord();
       if (recorded != null && recorded.hasFailure()) {
         cursor.advance();
-      } else if (canRecord()) {
+      } else if (cursor.peek() == null) {
         MarkerEntry.Builder marker =
             startMarker()
                 .setFailure(Failures.summarize(cause))

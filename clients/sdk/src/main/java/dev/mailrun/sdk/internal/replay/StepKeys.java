@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the idempotency keys of one generation's steps.
  *
- * <p>Two workers never use different keys for one step. The first commit fixes the scheme, and a
- * run that has recorded one goes only to workers that support it. Before that commit, a single step
- * has index 0 in both schemes. A parallel group starts only after {@code OCCURRENCE} is durable,
- * and that is not chosen if another worker may have started the group with {@code POSITION}.
+ * <p>Two workers never use different keys for one step. The first commit fixes the scheme. Before
+ * that commit, a single step has index 0 in both schemes. A parallel group starts only after {@code
+ * OCCURRENCE} is durable, and that is not chosen if another worker may have started the group with
+ * {@code POSITION}.
  *
  * <p>The record of a scope holds the counts of the names that it has used. If those are too many,
  * all counts restart in a new epoch. That depends only on the handler's calls, so every execution
@@ -35,9 +35,6 @@ final class StepKeys implements ScopedState {
   private record EnclosingScope(int nameHash, boolean mayRestart) {}
 
   private final KeyScheme scheme;
-
-  /** From version 3, a commit excludes the earlier SDKs, which would ignore a context. */
-  private final boolean recordsContext;
 
   private final List<EnclosingScope> enclosingScopes = new ArrayList<>();
 
@@ -66,7 +63,6 @@ final class StepKeys implements ScopedState {
 
   StepKeys(Task task) {
     this.scheme = selectScheme(task);
-    this.recordsContext = task.getStateMachineVersion() >= 3;
   }
 
   static KeyScheme selectScheme(Task task) {
@@ -84,7 +80,6 @@ final class StepKeys implements ScopedState {
   /** Returns whether the first commit of {@code task} must record a scheme. */
   static boolean isSelectingScheme(Task task) {
     return task.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
-        && task.getStateMachineVersion() >= 2
         && task.getHistoryLength() == 0
         && !task.getEarlierBuilds().getPositionKeys();
   }
@@ -122,7 +117,7 @@ final class StepKeys implements ScopedState {
     for (EnclosingScope scope : enclosingScopes) {
       isNeeded |= !scope.mayRestart();
     }
-    if (!recordsContext || !isNeeded) {
+    if (!isNeeded) {
       return null;
     }
     KeyContext.Builder context = KeyContext.newBuilder().setEpoch(epoch);

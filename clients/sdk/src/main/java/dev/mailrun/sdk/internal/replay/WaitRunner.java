@@ -94,9 +94,7 @@ final class WaitRunner implements ScopedState {
   }
 
   private HistoryEntry openWait(WaitEntry.Builder wait) {
-    if (cursor.getTask().getStateMachineVersion() < 2) {
-      wait.clearShielded().clearRetriedStep();
-    }
+
     return cursor.resolve(HistoryEntry.newBuilder().setWait(wait).build());
   }
 

@@ -310,7 +310,7 @@ public final class WorkerCore {
     if (stateMachineVersion < Limits.MIN_SUPPORTED_VERSION) {
       LOG.warn(
           "This worker takes no tasks: the cluster is at state machine version {}, and this SDK"
-              + " needs version {}. Upgrade every node; workers of the previous release keep working",
+              + " needs version {}. Upgrade every node",
           stateMachineVersion,
           Limits.MIN_SUPPORTED_VERSION);
     }

@@ -1,16 +1,18 @@
 package dev.mailrun.sdk.internal.replay;
 
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_OCCURRENCE;
-import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_UNSPECIFIED;
+import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_POSITION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -26,7 +28,11 @@ import org.junit.jupiter.api.Test;
 /** Executions for tasks that only a failover or an upgrade produces. */
 final class HandlerExecutionTest implements TaskOwner {
   private final Task.Builder task =
-      Task.newBuilder().setRunId("run").setInstanceId(7).setStateMachineVersion(2);
+      Task.newBuilder()
+          .setRunId("run")
+          .setInstanceId(7)
+          .setStateMachineVersion(3)
+          .setCodec(CodecRecord.newBuilder().setVersion(CodecVersion.CURRENT));
   private final BlockingQueue<Decision> decisions = new LinkedBlockingQueue<>();
   private final List<String> keys = new CopyOnWriteArrayList<>();
   private final Workflow<Void, ?> parallelHandler =
@@ -62,7 +68,7 @@ final class HandlerExecutionTest implements TaskOwner {
         },
         List.of(createEntry("quote")));
 
-    assertThat(takeCommit().getKeyScheme()).isEqualTo(KEY_SCHEME_UNSPECIFIED);
+    assertThat(takeCommit().getKeyScheme()).isEqualTo(KEY_SCHEME_POSITION);
     assertThat(keys).containsOnly(formatReleasedKey("sea", 1), formatReleasedKey("rail", 2));
   }
 
@@ -72,7 +78,7 @@ final class HandlerExecutionTest implements TaskOwner {
 
     startExecution(parallelHandler, List.of());
 
-    assertThat(takeCommit().getKeyScheme()).isEqualTo(KEY_SCHEME_UNSPECIFIED);
+    assertThat(takeCommit().getKeyScheme()).isEqualTo(KEY_SCHEME_POSITION);
     assertThat(keys).containsOnly(formatReleasedKey("sea", 0), formatReleasedKey("rail", 1));
   }
 
