@@ -19,6 +19,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.logging.LoggingPreferences;
@@ -114,6 +115,11 @@ final class Browser implements AutoCloseable {
           control.sendKeys(keys);
           return true;
         });
+  }
+
+  /** Sends each of {@code keys} to the element that has the focus at that moment. */
+  void pressKeys(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
   }
 
   void waitForText(String selector, String expected) throws Exception {

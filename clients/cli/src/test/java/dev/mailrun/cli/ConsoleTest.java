@@ -9,6 +9,8 @@ import dev.mailrun.server.security.CredentialsDirectory;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
 /** The web console in Chromium, on a secured node. Screenshots go to target/screenshots. */
@@ -320,12 +324,18 @@ final class ConsoleTest {
     TestCluster.waitUntil(
         "the run is overdue", () -> !http.readAllPages("/v1/runs?overdue=true", "runs").isEmpty());
 
+    http.send("held", "note", "r2", "{}");
     browser.executeScript("location.hash = '#/runs?status=overdue'");
     browser.clickLabel("tbody", "held");
     browser.clickLabel("main", "Release timeouts");
     browser.clickLabel("dialog", "Release timeouts");
     assertThat(http.waitForClose("held").at("/result/outcomes/1/type").asText())
         .isEqualTo("timeout");
+
+    browser.clickLabel("main", "Refresh");
+    browser.waitForText(".timeline", "Run closed");
+    assertThat(browser.readTexts(".timeline .title"))
+        .containsSubsequence("#2 note dead letter", "No event for payment timeout");
   }
 
   @Test
@@ -390,10 +400,63 @@ final class ConsoleTest {
     browser.typeText("dialog [name=eventName]", "customs", Keys.ENTER);
     browser.waitForText("dialog .alert", "was not stored");
 
+    browser.executeScript("document.querySelector('dialog .alert').remove()");
     browser.clickLabel("dialog", "Send");
+    browser.waitForText("dialog .alert", "was not stored");
+    assertThat(http.listEventField("conflict", "name")).containsExactly("payment");
+
+    browser.typeText("dialog [name=referenceId]", "unused", Keys.ENTER);
 
     browser.waitForText("#notice", "accepted as event #2");
     assertThat(http.listEventField("conflict", "name")).containsExactly("payment", "customs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Send event", "Cancel", "Terminate"})
+  void secondEnterDoesNotConfirmADialog(String label) throws Exception {
+    String runId = "enter-" + label.length();
+    http.startWaits(runId, "{'name': 'payment'}");
+    http.waitForOpenWait(runId);
+    signIn("#/run?id=" + runId);
+    browser.waitForText("main button", label);
+    browser.executeScript(
+        """
+        addEventListener('submit', () => (window.submitted = true));
+        [...document.querySelectorAll('main button')].find((b) => b.textContent === '%s').focus();"""
+            .formatted(label));
+
+    browser.pressKeys(Keys.ENTER, Keys.ENTER);
+
+    assertThat(browser.executeScript("return window.submitted ?? false")).isEqualTo(false);
+    assertThat(browser.readTexts("dialog[open]")).hasSize(1);
+  }
+
+  @Test
+  void laterPageOfALiveRunShowsNoReadOfAnAbsentEvent() throws Exception {
+    String[] waits = Collections.nCopies(300, "{'name': 'scan'}").toArray(String[]::new);
+    Arrays.fill(waits, 0, 100, "{'name': 'never', 'timeoutMs': 0}");
+    http.startWaits("growing", waits);
+    sendScansAndWait("growing", 0, 150);
+    signIn("#/run?id=growing");
+    browser.waitForText(".footer", "Load more");
+    sendScansAndWait("growing", 150, 155);
+
+    browser.clickLabel(".footer", "Load more");
+
+    browser.waitForText(".timeline li:last-child", "Wait for scan waiting");
+    assertThat(browser.executeScript("return document.querySelector('.timeline').textContent"))
+        .asString()
+        .contains("Read #150 ")
+        .doesNotContain("#151");
+  }
+
+  private static void sendScansAndWait(String runId, int fromIndex, int toIndex) throws Exception {
+    for (int index = fromIndex; index < toIndex; index++) {
+      http.send(runId, "scan", "r" + index, "{}");
+    }
+    TestCluster.waitUntil(
+        "the scans are read", () -> http.describeRun(runId).path("unreadCount").asInt() == 0);
+    http.waitForOpenWait(runId);
   }
 
   @Test

@@ -178,7 +178,7 @@ function openSendDialog(run, reload) {
         ),
       ],
       submitLabel: 'Send',
-      submit: async (values, form) => {
+      submit: async (values) => {
         const {eventName, referenceId, contentType, payload} = values;
         if (contentType === 'application/json') {
           // An accepted event cannot be taken back, so a syntax error is reported first.
@@ -204,9 +204,8 @@ function openSendDialog(run, reload) {
         });
         sessionStorage.removeItem(storageKey);
         if (result.conflict) {
-          form.elements.referenceId.value = generateReferenceId();
           throw new Error(
-            `This event was not stored: event #${result.sequence} has that reference ID, with another name or payload. Send again to store it under a new reference ID.`,
+            `This event was not stored: event #${result.sequence} has that reference ID, with another name or payload. To store both, change the reference ID.`,
           );
         }
         return describeOutcome(result);
@@ -226,15 +225,31 @@ function createInput(label, name, properties = {}) {
   return createField(label, createElement('input', {name, autocomplete: 'off', ...properties}));
 }
 
-/** `submit` gets the fields' values and the form, and returns a notice. A failure reopens it. */
+/**
+ * `submit` gets the fields' values, and returns a notice. A failure reopens the dialog.
+ *
+ * The key press or click that opens a dialog may come twice, and must not confirm it unseen. So
+ * Enter in a field submits only after an edit, and the second click of a double click is ignored.
+ */
 function openDialog({title, explanation, fields = [], submitLabel, submit}, reload) {
   const status = createElement('div');
-  const submitButton = createElement('button.primary', {}, submitLabel);
+  let isEdited = false;
+  const onkeydown = (event) => {
+    if (event.key === 'Enter' && event.target.tagName === 'INPUT' && !isEdited) {
+      event.preventDefault();
+    }
+  };
+  const submitButton = createElement(
+    'button.primary',
+    // A handler that returns false cancels the click.
+    {onclick: (event) => event.detail <= 1},
+    submitLabel,
+  );
   const onsubmit = async (event) => {
     event.preventDefault();
     submitButton.disabled = true;
     try {
-      showNotice(await submit(Object.fromEntries(new FormData(event.target)), event.target));
+      showNotice(await submit(Object.fromEntries(new FormData(event.target))));
       dialog.close();
       // A reload would discard a dialog that was opened during the request.
       if (!isDialogOpen()) {
@@ -251,7 +266,7 @@ function openDialog({title, explanation, fields = [], submitLabel, submit}, relo
     {onclose: () => dialog.open || dialog.remove()},
     createElement(
       'form',
-      {onsubmit},
+      {onsubmit, onkeydown, oninput: () => (isEdited = true)},
       createElement('h2', {}, title),
       explanation && createElement('p.muted', {}, explanation),
       fields,

@@ -24,15 +24,15 @@ import {
 const PAGE_SIZE = 200;
 
 export async function createTimeline(run, reload) {
-  const mailbox = {resource: 'events', field: 'events', items: [], pageToken: ''};
-  const history = {resource: 'history', field: 'entries', items: [], pageToken: ''};
+  const mailbox = createSource('events', 'events', run.eventCount);
+  const history = createSource('history', 'entries', run.historyLength);
   const list = createElement('ol.timeline');
   const footer = createElement('div.footer');
 
   async function loadPages() {
     footer.replaceChildren('Loading…');
     const results = await Promise.allSettled(
-      [mailbox, history].map((source) => loadPage(run.runId, source)),
+      [mailbox, history].map((source) => loadPage(run, source)),
     );
     const alerts = results
       .filter(({reason}) => reason)
@@ -77,13 +77,31 @@ export function createFailure({type, message, stackTrace}) {
   );
 }
 
-async function loadPage(runId, source) {
-  if (source.pageToken !== null) {
-    const query = {pageToken: source.pageToken, pageSize: PAGE_SIZE};
-    const page = await requestJson(['v1', 'runs', runId, source.resource], {query});
-    source.items.push(...page[source.field]);
-    source.pageToken = page.nextPageToken ?? null;
+function createSource(resource, field, itemCount) {
+  return {resource, field, itemCount, items: [], pageToken: ''};
+}
+
+/**
+ * Pages are read at different times, so each is cut to the moment of the description `run`.
+ * Otherwise a later page of the history could read events that the mailbox's pages lack.
+ */
+async function loadPage(run, source) {
+  if (source.pageToken === null) {
+    return;
   }
+  const query = {pageToken: source.pageToken, pageSize: PAGE_SIZE};
+  const page = await requestJson(['v1', 'runs', run.runId, source.resource], {query});
+  if ((page.generation ?? run.generation) !== run.generation) {
+    throw new Error('The run has continued as new. Refresh to see its current history.');
+  }
+  source.items.push(...page[source.field].slice(0, source.itemCount - source.items.length));
+  source.pageToken = source.items.length < source.itemCount ? (page.nextPageToken ?? null) : null;
+}
+
+/** The wait that was open in the description `run` is shown as open. */
+function removeLaterOutcome(run, entry) {
+  const wasOpen = run.openWait && entry.position === run.historyLength - 1;
+  return wasOpen ? {...entry, outcome: null} : entry;
 }
 
 function describeOmissions(run) {
@@ -95,8 +113,9 @@ function describeOmissions(run) {
 
 /** An item is {time, lane, state, title, details}. Items after an unloaded page are left out. */
 function mergeItems(run, mailbox, history, reload) {
-  const eventItems = mailbox.items.map((event) => describeEvent(run, event, history.items, reload));
-  const entryItems = history.items.flatMap(describeEntry);
+  const entries = history.items.map((entry) => removeLaterOutcome(run, entry));
+  const eventItems = mailbox.items.map((event) => describeEvent(run, event, entries, reload));
+  const entryItems = entries.flatMap(describeEntry);
   const getHorizon = (source, items) =>
     source.pageToken === null ? Infinity : (items.at(-1)?.time ?? 0);
   const horizon = Math.min(getHorizon(mailbox, eventItems), getHorizon(history, entryItems));
@@ -105,9 +124,10 @@ function mergeItems(run, mailbox, history, reload) {
   const end =
     run.closedAt == null ? [] : [{time: run.closedAt, lane: 'handler', state: run.status, title}];
   // The sort is stable, so within one millisecond an event precedes the outcome that it caused.
+  const getSortKey = (item) => item.sortKey ?? item.time;
   return [start, ...eventItems, ...entryItems, ...end]
     .filter((item) => item.time <= horizon)
-    .sort((first, second) => first.time - second.time || 0);
+    .sort((first, second) => getSortKey(first) - getSortKey(second) || 0);
 }
 
 function describeEvent(run, event, entries, reload) {
@@ -193,7 +213,7 @@ function describeEntry(entry) {
   }
 }
 
-/** A timeout is placed at its deadline, which decided it, however late it was recorded. */
+/** An outcome is placed at the time of its recording, which a hold puts after the deadline. */
 function describeWaitEntry(wait) {
   const isSleep = wait.names.length === 0;
   const timeout = wait.deadline == null ? 'No timeout' : `Until ${formatTime(wait.deadline)}`;
@@ -216,7 +236,8 @@ function describeWaitEntry(wait) {
     title: 'Wait ended',
   };
   if (wait.outcome === 'timeout') {
-    outcome.time = Math.max(wait.openedAt, wait.deadline);
+    // An event of the same millisecond came too late, and so follows the timeout.
+    outcome.sortKey = Math.max(wait.openedAt, wait.recordedAt - 0.5);
     Object.assign(
       outcome,
       isSleep
