@@ -164,7 +164,7 @@ public interface WorkflowContext {
   /**
    * Starts a run as a child of this one, exactly once.
    *
-   * @throws TerminalException if a run with {@code runId} already exists
+   * @throws ChildStartException if a run with {@code runId} already exists
    */
   default <R> ChildRun<R> startChild(
       String runId, String workflow, @Nullable Object input, Class<R> resultType) {
@@ -181,7 +181,8 @@ public interface WorkflowContext {
    * Starts each of {@code requests} as a child exactly once, up to 256 of them concurrently.
    *
    * @return the children in the order of {@code requests}
-   * @throws TerminalException if a run with one of the IDs already exists. All others are started
+   * @throws ChildStartException if a run with one of the IDs already exists. All others are
+   *     started, and the exception has their handles
    */
   default <R> List<ChildRun<R>> startChildren(List<ChildRequest> requests, Class<R> resultType) {
     return startChildren(requests, TypeToken.of(resultType));

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
@@ -91,6 +92,7 @@ final class ReplayContext implements WorkflowContext {
 
   @Override
   public <T> Received<T> waitFor(EventKey<T> key) {
+    checkNotReserved(key.name());
     return new ReceivedEvent<>(decoder, waits.awaitEvent(key.name()), key.type());
   }
 
@@ -309,7 +311,22 @@ final class ReplayContext implements WorkflowContext {
     return new ReceivedEvent<T>(decoder, event, keys.get(names.indexOf(event.getName())).type());
   }
 
-  private static List<String> getNames(List<? extends EventKey<?>> keys) {
+  /**
+   * A wait on a reserved name would consume a child's outcome, and {@link ChildRun#awaitResult}
+   * would never return. The handler cannot catch the error, because a recorded wait on such a name
+   * still replays.
+   */
+  private void checkNotReserved(String name) {
+    if (name.startsWith(Limits.CHILD_EVENT_PREFIX) && cursor.peek() == null) {
+      var cause =
+          new IllegalArgumentException(
+              "event name \"%s\" is reserved for the outcome of a child; use ChildRun.awaitResult"
+                  .formatted(name));
+      throw gate.unwind(cursor.createFailure(Failures.captureWithStackTrace(cause), true));
+    }
+  }
+
+  private List<String> getNames(List<? extends EventKey<?>> keys) {
     if (keys.isEmpty()) {
       throw new IllegalArgumentException("keys must not be empty");
     }
@@ -318,6 +335,7 @@ final class ReplayContext implements WorkflowContext {
       if (names.contains(key.name())) {
         throw new IllegalArgumentException("keys contains \"" + key.name() + "\" twice");
       }
+      checkNotReserved(key.name());
       names.add(key.name());
     }
     return names;

@@ -17,6 +17,7 @@ import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.ChildStartException;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.ArrayList;
@@ -58,13 +59,14 @@ final class RunMessenger implements ScopedState {
   <R> List<ChildRun<R>> startChildren(List<ChildRequest> requests, TypeToken<R> resultType) {
     List<StartChildEntry> starts = requests.stream().map(this::encodeStart).toList();
     List<ChildRun<R>> children = new ArrayList<>(starts.size());
-    StartChildEntry refused = null;
-    for (StartChildEntry request : starts) {
+    Map<String, String> codesByRunId = new LinkedHashMap<>();
+    for (int requestIndex = 0; requestIndex < starts.size(); requestIndex++) {
+      StartChildEntry request = starts.get(requestIndex);
       HistoryEntry recorded = cursor.peek();
       if (recorded == null) {
-        HistoryEntry batch = createBatch(starts.subList(children.size(), starts.size()));
+        HistoryEntry batch = createBatch(starts.subList(requestIndex, starts.size()));
         for (int index = 0; index <= batch.getStartChild().getFollowingCount(); index++) {
-          ChildRequest child = requests.get(children.size() + index);
+          ChildRequest child = requests.get(requestIndex + index);
           values.checkTransfer("the input of child \"" + child.runId() + "\"", child.input());
         }
         recorded = cursor.resolve(batch);
@@ -75,22 +77,16 @@ final class RunMessenger implements ScopedState {
         HistoryEntry attempted = HistoryEntry.newBuilder().setStartChild(request).build();
         throw cursor.diverge(recorded, Failures.describeCall(attempted));
       }
-      children.add(
-          new Child<>(start.getRunId(), start.getInstanceId(), cursor.getPosition(), resultType));
-      cursor.advance();
-      if (refused == null && start.getResult() != ResultCode.RESULT_CODE_STARTED) {
-        refused = start;
+      if (start.getResult() == ResultCode.RESULT_CODE_STARTED) {
+        children.add(
+            new Child<>(start.getRunId(), start.getInstanceId(), cursor.getPosition(), resultType));
+      } else {
+        codesByRunId.put(start.getRunId(), formatCode(start.getResult()));
       }
+      cursor.advance();
     }
-    if (refused != null && refused.getResult() == ResultCode.RESULT_CODE_UNKNOWN) {
-      throw new TerminalException(
-          "child run \"%s\" may have started and closed before its retention ended"
-              .formatted(refused.getRunId()));
-    }
-    if (refused != null) {
-      throw new TerminalException(
-          "child run \"%s\" was not started: %s"
-              .formatted(refused.getRunId(), formatCode(refused.getResult())));
+    if (!codesByRunId.isEmpty()) {
+      throw new ChildStartException(children, codesByRunId);
     }
     return children;
   }

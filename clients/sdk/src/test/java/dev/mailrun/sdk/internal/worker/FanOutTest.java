@@ -3,10 +3,13 @@ package dev.mailrun.sdk.internal.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.ChildStartException;
 import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -75,8 +78,44 @@ final class FanOutTest {
         },
         (context, index) -> index);
     assertThat(harness.describe().getFailure().getMessage())
-        .isEqualTo("child run \"child-1\" was not started: already_exists");
+        .isEqualTo(
+            "2 of 3 children were started; child run \"child-1\" was not started: already_exists");
     assertThat(harness.describe("child-2").getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  void exceptionOfAPartialStartHasTheHandlesOfTheStartedChildren() {
+    runFamily(
+        (context, unused) -> {
+          context.startChild("child-1", "child", 7, Integer.class);
+          try {
+            return startChildren(context, 3).size();
+          } catch (ChildStartException e) {
+            return e.codesByRunId() + " " + context.awaitResults(e.<Integer>startedChildren());
+          }
+        },
+        (context, index) -> index);
+    assertThat(harness.getResultJson()).isEqualTo("\"{child-1=already_exists} [0, 2]\"");
+  }
+
+  @Test
+  void waitOnTheNameOfAChildOutcomeParksTheRunAndLeavesTheOutcomeUnread() {
+    var outcome = EventKey.of("mailrun:child:child-0", byte[].class);
+    Workflow<Integer, Integer> child = (context, index) -> 5;
+    runFamily(
+        (context, unused) -> {
+          ChildRun<Integer> started = startChildren(context, 1).getFirst();
+          context.waitForAny(List.of(outcome), WaitOptions.NO_TIMEOUT);
+          return started.awaitResult();
+        },
+        child);
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(harness.describe().getFailure().getMessage()).contains("is reserved");
+
+    runFamily((context, unused) -> startChildren(context, 1).getFirst().awaitResult(), child);
+    harness.resume();
+
+    assertThat(harness.getResultJson()).isEqualTo("5");
   }
 
   @Test
