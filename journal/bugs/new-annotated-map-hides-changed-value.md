@@ -10,7 +10,7 @@ VALUE-1. By docs/values.md, a run parks if it sends an object that would decode 
 
 ## How it showed
 
-In [annotated-map-hides-changed-value.py](../reproductions/annotated-map-hides-changed-value.py), a child's input has a
+In `reproductions/annotated-map-hides-changed-value.py`, a child's input has a
 `@JsonIgnoreProperties("draft") Map<String, Pickup>`, and a pickup's time has the pattern `hh:mm`. The parent sends 15:30, and the child gets 03:30 (2 of 2).
 
 ## Control

@@ -11,7 +11,7 @@ It exempts a getter that reads the clock, but the second store below reads none.
 
 ## How it showed
 
-[clock-strategy-hides-lost-elements.py](../reproductions/clock-strategy-hides-lost-elements.py) sends an event with `"parcels": ["a", "b"]` over HTTP.
+`reproductions/clock-strategy-hides-lost-elements.py` sends an event with `"parcels": ["a", "b"]` over HTTP.
 `getParcels()` delegates to a store behind an interface. One store filters its map by `Instant.now()`, and the other copies its list into one from a `Supplier`.
 With either, the handler gets an empty list and no error (2 of 2).
 

@@ -35,7 +35,7 @@ In two of them one node ended its replay 4 s before the others, which speaks aga
 
 ## One cause: workers wait for their TLS handshakes
 
-With three nodes and 120 workers on four cores, [the script](../reproductions/full-restart-repeats-steps.py) repeated 29 of 200 steps
+With three nodes and 120 workers on four cores, `reproductions/full-restart-repeats-steps.py` repeated 29 of 200 steps
 in one run. The 360 connections took over 2 s, and the repeats began while the last of them were still opening.
 `HandshakeLimiter` gives handshakes a quarter of the loop's time, but `ReclaimWindow` takes a missing worker for dead after 0.6 to 2 s.
 This fits the runs of [core-check](../core-check.md), but not the runs with two workers above.

@@ -12,7 +12,7 @@ VALUE-6: a caught `PayloadDecodeException` is recorded, and the handler goes on.
 
 ## How it showed
 
-[graceful-close-loses-tasks-in-transit.py](../reproductions/graceful-close-loses-tasks-in-transit.py) deploys the same code 20 times under a new build ID,
+`reproductions/graceful-close-loses-tasks-in-transit.py` deploys the same code 20 times under a new build ID,
 while 8 threads send malformed events. No step follows the decoding. In 3 and 2 of 20 deploys, 2 to 10 runs were parked with
 "event 1, on which a lost task of another build may have acted".
 

@@ -11,7 +11,7 @@ VALUE-1. docs/values.md lists as an error: "Elements for a collection that has n
 
 ## How it showed
 
-[stateless-strategy-hides-lost-elements.py](../reproductions/stateless-strategy-hides-lost-elements.py) sends `{"id": "17", "parcels": ["a", "b"]}`
+`reproductions/stateless-strategy-hides-lost-elements.py` sends `{"id": "17", "parcels": ["a", "b"]}`
 over HTTP. `getParcels()` returns `order.sortParcels(this)`, where `order` is a lambda in a final field, which sorts the shipment's private list.
 The handler gets an empty list and no error (2 of 2).
 
