@@ -4,7 +4,7 @@ ARCHIVE = mailrun-$(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
 # Training the server's cache takes most of a build; AOT_CACHES=client skips it.
 AOT_CACHES ?= client server
 
-.PHONY: build demo dist test format clean
+.PHONY: build demo dist check test format clean
 
 build:
 	rm -rf clients/cli/target/lib clients/cli/target/*.jar
@@ -21,11 +21,11 @@ demo: build
 dist: build
 	rm -rf dist
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/testkit -am deploy
-	mkdir dist/$(ARCHIVE)
-	cp -R bin lib docs README.md CHANGELOG.md LICENSE dist/maven dist/$(ARCHIVE)
-	rm -f dist/$(ARCHIVE)/lib/*.aot
-	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
-	rm -r dist/$(ARCHIVE)
+	scripts/create-archive $(ARCHIVE)
+
+# The inner loop: formatting, compilation and the tests that need no cluster, browser or simulator.
+check:
+	$(MAVEN) -Dquick -DforkCount=0.25C -pl '!tools/simulator,!clients/cli' spotless:check test
 
 test:
 	$(MAVEN) spotless:check verify

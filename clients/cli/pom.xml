@@ -29,11 +29,13 @@
       <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-simulator</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-verification</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -24,14 +24,15 @@ import dev.mailrun.cli.process.GatewayCommand;
 import dev.mailrun.cli.process.ServerCommand;
 import dev.mailrun.cli.process.WorkerCommand;
 import dev.mailrun.protocol.PrintableText;
-import dev.mailrun.simulator.SimulateCommand;
-import dev.mailrun.verification.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -74,9 +75,14 @@ public final class Main {
           new Subcommand("credentials", CredentialsCommand.class),
           new Subcommand("client-aot-training", ClientAotTrainingCommand.class),
           new Subcommand("server-aot-training", ServerAotTrainingCommand.class),
-          new Subcommand("bench", BenchCommand.class),
-          new Subcommand("simulate", SimulateCommand.class),
-          new Subcommand("verify", VerifyCommand.class));
+          new Subcommand("bench", BenchCommand.class));
+
+  /** The classes of the subcommands that a checkout has and the distribution archive lacks. */
+  private static final SortedMap<String, String> TOOL_CLASS_NAMES =
+      new TreeMap<>(
+          Map.of(
+              "simulate", "dev.mailrun.simulator.SimulateCommand",
+              "verify", "dev.mailrun.verification.VerifyCommand"));
 
   private Main() {}
 
@@ -105,6 +111,9 @@ public final class Main {
     for (Subcommand subcommand : named.isEmpty() ? SUBCOMMANDS : named) {
       commandLine.addSubcommand(subcommand.name(), subcommand.type());
     }
+    if (named.isEmpty()) {
+      addTools(commandLine);
+    }
     addHelpOptions(commandLine);
     String version = Main.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version("mailrun " + Objects.toString(version, "(unpackaged)"));
@@ -119,6 +128,14 @@ public final class Main {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .registerConverter(Duration.class, Units::parseDuration);
+  }
+
+  private static void addTools(CommandLine commandLine) {
+    TOOL_CLASS_NAMES.forEach(
+        (name, className) -> {
+          Class<?> type = Class.forName(Main.class.getModule(), className);
+          commandLine.addSubcommand(name, type == null ? AbsentToolCommand.class : type);
+        });
   }
 
   private static void addHelpOptions(CommandLine commandLine) {
