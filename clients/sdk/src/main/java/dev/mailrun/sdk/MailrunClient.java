@@ -258,14 +258,26 @@ public final class MailrunClient implements AutoCloseable {
   private <T> CompletableFuture<T> executeAsync(
       Command command, Function<CommandResult, T> interpreter) {
     var future = new CompletableFuture<T>();
+    ClassLoader callerLoader = Thread.currentThread().getContextClassLoader();
     session.submit(
         command,
         timeoutNanos,
-        result -> runCallback(() -> completeFuture(future, interpreter, result)));
+        result -> runCallback(callerLoader, () -> completeFuture(future, interpreter, result)));
     return future;
   }
 
-  private void runCallback(Runnable callback) {
+  private void runCallback(@Nullable ClassLoader contextLoader, Runnable action) {
+    Runnable callback =
+        () -> {
+          Thread thread = Thread.currentThread();
+          ClassLoader ownLoader = thread.getContextClassLoader();
+          thread.setContextClassLoader(contextLoader);
+          try {
+            action.run();
+          } finally {
+            thread.setContextClassLoader(ownLoader);
+          }
+        };
     try {
       callbackExecutor.execute(callback);
     } catch (RejectedExecutionException e) {
@@ -309,7 +321,8 @@ public final class MailrunClient implements AutoCloseable {
     /**
      * Sets where the futures of the asynchronous methods complete. The default is a new virtual
      * thread each, so dependent actions may block. {@code Runnable::run} completes them on the I/O
-     * thread, which is cheaper; an action that blocks there stalls every request of the client.
+     * thread, which is cheaper; an action that blocks there stalls every request of the client. A
+     * future completes with the context class loader of the thread that requested it.
      */
     public Builder callbackExecutor(Executor callbackExecutor) {
       this.callbackExecutor = callbackExecutor;

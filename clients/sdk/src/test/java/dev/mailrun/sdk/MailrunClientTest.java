@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -196,5 +197,34 @@ class MailrunClientTest {
         .isThrownBy(
             () -> MailrunClient.builder(ConnectionOptions.of("http://127.0.0.1:7420")).build())
         .withMessageContaining("host:port");
+  }
+
+  @Test
+  void futureCompletesWithTheContextClassLoaderOfItsCaller() throws Exception {
+    answerWith(ResultCode.RESULT_CODE_ACCEPTED);
+    var callbacks = new LinkedBlockingQueue<Runnable>();
+    ClassLoader expected = new ClassLoader() {};
+    Thread thread = Thread.currentThread();
+    ClassLoader ownLoader = thread.getContextClassLoader();
+    try (MailrunClient queuingClient =
+        MailrunClient.builder(ConnectionOptions.of(node.address))
+            .callbackExecutor(callbacks::add)
+            .build()) {
+      thread.setContextClassLoader(expected);
+      CompletableFuture<ClassLoader> actual;
+      try {
+        actual =
+            queuingClient
+                .sendAsync("run", PAYMENT, new Payment(5), REFERENCE)
+                .thenApply(result -> Thread.currentThread().getContextClassLoader());
+      } finally {
+        thread.setContextClassLoader(ownLoader);
+      }
+
+      callbacks.take().run();
+
+      assertThat(actual).isCompletedWithValue(expected);
+      assertThat(thread.getContextClassLoader()).isSameAs(ownLoader);
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 final class AttemptThread extends Thread {
   private AttemptThread(Runnable attempt) {
     super(null, attempt, "mailrun-test-step", 0, /* inheritInheritableThreadLocals= */ false);
+    setContextClassLoader(Thread.currentThread().getContextClassLoader());
   }
 
   static void runAndJoin(Runnable attempt) {

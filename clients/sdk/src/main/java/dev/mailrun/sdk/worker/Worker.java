@@ -39,13 +39,17 @@ public final class Worker implements AutoCloseable {
 
   private Worker(Builder builder, WorkerSettings settings) {
     shutdownTimeout = builder.shutdownTimeout;
-    var stepPool = new HandlerThreadPool("mailrun-step");
+    ClassLoader loader =
+        ApplicationLoaders.selectLoader(
+            Thread.currentThread().getContextClassLoader(),
+            builder.workflows.stream().map(workflow -> workflow.handler().getClass()));
+    var stepPool = new HandlerThreadPool("mailrun-step", loader);
     core =
         new WorkerCore(
             loop,
             new NettyNetwork(loop, ClientTls.createContext(builder.connection), null),
             HandlerEnvironment.createThreaded(stepPool.createQueue()),
-            new HandlerThreadPool("mailrun-handler")::createQueue,
+            new HandlerThreadPool("mailrun-handler", loader)::createQueue,
             stepPool::createQueue,
             settings,
             builder.workflows);
@@ -167,7 +171,11 @@ public final class Worker implements AutoCloseable {
       return this;
     }
 
-    /** Starts the worker, which connects in the background. */
+    /**
+     * Starts the worker, which connects in the background. Handlers, steps and codecs run with the
+     * context class loader of the calling thread, or with the loader of the handlers if that one
+     * cannot load them.
+     */
     public Worker start() {
       if (workflows.isEmpty()) {
         throw new IllegalStateException("register at least one workflow before start");

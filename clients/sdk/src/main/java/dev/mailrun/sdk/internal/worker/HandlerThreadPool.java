@@ -42,6 +42,7 @@ public final class HandlerThreadPool {
       ModuleLayer.boot().findModule("java.management").isPresent();
 
   private final String threadName;
+  private final @Nullable ClassLoader contextLoader;
   private final AtomicInteger platformThreadCount = new AtomicInteger();
 
   /** Guards all of the following fields, and those of the queues. */
@@ -51,9 +52,18 @@ public final class HandlerThreadPool {
   private final SequencedSet<PoolThread> idleThreads = new LinkedHashSet<>();
   private @Nullable PoolThread searcher;
 
-  /** Creates a pool of daemon threads, which end when they have been idle for 10 seconds. */
+  /**
+   * Creates a pool of daemon threads, which end when they have been idle for 10 seconds. Each job
+   * starts with the context class loader that the calling thread has now.
+   */
   public HandlerThreadPool(String threadName) {
+    this(threadName, Thread.currentThread().getContextClassLoader());
+  }
+
+  /** Creates a pool whose jobs start with {@code contextLoader} as their context class loader. */
+  public HandlerThreadPool(String threadName, @Nullable ClassLoader contextLoader) {
     this.threadName = threadName;
+    this.contextLoader = contextLoader;
   }
 
   /** Returns a new queue. Its caller bounds the number of jobs. */
@@ -194,6 +204,7 @@ public final class HandlerThreadPool {
         awaitWakeUp(parkNanos);
         return true;
       }
+      Thread.currentThread().setContextClassLoader(contextLoader);
       job.run();
       // A thread that ends here is no searcher, and canStartJob removes it from computingThreads.
       return ThreadLocalCleaner.removeValues();

@@ -91,4 +91,19 @@ final class HandlerThreadPoolTest {
 
     assertThat(isReusable.join()).isTrue();
   }
+
+  @Test
+  void jobStartsWithTheContextClassLoaderOfItsPool() {
+    ClassLoader expected = new ClassLoader() {};
+    Executor queue = new HandlerThreadPool("test-handler", expected).createQueue();
+    for (int index = 0; index < 100; index++) {
+      CompletableFuture.runAsync(
+              () -> {
+                assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(expected);
+                Thread.currentThread().setContextClassLoader(null);
+              },
+              queue)
+          .join();
+    }
+  }
 }
