@@ -12,8 +12,8 @@ public final class MapLineages {
   }
 
   /**
-   * Returns whether a node ID that both have assigned has different growth tokens. An earlier
-   * release assigns an ID without a token, but never drops one, so a missing token differs too.
+   * Returns whether a node ID that both have assigned has different growth tokens. No map drops a
+   * token, so a missing one differs too.
    */
   public static boolean hasDiverged(ClusterMap map, MapLineage lineage) {
     MapLineage own = getLineage(map);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
@@ -41,7 +42,13 @@ final class CrashingWorker implements NodeConnection.Listener {
       for (String address : addresses) {
         loop.execute(
             () ->
-                new NodeConnection(address, context, ClientHello.getDefaultInstance(), worker)
+                new NodeConnection(
+                        address,
+                        context,
+                        ClientHello.newBuilder()
+                            .setLineage(MapLineage.getDefaultInstance())
+                            .build(),
+                        worker)
                     .editNextFrame()
                     .setWorkerHello(hello)
                     .setCredits(taskCount)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -85,7 +86,11 @@ class PipelinedSendsTest {
       String address = cluster.getClientAddresses().get(nodeIndex);
       loop.execute(
           () ->
-              new NodeConnection(address, context, ClientHello.getDefaultInstance(), handler)
+              new NodeConnection(
+                      address,
+                      context,
+                      ClientHello.newBuilder().setLineage(MapLineage.getDefaultInstance()).build(),
+                      handler)
                   .send(request, handler));
       return result.join();
     }

@@ -34,7 +34,7 @@ public final class TestCluster {
   public final List<ByteString> acknowledged = new ArrayList<>();
   int confirmedReadCount;
 
-  /** Whether batches lack their fitness reports, as those of release 0.1.0 do. */
+  /** Whether batches lack their fitness reports. */
   boolean dropsFitnessReports;
 
   int messageCount;

@@ -3,11 +3,13 @@ package dev.mailrun.server;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
@@ -54,6 +56,7 @@ final class WarmUpLoad implements ConnectionHandler {
   public void onOpen(Connection connection) {
     ClientFrame.Builder output =
         ClientFrame.newBuilder()
+            .setHello(ClientHello.newBuilder().setLineage(MapLineage.getDefaultInstance()))
             .setWorkerHello(
                 WorkerHello.newBuilder()
                     .setWorkerId(NAME)

@@ -237,45 +237,6 @@ class ForkTest {
     assertThat(results.getFirst().getCode()).isNotEqualTo(ResultCode.RESULT_CODE_STARTED);
   }
 
-  @Test
-  void deliveryWithoutANodeHelloIsRefused() {
-    startCluster(1);
-    Command.Builder delivery = createStart("child").toBuilder();
-    delivery.getStartBuilder().setParentRunId("parent");
-    List<CommandResult> results = new ArrayList<>();
-
-    long timeoutNanos = Duration.ofSeconds(10).toNanos();
-    simulation
-        .cluster
-        .getClients()
-        .getFirst()
-        .execute(client -> client.submit(delivery.build(), timeoutNanos, results::add));
-    runUntil(() -> !results.isEmpty());
-
-    assertThat(CopyScenarios.describeRun(simulation, nodes.getFirst(), "child").getCode())
-        .isEqualTo(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
-    assertThat(results.getFirst().getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
-    assertThat(results.getFirst().getMessage()).contains("node hello");
-  }
-
-  /** The client stands for a copy that runs 0.1.0, whose forwarder is a plain ClusterClient. */
-  @Test
-  @ExpectedToFail("A node of 0.1.0 forwards a request with the hello and the frames of a client")
-  void requestForwardedWithoutANodeHelloIsRefused() {
-    startCluster(1);
-    List<CommandResult> results = new ArrayList<>();
-
-    long timeoutNanos = Duration.ofSeconds(10).toNanos();
-    simulation
-        .cluster
-        .getClients()
-        .getFirst()
-        .execute(client -> client.submit(createStart("run"), timeoutNanos, results::add));
-    runUntil(() -> !results.isEmpty());
-
-    assertThat(results.getFirst().getCode()).isNotEqualTo(ResultCode.RESULT_CODE_STARTED);
-  }
-
   private void startCluster(long seed) {
     simulation = Simulation.start(Scenario.MISSED_SPLIT, seed, null);
     simulation.scheduler.runFor(Duration.ofSeconds(3));

@@ -95,11 +95,8 @@ public final class ClusterCommand {
           ApiClient.createObject()
               .put("nodeCount", nodeCount)
               .put("replicationFactor", replicationFactor)
-              .put("partitionCount", partitionCount);
-      if (forRestore) {
-        // Earlier releases refuse the field.
-        body.put("forRestore", true);
-      }
+              .put("partitionCount", partitionCount)
+              .put("forRestore", forRestore);
       ApiRequest request = ApiRequest.of("POST", "v1", "cluster", "init").withJson(body);
       return Polling.retryCall(
           wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(request));

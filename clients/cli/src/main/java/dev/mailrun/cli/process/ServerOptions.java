@@ -89,7 +89,7 @@ final class ServerOptions {
       description = "RocksDB's write buffer; up to two exist, outside the heap.")
   private long memtableBytes = StoreSettings.DEFAULT.memtableBytes();
 
-  /** Has no effect. A configuration of the second release may contain it. */
+  /** Has no effect. A configuration of 0.2.0 may contain it. */
   @SuppressWarnings("UnusedVariable")
   @Option(names = "--record-log", arity = "1", hidden = true)
   private boolean recordLog;

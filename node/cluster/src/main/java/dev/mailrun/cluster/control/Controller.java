@@ -187,7 +187,7 @@ final class Controller {
     next = MapEdits.banNodes(next, bannedNodeIds);
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values(), environment.random());
-    next = MapEdits.raiseStateMachineVersion(next);
+    next = MapEdits.raiseStateMachineVersion(next, environment.random());
     next = SettingsEdits.applyReports(next, observations.reportsByGroupId().values());
     next = SettingsEdits.initializeSettings(next);
     applicantsByName.clear();

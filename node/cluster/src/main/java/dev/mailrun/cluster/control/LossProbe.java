@@ -73,12 +73,9 @@ final class LossProbe {
     context.environment().loop().schedule(DURATION_NANOS, finish);
   }
 
-  /** The first release answers without its node ID. */
   private static boolean isAnswerOf(SeedResponse holder, NodeInfo node, Topology topology) {
     return holder.getClusterId().equals(topology.getMap().getClusterId())
-        && (holder.getNodeId() == 0
-            ? !topology.isAddressReused(node)
-            : holder.getNodeId() == node.getId());
+        && holder.getNodeId() == node.getId();
   }
 
   void start(CallClient calls) {

@@ -7,6 +7,7 @@ import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.NodeReport;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.protocol.NodeState;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class MapEdits {
   /** A client's hello holds every token, and is limited to 16 KiB. */
   private static final int MAX_GROWTH_TOKENS = 256;
+
+  /** A map that switches to this version gets a growth token, unless it has one or never grew. */
+  private static final int GROWTH_TOKEN_VERSION = 4;
 
   private MapEdits() {}
 
@@ -66,16 +70,36 @@ final class MapEdits {
     return next.build();
   }
 
-  /** Raises the version to what every node supports. A dead node counts, since it may return. */
-  static ClusterMap raiseStateMachineVersion(ClusterMap map) {
-    int supported =
-        map.getNodesList().stream()
-            .mapToInt(NodeInfo::getSupportedStateMachineVersion)
-            .min()
-            .orElse(0);
-    return supported > map.getStateMachineVersion()
-        ? map.toBuilder().setStateMachineVersion(supported).build()
-        : map;
+  /**
+   * Raises the version to what every node supports. A dead node counts, since it may return, but
+   * only with a release that the handshake accepts.
+   */
+  static ClusterMap raiseStateMachineVersion(ClusterMap map, RandomGenerator random) {
+    int supported = map.getNodesList().stream().mapToInt(MapEdits::getLeastVersion).min().orElse(0);
+    if (supported <= map.getStateMachineVersion()) {
+      return map;
+    }
+    ClusterMap.Builder next = map.toBuilder().setStateMachineVersion(supported);
+    // Releases 0.1.0 and 0.2.0 grew a map without a token. The token takes a node ID of its own,
+    // because an earlier map that has assigned its key and lacks it would count as diverged.
+    if (supported >= GROWTH_TOKEN_VERSION
+        && map.getStateMachineVersion() < GROWTH_TOKEN_VERSION
+        && map.getLastNodeId() > 1
+        && map.getGrowthTokensCount() == 0) {
+      int unusedNodeId = map.getLastNodeId() + 1;
+      next.setLastNodeId(unusedNodeId).putGrowthTokens(unusedNodeId, createGrowthToken(random));
+    }
+    return next.build();
+  }
+
+  private static int getLeastVersion(NodeInfo node) {
+    return node.getState() == NodeState.NODE_STATE_DEAD
+        ? Math.max(node.getSupportedStateMachineVersion(), Limits.MIN_SUPPORTED_VERSION)
+        : node.getSupportedStateMachineVersion();
+  }
+
+  private static long createGrowthToken(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
   }
 
   /** Adds {@code applicants}, whose names are distinct. Each replaces a dead node of its name. */
@@ -96,7 +120,7 @@ final class MapEdits {
       }
       int nodeId = next.getLastNodeId() + 1;
       if (next.getNodesCount() == 1 && next.getGrowthTokensCount() < MAX_GROWTH_TOKENS) {
-        next = next.toBuilder().putGrowthTokens(nodeId, random.nextLong(1, Long.MAX_VALUE)).build();
+        next = next.toBuilder().putGrowthTokens(nodeId, createGrowthToken(random)).build();
       }
       NodeInfo.Builder node =
           info.toBuilder().setId(nodeId).setState(NodeState.NODE_STATE_ACTIVE).clearIntent();

@@ -20,9 +20,8 @@ import java.util.Map;
  */
 final class Reconciler {
   /** The state machine version from which every node decodes a joint configuration. */
-  private static final int JOINT_CONFIGURATION_VERSION = 3;
-
   private final ControlContext context;
+
   private final ControlChannel channel;
   private final ReportRoute route;
   private final ReplicaManager replicas;
@@ -145,8 +144,7 @@ final class Reconciler {
     switch (step.action()) {
       case ADD_LEARNER -> replicas.addLearner(groupId, step.nodeId());
       case PROMOTE_LEARNER -> {
-        int version = context.getTopology().getMap().getStateMachineVersion();
-        if (step.replacedId() != 0 && version >= JOINT_CONFIGURATION_VERSION) {
+        if (step.replacedId() != 0) {
           replicas.replaceVoter(groupId, step.nodeId(), step.replacedId());
         } else {
           replicas.promoteLearner(groupId, step.nodeId());

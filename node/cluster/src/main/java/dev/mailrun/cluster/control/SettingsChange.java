@@ -49,7 +49,7 @@ final class SettingsChange {
       return;
     }
     if (!SettingsEdits.isInitialized(status.getSettings())) {
-      awaitInitialSettings(changes, status);
+      awaitInitialSettings(changes);
       return;
     }
     ClusterSettings merged = status.getSettings().toBuilder().mergeFrom(changes).build();
@@ -66,13 +66,9 @@ final class SettingsChange {
     controller.execute(request.build(), response -> awaitRevision(baseRevision + 1, response));
   }
 
-  /** A fork of version 1 has a later version before its nodes have reported their settings. */
-  private void awaitInitialSettings(ClusterSettings changes, ClusterStatus status) {
-    if (status.getStateMachineVersion() < 2) {
-      reportError(
-          AdminError.Code.FAILED_PRECONDITION,
-          "Cluster settings need state machine version 2; upgrade every node first");
-    } else if (loop.getNanoTime() - startNanos > APPLY_TIMEOUT_NANOS) {
+  /** A new or upgraded cluster has no settings until its nodes have reported theirs. */
+  private void awaitInitialSettings(ClusterSettings changes) {
+    if (loop.getNanoTime() - startNanos > APPLY_TIMEOUT_NANOS) {
       reportError(AdminError.Code.UNAVAILABLE, "Not every node has reported its settings");
     } else {
       loop.schedule(POLL_INTERVAL_NANOS, () -> start(changes));

@@ -17,6 +17,7 @@ import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.Slots;
 import java.util.HashMap;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * requests. All other nodes learn the record when they next poll that seed.
  */
 public final class Founder {
-  private static final int AWAITING_RESTORE_VERSION = 3;
 
   private final SeedClient seedClient;
   private final RandomGenerator random;
@@ -125,11 +125,10 @@ public final class Founder {
     }
     Map<String, NodeInfo> nodesByName = new HashMap<>();
     for (NodeInfo node : listNodes()) {
-      if (request.getForRestore()
-          && node.getSupportedStateMachineVersion() < AWAITING_RESTORE_VERSION) {
+      if (node.getSupportedStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
         return createError(
             FAILED_PRECONDITION,
-            "The release of node %s cannot await a restore; upgrade it".formatted(node.getName()));
+            "Node %s runs release 0.1.0 or 0.2.0; upgrade it".formatted(node.getName()));
       }
       NodeInfo namesake = nodesByName.put(node.getName(), node);
       if (namesake != null) {

@@ -2,8 +2,10 @@ package dev.mailrun.cluster.formation;
 
 import dev.mailrun.cluster.map.NodeLabels;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.peer.PeerReleases;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,9 @@ public final class JoinRules {
   public static @Nullable String findRefusal(Topology topology, NodeInfo applicant) {
     if (!NodeLabels.isValid(applicant)) {
       return INVALID_LABEL;
+    }
+    if (applicant.getSupportedStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
+      return PeerReleases.FULL_STOP_REFUSAL;
     }
     int version = topology.getMap().getStateMachineVersion();
     if (applicant.getSupportedStateMachineVersion() < version) {

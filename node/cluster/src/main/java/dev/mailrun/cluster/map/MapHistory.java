@@ -36,7 +36,7 @@ public final class MapHistory {
 
   public void apply(MapUpdate update) {
     ClusterMap map = MapDeltas.applyUpdate(topology.getMap(), update);
-    // A node of an earlier release does not compare lineages, and so can pass on a diverged map.
+    // A connection can be older than the token that shows that its two maps have diverged.
     if (map.getVersion() == getVersion()
         || MapLineages.hasDiverged(topology.getMap(), MapLineages.getLineage(map))) {
       return;

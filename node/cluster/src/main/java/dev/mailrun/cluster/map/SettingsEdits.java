@@ -16,7 +16,6 @@ import java.util.function.ToLongFunction;
  * its own. A leader with an outdated map therefore cannot undo a change, such as a timeout hold.
  */
 public final class SettingsEdits {
-  private static final int MIN_STATE_MACHINE_VERSION = 2;
 
   /** Exceeds the changes by which a copied partition can be ahead of the copied map. */
   private static final long COPY_REVISION_INCREMENT = 1L << 32;
@@ -80,7 +79,6 @@ public final class SettingsEdits {
    */
   public static ClusterMap initializeSettings(ClusterMap map) {
     if (isInitialized(map.getSettings())
-        || map.getStateMachineVersion() < MIN_STATE_MACHINE_VERSION
         || !map.getNodesList().stream()
             .allMatch(
                 node ->

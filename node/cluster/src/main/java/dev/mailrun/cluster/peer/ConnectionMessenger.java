@@ -187,6 +187,11 @@ public final class ConnectionMessenger implements PeerMessenger {
     }
 
     @Override
+    public @Nullable String checkAnswer(Handshake answer) {
+      return PeerReleases.checkAnswer(answer, directory.getMap());
+    }
+
+    @Override
     public boolean winsSimultaneousConnect(int nodeId) {
       return identity != null && identity.nodeId() < nodeId;
     }

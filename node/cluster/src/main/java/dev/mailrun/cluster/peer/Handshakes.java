@@ -1,6 +1,7 @@
 package dev.mailrun.cluster.peer;
 
 import dev.mailrun.cluster.wire.Handshake;
+import dev.mailrun.protocol.Limits;
 
 /** Builds the first frame of a connection. */
 final class Handshakes {
@@ -9,7 +10,9 @@ final class Handshakes {
   private Handshakes() {}
 
   static Handshake.Builder newHandshake() {
-    return Handshake.newBuilder().setProtocolVersion(PROTOCOL_VERSION);
+    return Handshake.newBuilder()
+        .setProtocolVersion(PROTOCOL_VERSION)
+        .setMinSupportedVersion(Limits.MIN_SUPPORTED_VERSION);
   }
 
   /** The other side closes the connection after it has read {@code reason}. */

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * if the address that the receiver knows for the sender answers with the hello's random process ID.
  * Silence is a refusal, because the real node may be merely cut off. Outbound connections need no
  * check, since they go to that address.
- *
- * <p>The first release has process ID 0 in both messages, so it passes during an upgrade, and stops
- * passing for a node as soon as that node is upgraded.
  */
 final class HelloVerifier {
   private static final Handshake DIVERGENCE_REFUSAL =
@@ -117,10 +114,9 @@ final class HelloVerifier {
         && !hasDiverged();
   }
 
-  /** A copy states the listed address, unless it runs the first release. */
+  /** A copy states the listed address. */
   private boolean mayHaveReusedSenderId() {
     return directory.mayHaveReusedNodeIds()
-        && hello.getSenderProcessId() != 0
         && !getSenderAddress().equals(hello.getSenderPeerAddress());
   }
 

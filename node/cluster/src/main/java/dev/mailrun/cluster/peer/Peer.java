@@ -47,6 +47,9 @@ final class Peer {
     /** Connects and sends the hello. Returns null if the address of the node is unknown. */
     @Nullable Connection connect(int nodeId, ConnectionHandler handler);
 
+    /** Returns why the release of a node that has accepted the hello is refused, or null. */
+    @Nullable String checkAnswer(Handshake answer);
+
     boolean winsSimultaneousConnect(int nodeId);
 
     void onMessage(int nodeId, Envelope envelope) throws InvalidProtocolBufferException;
@@ -331,17 +334,23 @@ final class Peer {
     }
 
     private void handleHandshake(Handshake handshake) {
-      if (handshake.hasHello()) {
+      String reason =
+          handshake.hasHello()
+              ? host.checkAnswer(handshake)
+              : TextFormat.escapeBytes(handshake.getRefusalBytes());
+      if (reason == null) {
         markEstablished();
         return;
       }
-      String reason = TextFormat.escapeBytes(handshake.getRefusalBytes());
       if (handshake.getFenced()) {
         host.onFenced(new FencedException(nodeId, reason));
       } else if (!reason.equals(lastRefusal)) {
         lastRefusal = reason;
         LOG.error(
-            "The process at the address of node {} refuses the connection: {}", nodeId, reason);
+            "The process at the address of node {} {}: {}",
+            nodeId,
+            handshake.hasHello() ? "runs an earlier release" : "refuses the connection",
+            reason);
       }
       close();
     }

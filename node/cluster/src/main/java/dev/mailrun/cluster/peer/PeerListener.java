@@ -122,11 +122,12 @@ public final class PeerListener {
             response ->
                 connection.send(Handshakes.newHandshake().setSeedResponse(response).build()));
       } else {
-        handleHello(connection, handshake.getHello());
+        handleHello(connection, handshake);
       }
     }
 
-    private void handleHello(Connection connection, Hello hello) {
+    private void handleHello(Connection connection, Handshake handshake) {
+      Hello hello = handshake.getHello();
       ConnectionMessenger.Identity identity = messenger.getIdentity();
       if (identity == null) {
         seedHandler.onUnexpectedHello(hello);
@@ -135,11 +136,14 @@ public final class PeerListener {
       }
       var verifier = new HelloVerifier(identity, messenger.getDirectory(), hello);
       Handshake refusal = verifier.checkHello();
-      if (refusal != null && !refusal.getFenced() && verifier.mayBeSuperseded()) {
+      String releaseRefusal = PeerReleases.checkHello(handshake, messenger.getDirectory().getMap());
+      if (refusal == null && releaseRefusal != null) {
+        connection.send(Handshakes.createRefusal(releaseRefusal));
+      } else if (refusal != null && !refusal.getFenced() && verifier.mayBeSuperseded()) {
         dialBack =
             verifier.checkSupersession(seedClient, () -> answerHello(connection, hello, refusal));
       } else if (refusal != null) {
-        refuseHello(connection, hello, refusal);
+        connection.send(refusal);
       } else {
         dialBack = verifier.dialBack(seedClient, result -> answerHello(connection, hello, result));
       }
@@ -153,18 +157,10 @@ public final class PeerListener {
       if (messenger.getIdentity() == null) {
         connection.close();
       } else if (refusal != null) {
-        refuseHello(connection, hello, refusal);
+        connection.send(refusal);
       } else {
         cancelTimeout();
         link = messenger.acceptLink(hello.getSenderNodeId(), connection);
-      }
-    }
-
-    private void refuseHello(Connection connection, Hello hello, Handshake refusal) {
-      if (refusal.getFenced() && hello.getSenderProcessId() == 0) {
-        link = FirstReleaseFence.acceptLink(connection);
-      } else {
-        connection.send(refusal);
       }
     }
 

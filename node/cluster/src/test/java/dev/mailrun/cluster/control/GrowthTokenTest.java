@@ -7,11 +7,13 @@ import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GrowthTokenTest {
   private static final ClusterMap FOUNDING_MAP =
@@ -48,17 +50,54 @@ class GrowthTokenTest {
     verifyDivergence(map, addNode(removeNode(map)), false);
   }
 
-  @Test
-  @ExpectedToFail("An earlier release adds no growth token")
-  void separateGrowthsUnderAnEarlierReleaseDiverge() {
-    ClusterMap first = addNode(FOUNDING_MAP).toBuilder().clearGrowthTokens().build();
-    ClusterMap second = first.toBuilder().setNodes(1, createNode("other").setId(2)).build();
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0", "3, 1", "3, 2"})
+  void separateGrowthsUnderAnEarlierReleaseDivergeAfterTheUpgrade(int version, int extraCount) {
+    ClusterMap first = createMapWithoutTokens(version, 1);
+    ClusterMap second = createMapWithoutTokens(version, 1 + extraCount);
 
-    verifyDivergence(first, second, true);
+    verifyDivergence(upgradeMap(first), upgradeMap(second), true);
   }
 
   @Test
-  void helloOfAnEarlierReleaseNeverDiverges() {
+  void upgradedMapDoesNotDivergeFromItsOwnHistory() {
+    ClusterMap earlier = createMapWithoutTokens(3, 2);
+    ClusterMap upgraded = upgradeMap(earlier);
+
+    verifyDivergence(earlier, upgraded, false);
+    verifyDivergence(earlier, addNode(upgraded), false);
+    verifyDivergence(upgraded, addNode(upgraded), false);
+    assertThat(upgradeMap(upgraded)).isEqualTo(upgraded);
+  }
+
+  @Test
+  void deadNodeOfARefusedReleaseHoldsTheVersionAt3() {
+    ClusterMap.Builder map = createMapWithoutTokens(1, 1).toBuilder();
+    map.getNodesBuilder(0).setSupportedStateMachineVersion(4);
+    map.getNodesBuilder(1).setSupportedStateMachineVersion(1);
+    assertThat(MapEdits.raiseStateMachineVersion(map.build(), random)).isEqualTo(map.build());
+
+    map.getNodesBuilder(1).setState(NodeState.NODE_STATE_DEAD);
+    assertThat(MapEdits.raiseStateMachineVersion(map.build(), random))
+        .isEqualTo(map.setStateMachineVersion(3).build());
+  }
+
+  private ClusterMap createMapWithoutTokens(int version, int joinedCount) {
+    ClusterMap.Builder map = FOUNDING_MAP.toBuilder().setStateMachineVersion(version);
+    for (int nodeId = 2; nodeId <= 1 + joinedCount; nodeId++) {
+      map.setLastNodeId(nodeId).addNodes(createNode("joiner" + nodeId).setId(nodeId));
+    }
+    return map.build();
+  }
+
+  private ClusterMap upgradeMap(ClusterMap map) {
+    ClusterMap.Builder reported = map.toBuilder();
+    reported.getNodesBuilderList().forEach(node -> node.setSupportedStateMachineVersion(4));
+    return MapEdits.raiseStateMachineVersion(reported.build(), random);
+  }
+
+  @Test
+  void helloOfAClientWithoutAMapNeverDiverges() {
     assertThat(MapLineages.hasDiverged(addNode(FOUNDING_MAP), MapLineage.getDefaultInstance()))
         .isFalse();
   }
@@ -85,6 +124,7 @@ class GrowthTokenTest {
     return NodeInfo.newBuilder()
         .setName(name)
         .setZone("zone")
+        .setSupportedStateMachineVersion(4)
         .setHttpAddress(name + ":1")
         .setClientAddress(name + ":2")
         .setPeerAddress(name + ":3");

@@ -12,8 +12,6 @@ import dev.mailrun.transport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SettingsChangeTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -23,7 +21,7 @@ class SettingsChangeTest {
 
   @Test
   void changeWaitsForTheInitialSettingsOfAFork() {
-    releaseTimeouts(3);
+    releaseTimeouts();
     loop.advance(SECONDS.toNanos(5));
     assertThat(responses).isEmpty();
 
@@ -32,19 +30,17 @@ class SettingsChangeTest {
     assertThat(responses).extracting(AdminResponse::hasError).containsExactly(false);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, FAILED_PRECONDITION", "3, UNAVAILABLE"})
-  void missingSettingsAreRetryableAfterVersion1(int version, AdminError.Code expected) {
-    releaseTimeouts(version);
+  @Test
+  void missingSettingsAreRetryable() {
+    releaseTimeouts();
     loop.advance(SECONDS.toNanos(20));
 
     assertThat(responses)
         .extracting(response -> response.getError().getCode())
-        .containsExactly(expected);
+        .containsExactly(AdminError.Code.UNAVAILABLE);
   }
 
-  private void releaseTimeouts(int stateMachineVersion) {
-    status.setStateMachineVersion(stateMachineVersion);
+  private void releaseTimeouts() {
     ClusterAdmin controller =
         (request, onResponse) ->
             onResponse.accept(AdminResponse.newBuilder().setStatus(status).build());

@@ -35,7 +35,6 @@ class MapHistoryTest {
     assertThat(history.getTopology().getMap()).isEqualTo(current);
   }
 
-  /** A node of an earlier release passes on any map that has a higher version than its own. */
   @Example
   void ignoresADivergedMapAndItsDeltas() {
     ClusterMap current =

@@ -135,13 +135,13 @@ public final class PeerFitness {
     return Math.max(expectedCount, getReport(nodeId).getLeaderCount());
   }
 
-  /** Returns the default report for a peer that is silent or of the first release. */
+  /** Returns the default report for a peer that is silent . */
   FitnessReport getReport(int nodeId) {
     Peer peer = peersById.get(nodeId);
     return peer == null ? FitnessReport.getDefaultInstance() : peer.report;
   }
 
-  /** Returns false on a node that is alone, is cut off, or has only peers of the first release. */
+  /** Returns false on a node that is alone or cut off. */
   public boolean hasReports() {
     return !peersById.isEmpty();
   }

@@ -11,7 +11,6 @@ import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResendDeadLetter;
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -77,14 +76,7 @@ final class DeadLetterRoutes {
             .setStartWorkflow(readOptionalName(body, "startWorkflow"))
             .setForce(body.getBoolean("force"))
             .setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
-    if (runs.getStateMachineVersion() == 0) {
-      throw Problem.fromResult(
-          ResultCode.RESULT_CODE_UNAVAILABLE, "The cluster map has not arrived yet");
-    }
-    if (runs.getStateMachineVersion() == 1) {
-      new Version1Resend(runs, exchange, request.build()).start();
-      return;
-    }
+
     runs.submit(
         RunCommandRoutes.createCommand(exchange).setResendDeadLetter(request).build(),
         exchange.guard(result -> exchange.respond(describeResend(result))));

@@ -8,7 +8,6 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.client.ClusterClient;
-import dev.mailrun.transport.client.RoutingTable;
 import dev.mailrun.transport.netty.Addresses;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -41,12 +40,6 @@ public final class HttpApi {
     @Override
     public boolean isOverloaded(String runId) {
       return client.isOverloaded(runId);
-    }
-
-    @Override
-    public int getStateMachineVersion() {
-      RoutingTable table = client.getRoutingTable();
-      return table == null ? 0 : table.getMap().getStateMachineVersion();
     }
 
     @Override

@@ -16,9 +16,6 @@ public interface RunService {
   /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
   boolean isOverloaded(String runId);
 
-  /** Returns the state machine version of the cluster, or 0 until its map has arrived. */
-  int getStateMachineVersion();
-
   /** Returns an action that ends the query early, with a retryable result. */
   Runnable query(Query query, Consumer<QueryResult> callback);
 }

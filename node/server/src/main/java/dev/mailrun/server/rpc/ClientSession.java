@@ -84,10 +84,6 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return MapLineages.hasDiverged(map, clientHello.getLineage());
   }
 
-  boolean hasNodeHello() {
-    return !clientHello.getNodeHello().isEmpty();
-  }
-
   @Nullable WorkerSession getWorker() {
     return worker;
   }
@@ -141,7 +137,14 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       return; // A node sends only pings before the first answer.
     }
     ClientFrame frame = ClientFrames.parseFrame(bytes);
-    if (frame.hasWorkerHello() && worker == null) {
+    if (ClientReleases.isUnsupported(clientHello, frame)) {
+      // An answer keeps the client from reporting a request as in doubt.
+      for (Request request : frame.getRequestsList()) {
+        respond(
+            Response.newBuilder().setId(request.getId()).setResult(ClientReleases.REFUSAL).build());
+      }
+      reject(ClientReleases.REFUSAL);
+    } else if (frame.hasWorkerHello() && worker == null) {
       attachWorker(frame.getWorkerHello());
     }
     if (!closed) {

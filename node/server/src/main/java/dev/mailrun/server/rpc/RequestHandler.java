@@ -39,13 +39,6 @@ public final class RequestHandler {
       Results.create(
           ResultCode.RESULT_CODE_INVALID_ARGUMENT, "An unanswered request has the same ID");
 
-  private static final CommandResult UNIDENTIFIED_DELIVERY =
-      Results.create(
-          ResultCode.RESULT_CODE_UNAVAILABLE,
-          "The delivery has neither a node hello nor a sender position");
-
-  private static final int SENDER_POSITION_VERSION = 3;
-
   /** The longest valid query has a few names. */
   private static final int MAX_QUERY_BYTES = 4 << 10;
 
@@ -170,17 +163,7 @@ public final class RequestHandler {
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
-    if (command.getSend().getIsVersion1Resend()) {
-      Command plain =
-          command.toBuilder()
-              .setSend(command.getSend().toBuilder().clearIsVersion1Resend())
-              .build();
-      refusal =
-          leadership.getEngine().getPolicy().getStateMachineVersion() == 1
-              ? null
-              : CommandValidator.validate(plain);
-      return refusal != null ? refusal : submitToLeader(session, leadership, plain, callback);
-    }
+
     return submitToLeader(session, leadership, command, callback);
   }
 
@@ -266,25 +249,12 @@ public final class RequestHandler {
     return null;
   }
 
-  private @Nullable CommandResult checkCommand(ClientSession session, Command command) {
+  private static @Nullable CommandResult checkCommand(ClientSession session, Command command) {
     Right right = Right.forCommand(command);
     if (!session.getRights().contains(right)) {
       return createDenial(right);
     }
-    return isUnidentifiedDelivery(session, command)
-        ? UNIDENTIFIED_DELIVERY
-        : CommandValidator.validate(command);
-  }
-
-  /**
-   * From version 3, such a delivery can only come from a copy that runs 0.1.0. One that a member
-   * sends through a relay has no node hello either, but it has a position.
-   */
-  private boolean isUnidentifiedDelivery(ClientSession session, Command command) {
-    return CommandValidator.isOutboxCommand(command)
-        && !session.hasNodeHello()
-        && command.getSenderPosition() == 0
-        && context.policy().get().getStateMachineVersion() >= SENDER_POSITION_VERSION;
+    return CommandValidator.validate(command);
   }
 
   private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
@@ -38,7 +37,7 @@ final class HttpHarness implements RunService, AutoCloseable {
   final BlockingQueue<CommandResult> nextResults = new LinkedBlockingQueue<>();
   volatile CommandResult commandResult = ACCEPTED;
   volatile boolean holdCommands;
-  volatile int stateMachineVersion = PartitionEngine.STATE_MACHINE_VERSION;
+
   volatile Function<Query, QueryResult> queryResults =
       _ -> QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK).build();
 
@@ -112,11 +111,6 @@ final class HttpHarness implements RunService, AutoCloseable {
     } else {
       loop.execute(() -> callback.accept(requireNonNullElse(nextResults.poll(), commandResult)));
     }
-  }
-
-  @Override
-  public int getStateMachineVersion() {
-    return stateMachineVersion;
   }
 
   @Override

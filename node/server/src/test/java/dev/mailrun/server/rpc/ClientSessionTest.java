@@ -18,7 +18,6 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
-import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
@@ -45,7 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientSessionTest {
   private static final String LONGEST_NAME = "é".repeat(Limits.MAX_NAME_BYTES / 2);
@@ -141,62 +139,36 @@ class ClientSessionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, ADMIN, RESULT_CODE_ACCEPTED",
-    "1, SEND, RESULT_CODE_PERMISSION_DENIED",
-    "2, ADMIN, RESULT_CODE_INVALID_ARGUMENT",
-    "3, ADMIN, RESULT_CODE_INVALID_ARGUMENT"
-  })
-  void onlyAResendAtVersion1KeepsAReservedReferenceId(
-      int version, Right right, ResultCode expectedCode) throws Exception {
-    harness.setStateMachineVersion(version);
-    harness.submit(TestCommands.createStart("run"));
-    harness.advanceMillis(50);
-    rights = Set.of(right);
-    sendFrame(ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()));
-    Command.Builder send = TestCommands.createSend("run").toBuilder();
-    send.getSendBuilder()
-        .setReferenceId(OutboxReferenceIds.formatPrefix(7) + 1)
-        .setIsVersion1Resend(true);
+  @ValueSource(strings = {"map", "worker", "request"})
+  void programWithoutALineageIsRefusedWithTheUpgradeStep(String content) throws Exception {
+    var frame = ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()).setPing(true);
+    switch (content) {
+      case "map" -> frame.setKnownMapVersion(-1);
+      case "worker" -> frame.setWorkerHello(TestWorker.createHello("old").setProtocolVersion(2));
+      default -> frame.addRequestsBuilder().setCommand(TestCommands.createStart("run"));
+    }
 
-    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(send)));
+    session.onFrame(connection, frame.build().toByteArray());
     harness.advanceMillis(50);
 
-    assertThat(connection.frames.getLast().getResponses(0).getResult().getCode())
-        .isEqualTo(expectedCode);
-    assertThat(harness.appliedCommands)
-        .noneMatch(command -> command.getSend().getIsVersion1Resend());
-  }
-
-  @Test
-  @ExpectedToFail("A node of 0.1.0 does not mark the send of a re-send")
-  void resendOfAFirstReleaseNodeKeepsAReservedReferenceId() throws Exception {
-    harness.setStateMachineVersion(1);
-    harness.submit(TestCommands.createStart("run"));
-    harness.advanceMillis(50);
-    sendFrame(ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()));
-    Command.Builder send = TestCommands.createSend("run").toBuilder();
-    send.getSendBuilder().setReferenceId(OutboxReferenceIds.formatPrefix(7) + 1);
-
-    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(send)));
-    harness.advanceMillis(50);
-
-    assertThat(connection.frames.getLast().getResponses(0).getResult().getCode())
-        .isEqualTo(RESULT_CODE_ACCEPTED);
-  }
-
-  @Test
-  @ExpectedToFail("A start of an earlier SDK has no expiry")
-  void startOfAnEarlierSdkThatIsDelayedBeyondTheRetentionIsRefused() throws Exception {
-    map.getSettingsBuilder().setRunRetentionMs(2_000);
-    sendFrame(ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()));
-    var request = Request.newBuilder().setCommand(TestCommands.createStart("run"));
-
-    harness.advanceMillis(3_000);
-    sendFrame(ClientFrame.newBuilder().addRequests(request));
-    harness.advanceMillis(50);
-
+    NodeFrame answer = connection.frames.getLast();
+    assertThat(answer.getRejection().getCode()).isEqualTo(ResultCode.RESULT_CODE_PERMISSION_DENIED);
+    assertThat(answer.getRejection().getMessage()).contains("SDK of 0.3.0 or later");
+    assertThat(answer.getResponsesList())
+        .hasSize(frame.getRequestsCount())
+        .allMatch(response -> response.getResult().equals(answer.getRejection()));
+    assertThat(connection.isClosed()).isTrue();
     assertThat(harness.appliedCommands).noneMatch(Command::hasStart);
+  }
+
+  @Test
+  void probeIsAnsweredWithoutALineage() throws Exception {
+    var frame = ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()).setPing(true);
+
+    session.onFrame(connection, frame.build().toByteArray());
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames).singleElement().matches(answer -> !answer.hasRejection());
   }
 
   @ParameterizedTest
@@ -260,7 +232,7 @@ class ClientSessionTest {
     Command.Builder send = TestCommands.createSend("run").toBuilder();
     send.getSendBuilder().getPayloadBuilder().setData(ByteString.copyFromUtf8("payload"));
     var request = Request.newBuilder().setCommand(send);
-    byte[] frame = ClientFrame.newBuilder().addRequests(request).build().toByteArray();
+    byte[] frame = encodeWithLineage(ClientFrame.newBuilder().addRequests(request));
 
     session.onFrame(connection, frame);
     Arrays.fill(frame, (byte) 0);
@@ -286,8 +258,7 @@ class ClientSessionTest {
       request.addFollowingSends(send);
     }
 
-    session.onFrame(
-        connection, ClientFrame.newBuilder().addRequests(request).build().toByteArray());
+    session.onFrame(connection, encodeWithLineage(ClientFrame.newBuilder().addRequests(request)));
     harness.advanceMillis(50);
 
     assertThat(harness.appliedCommands.contains(first)).isEqualTo(expectsProposal);
@@ -461,15 +432,20 @@ class ClientSessionTest {
         .toList();
   }
 
+  private static byte[] encodeWithLineage(ClientFrame.Builder frame) {
+    frame.getHelloBuilder().getLineageBuilder();
+    return frame.build().toByteArray();
+  }
+
   private void sendFrame(ClientFrame.Builder frame) throws InvalidProtocolBufferException {
-    session.onFrame(connection, frame.build().toByteArray());
+    session.onFrame(connection, encodeWithLineage(frame));
     harness.advanceMillis(50);
   }
 
   private void sendWorkerHello(String workerId, String workflow) throws Exception {
     var hello = WorkerHello.newBuilder().setWorkerId(workerId).addWorkflows(workflow);
     var frame = ClientFrame.newBuilder().setWorkerHello(hello).setPing(true);
-    session.onFrame(connection, frame.build().toByteArray());
+    session.onFrame(connection, encodeWithLineage(frame));
     harness.advanceMillis(10);
   }
 

@@ -125,10 +125,6 @@ interface Call {
       this.waitEndNanos = nowNanos + MILLISECONDS.toNanos(query.getDescribe().getWaitMs());
     }
 
-    boolean listsOverdueRuns() {
-      return query.getListRuns().getOverdue();
-    }
-
     @Override
     public int computeSlot() {
       return switch (query.getKindCase()) {

@@ -374,12 +374,7 @@ public final class ClusterClient {
         retryTokens += retryTokens < MAX_RETRY_TOKENS ? 1 : 0;
         getWindow(operation.slot).recordAnswer();
         router.confirmLeader(operation);
-        if (mayHaveIgnoredFilter(operation.call)) {
-          operation.lastFailure =
-              "The overdue filter needs state machine version 2; upgrade every node first";
-          router.refreshMap();
-          backOff(operation);
-        } else if (code == ResultCode.RESULT_CODE_OK
+        if (code == ResultCode.RESULT_CODE_OK
             && operation.inDoubt
             && operation.call.mayApplyTwice()) {
           operation.deferredResponse = response;
@@ -396,14 +391,6 @@ public final class ClusterClient {
         }
       }
     }
-  }
-
-  /** A leader of release 0.1.0 ignores {@code ListRuns.overdue}, and lists every run. */
-  private boolean mayHaveIgnoredFilter(Call call) {
-    RoutingTable table = router.getTable();
-    return call instanceof Call.OfQuery read
-        && read.listsOverdueRuns()
-        && (table == null || table.getMap().getStateMachineVersion() < 2);
   }
 
   private static String getMessage(Response response) {

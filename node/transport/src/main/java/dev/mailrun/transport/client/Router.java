@@ -287,11 +287,8 @@ final class Router implements NodeConnection.Listener {
         });
   }
 
-  /** A gateway, which listens for maps, re-sends dead letters differently at version 1. */
   private boolean needsNewerMap() {
-    return table == null
-        ? !operationsWithoutMap.isEmpty() || !mapListeners.isEmpty()
-        : table.getMap().getStateMachineVersion() == 1 && !mapListeners.isEmpty();
+    return table == null && (!operationsWithoutMap.isEmpty() || !mapListeners.isEmpty());
   }
 
   private long getMapVersion() {

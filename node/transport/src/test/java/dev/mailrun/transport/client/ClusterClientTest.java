@@ -420,23 +420,6 @@ class ClusterClientTest {
   }
 
   @Test
-  void overdueListingNeedsStateMachineVersion2() {
-    var overdue = Query.newBuilder().setListRuns(ListRuns.newBuilder().setOverdue(true));
-    cluster.map = cluster.map.toBuilder().setStateMachineVersion(1).build();
-    connect();
-    first.answerWith(ResultCode.RESULT_CODE_OK);
-
-    query(overdue);
-    cluster.advanceMillis(11_000);
-    cluster.map = cluster.map.toBuilder().setVersion(2).setStateMachineVersion(2).build();
-    query(overdue);
-    cluster.advanceMillis(11_000);
-
-    assertThat(results)
-        .containsExactly(ResultCode.RESULT_CODE_UNAVAILABLE, ResultCode.RESULT_CODE_OK);
-  }
-
-  @Test
   void refusesACursorOutsideTheSlots() {
     query(
         Query.newBuilder()
@@ -592,22 +575,6 @@ class ClusterClientTest {
     submit(RESEND);
     cluster.advanceMillis(11_000);
     assertThat(results).containsExactly(ResultCode.valueOf("RESULT_CODE_" + expected));
-  }
-
-  @Test
-  void idleMapListenerLearnsOfTheEndOfVersion1() {
-    List<Integer> versions = new ArrayList<>();
-    cluster.map = cluster.map.toBuilder().setStateMachineVersion(1).build();
-    client.addMapListener(table -> versions.add(table.getMap().getStateMachineVersion()));
-    cluster.advanceMillis(5_000);
-    cluster.map =
-        cluster.map.toBuilder()
-            .setVersion(cluster.map.getVersion() + 1)
-            .setStateMachineVersion(3)
-            .build();
-    cluster.advanceMillis(500);
-
-    assertThat(versions).containsExactly(1, 3);
   }
 
   @Test

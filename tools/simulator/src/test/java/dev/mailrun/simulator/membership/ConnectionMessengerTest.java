@@ -9,19 +9,19 @@ import dev.mailrun.cluster.peer.ConnectionMessenger;
 import dev.mailrun.cluster.peer.PeerDirectory;
 import dev.mailrun.cluster.peer.PeerListener;
 import dev.mailrun.cluster.peer.SeedClient;
+import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
-import dev.mailrun.replication.proto.GroupMessage;
-import dev.mailrun.replication.proto.PeerBatch;
-import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedNetwork;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.transport.Connection;
+import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
@@ -29,11 +29,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionMessengerTest {
   private final Scheduler scheduler = new Scheduler(null);
@@ -123,29 +125,60 @@ class ConnectionMessengerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 7})
-  void fencesACopyOfARunningNodeOfAnyRelease(long processId) {
-    var copy = new Endpoint(network.addMachine("copy"), 1, processId);
-    List<GroupMessage> messages = new ArrayList<>();
-    copy.messenger.register(
-        PeerChannel.REPLICATION,
-        (_, batch) -> messages.addAll(PeerBatch.parseFrom(batch).getMessagesList()));
+  @CsvSource({
+    "2, false, Stop every node",
+    "3, false, Stop every node",
+    "3, true,",
+    "4, true, version 4"
+  })
+  void answersTheHelloOfAnEarlierRelease(
+      int clusterVersion, boolean hasLineage, String expectedRefusal) throws Exception {
+    second.stateMachineVersion = clusterVersion;
+    var handshake = Handshake.newBuilder().setProtocolVersion(1);
+    Hello.Builder hello = handshake.getHelloBuilder().setClusterId("cluster").setSenderNodeId(1);
+    hello.setReceiverNodeId(2).setSenderProcessId(first.machine.toString().hashCode());
+    if (hasLineage) {
+      hello.getLineageBuilder();
+    }
+    var earlierRelease = new EarlierRelease();
+
+    first.process.connect("node2:7422", earlierRelease).send(handshake.build());
+    runMillis(100);
+
+    Handshake answer = Handshake.parseFrom(earlierRelease.frames.getFirst());
+    assertThat(answer.hasHello()).isEqualTo(expectedRefusal == null);
+    assertThat(answer.getRefusal()).contains(Objects.toString(expectedRefusal, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 0"})
+  void sendsMessagesToAnEarlierReleaseOnlyAtVersion3(int clusterVersion, int expectedCount) {
+    first.stateMachineVersion = clusterVersion;
+    var earlierRelease = new EarlierRelease();
+    network
+        .addMachine("node3")
+        .startProcess(Assertions::fail)
+        .listen("node3:7422", () -> earlierRelease);
+
+    first.send(3, "a");
+    runMillis(100);
+
+    assertThat(earlierRelease.frames).hasSize(1 + expectedCount);
+  }
+
+  @Test
+  void fencesACopyOfARunningNode() {
+    var copy = new Endpoint(network.addMachine("copy"), 1);
     first.send(2, "a");
     runMillis(100);
     copy.send(2, "forged");
-    copy.messenger.send(2, PeerChannel.REPLICATION, PeerBatch.getDefaultInstance());
+
     runMillis(100);
     first.send(2, "b");
     runMillis(100);
 
     assertThat(second.received).containsExactly("a", "b");
-    if (processId == 0) {
-      // The first release ignores Handshake.fenced, and exits on a group without slots.
-      assertThat(messages)
-          .anyMatch(message -> message.hasOutline() && !message.getOutline().hasSlots());
-    } else {
-      assertThat(copy.fenced).isTrue();
-    }
+    assertThat(copy.fenced).isTrue();
     assertThat(first.disconnectCount + second.disconnectCount).isZero();
   }
 
@@ -167,27 +200,6 @@ class ConnectionMessengerTest {
   }
 
   @Test
-  void sendsABannedNodeOfTheFirstReleaseAGroupWithoutSlots() throws Exception {
-    var banned = new Endpoint(network.addMachine("node3"), 3, 0);
-    List<ByteString> batches = new ArrayList<>();
-    banned.messenger.register(PeerChannel.REPLICATION, (_, batch) -> batches.add(batch));
-    second.bannedNodeId = 3;
-    SyncMark mark = SyncMark.newBuilder().setIncarnationId(7).build();
-
-    banned.send(2, "forged");
-    banned.messenger.send(
-        2, PeerChannel.REPLICATION, PeerBatch.newBuilder().setReceiver(mark).build());
-    runMillis(1_000);
-
-    assertThat(second.received).isEmpty();
-    assertThat(batches).hasSize(1);
-    PeerBatch batch = PeerBatch.parseFrom(batches.getFirst());
-    assertThat(batch.getSender()).isEqualTo(mark);
-    assertThat(batch.getMessages(0).hasOutline()).isTrue();
-    assertThat(batch.getMessages(0).getOutline().hasSlots()).isFalse();
-  }
-
-  @Test
   void boundsTheQueueOfAPeer() {
     String megabyte = "x".repeat(1 << 20);
 
@@ -205,6 +217,26 @@ class ConnectionMessengerTest {
     scheduler.runFor(Duration.ofMillis(millis));
   }
 
+  /** Accepts a hello as releases 0.1.0 to 0.3.0 do, and collects the frames that it receives. */
+  private static final class EarlierRelease implements ConnectionHandler {
+    final List<byte[]> frames = new ArrayList<>();
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) throws InvalidProtocolBufferException {
+      frames.add(frame);
+      if (frames.size() == 1 && Handshake.parseFrom(frame).getHello().getSenderNodeId() != 0) {
+        connection.send(
+            Handshake.newBuilder()
+                .setProtocolVersion(1)
+                .setHello(Hello.getDefaultInstance())
+                .build());
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, Throwable cause) {}
+  }
+
   private static final class Endpoint
       implements PeerMessenger.Receiver, PeerDirectory, PeerListener.SeedHandler {
     final Machine machine;
@@ -212,14 +244,11 @@ class ConnectionMessengerTest {
     final ConnectionMessenger messenger;
     final List<String> received = new ArrayList<>();
     int disconnectCount;
-    int bannedNodeId;
+    int stateMachineVersion = 4;
     boolean fenced;
 
     Endpoint(Machine machine, int nodeId) {
-      this(machine, nodeId, machine.toString().hashCode());
-    }
-
-    Endpoint(Machine machine, int nodeId, long processId) {
+      long processId = machine.toString().hashCode();
       this.machine = machine;
       this.process =
           machine.startProcess(
@@ -269,7 +298,7 @@ class ConnectionMessengerTest {
 
     @Override
     public ClusterMap getMap() {
-      return ClusterMap.getDefaultInstance();
+      return ClusterMap.newBuilder().setStateMachineVersion(stateMachineVersion).build();
     }
 
     @Override
@@ -295,7 +324,7 @@ class ConnectionMessengerTest {
 
     @Override
     public boolean isBanned(int nodeId) {
-      return nodeId == bannedNodeId;
+      return false;
     }
 
     @Override

@@ -39,7 +39,7 @@ final class MemberNode {
   String name;
   String zone;
   List<String> seedAddresses;
-  int stateMachineVersion = 1;
+  int stateMachineVersion = 3;
   private MemoryDisk witnessDisk = new MemoryDisk();
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();

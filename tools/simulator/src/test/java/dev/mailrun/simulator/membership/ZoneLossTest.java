@@ -18,13 +18,7 @@ class ZoneLossTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyGroupSurvivesTheLossOfAZoneDuringAMove(boolean isController) {
-    for (MemberNode node : cluster.nodes) {
-      node.losePower();
-      node.stateMachineVersion = 3;
-      node.start();
-      cluster.waitUntilSettled();
-    }
-    assertThat(cluster.getMap().getStateMachineVersion()).isEqualTo(3);
+
     MemberNode drainedNode = cluster.getNodeById(cluster.getMap().getControllerNodeIds(0));
     List<MemberNode> zone =
         cluster.nodes.stream().filter(node -> node.zone.equals(drainedNode.zone)).toList();
