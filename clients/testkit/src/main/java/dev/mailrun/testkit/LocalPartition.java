@@ -102,8 +102,7 @@ final class LocalPartition {
     engine.drainWrites(batch);
     store.write(batch);
     engine.onWritesStored();
-    return Listings.list(
-        store, SlotRange.ALL, Listings.addTime(query, time), engine.getTimeAdjustment());
+    return Listings.list(store, SlotRange.ALL, Listings.addTime(query, time), engine.getContext());
   }
 
   String getWorkflow(String runId) {

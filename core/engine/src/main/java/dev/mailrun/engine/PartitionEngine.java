@@ -14,36 +14,33 @@ import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.Resends;
 import dev.mailrun.engine.format.PartitionMetadata;
-import dev.mailrun.engine.format.RewindState;
 import dev.mailrun.engine.index.IndexEntries;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.lifecycle.Lifecycle;
 import dev.mailrun.engine.outbox.Delivery;
-import dev.mailrun.engine.outbox.DeliveryFence;
 import dev.mailrun.engine.outbox.Outbox;
+import dev.mailrun.engine.parking.Parking;
+import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.engine.query.RunQueries;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.restore.BackupExporter;
 import dev.mailrun.engine.restore.Restore;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.send.Sends;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.engine.task.CodecRecords;
-import dev.mailrun.engine.task.KeySchemes;
-import dev.mailrun.engine.task.Parking;
 import dev.mailrun.engine.task.Tasks;
-import dev.mailrun.engine.time.CatchUpCounter;
-import dev.mailrun.engine.time.Rewinds;
-import dev.mailrun.engine.time.TimeAdjustment;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.engine.wait.TimeoutHolds;
 import dev.mailrun.engine.wait.TimerEntry;
 import dev.mailrun.engine.wait.Waits;
@@ -94,23 +91,22 @@ public final class PartitionEngine {
 
   private final SlotRange slots;
   private final RunCache cache;
-  private final Restore restore;
-  private final CatchUpCounter catchUp;
-  private final BuildLedger builds;
-  private final DeliveryFence deliveryFence;
+  private final Migration migration;
+  private Restore restore;
+  private BuildLedger builds;
   private LogContext context;
   private long startedRunCount;
   private int sweptEndSlot;
 
   /**
-   * Opens a partition.
+   * Opens a partition without data of earlier releases.
    *
    * @param metadata the value of the last stored {@link #drainWrites}, or empty for a new partition
    * @param cacheBytes the heap for runs that are neither pinned nor dirty
    */
   public PartitionEngine(
       SlotRange slots, ByteString metadata, KeyValueReader store, long cacheBytes) {
-    this(slots, metadata, store, cacheBytes, InlineLimits.DEFAULT);
+    this(slots, metadata, store, cacheBytes, InlineLimits.DEFAULT, Migration.NONE);
   }
 
   /** Opens a partition with {@code limits}, which must be equal on all its replicas. */
@@ -119,32 +115,33 @@ public final class PartitionEngine {
       ByteString metadata,
       KeyValueReader store,
       long cacheBytes,
-      InlineLimits limits) {
-    this(slots, metadata, new RunCache(store, cacheBytes, limits));
+      InlineLimits limits,
+      Migration migration) {
+    this.slots = slots;
+    this.cache = new RunCache(store, cacheBytes, limits);
+    this.migration = migration;
+    PartitionMetadata stored = StoredMessages.parse(PartitionMetadata.parser(), metadata);
+    if (stored.hasPolicy()) {
+      checkVersion(stored.getPolicy());
+    } else {
+      stored = stored.toBuilder().setPolicy(INITIAL_POLICY).build();
+    }
+    builds = migration.openBuilds(stored);
+    openParts(stored, migration.openClock(stored));
   }
 
-  PartitionEngine(SlotRange slots, ByteString metadata, RunCache cache) {
-    PartitionMetadata stored = StoredMessages.parse(PartitionMetadata.parser(), metadata);
-    PartitionPolicy policy = stored.hasPolicy() ? checkVersion(stored.getPolicy()) : INITIAL_POLICY;
-    this.slots = slots;
-    this.cache = cache;
-    this.restore = new Restore(slots, cache, stored.getRestore());
-    this.catchUp = new CatchUpCounter(stored.getCatchUp());
-    long logTime = stored.getLogTime();
-    this.context =
+  private void openParts(PartitionMetadata stored, PartitionClock clock) {
+    restore = migration.openRestore(slots, cache, stored);
+    context =
         new LogContext(
-            logTime,
-            logTime,
-            0,
-            catchUp.getTotalMillis(),
-            stored.getRewinds(),
-            policy,
-            stored.getSkippedVersion2(),
-            stored.getVersion1EndTime());
-    this.builds = new BuildLedger(stored);
-    this.deliveryFence = new DeliveryFence(stored.getDeliveryFence());
-    this.startedRunCount = stored.getStartedRunCount();
-    this.sweptEndSlot = stored.getSweptEndSlot();
+            clock,
+            stored.getPolicy(),
+            migration.openDeliveries(stored),
+            migration.openRules(stored),
+            migration.openUpgrader(stored));
+    cache.setUpgrader(context.upgrader());
+    startedRunCount = stored.getStartedRunCount();
+    sweptEndSlot = stored.getSweptEndSlot();
   }
 
   /** Returns the handle of {@code runId} without I/O. The caller must unpin it. */
@@ -159,58 +156,40 @@ public final class PartitionEngine {
 
   /** Advances log time and adopts the policy for the commands of {@code batch}. */
   public void beginBatch(CommandBatch batch) {
-    long now = Math.max(context.now(), batch.getEarliest());
-    RewindState rewinds = context.rewinds();
-    long upperBound = Math.max(batch.getEarliest(), batch.getLatest()) + batch.getPossibleLagMs();
-    if (batch.getEarliest() > 0 && isRewindDue(upperBound)) {
-      now = batch.getEarliest();
-      rewinds = Rewinds.addRewind(context, now, upperBound);
-    }
-    rewinds = Rewinds.recordEpoch(rewinds, batch, context.now(), now);
-    if (restore.isInProgress()) {
-      rewinds = Rewinds.excludeEarlierRuns(rewinds, now);
-    }
     // An absent policy has version 0. Any other older one is from a leader with an outdated map.
     PartitionPolicy policy =
         Policies.isOlder(batch.getPolicy(), context.policy())
             ? context.policy()
             : checkVersion(batch.getPolicy());
-    long latest = Math.max(now, batch.getLatest());
-    long lagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
-    catchUp.recordEntry(batch, now - context.now(), latest + lagMillis - now, lagMillis);
-    if (context.getRewoundMillis() > 0) {
-      catchUp.recordRewoundEntry(batch, now - context.now(), context.totalCatchUpMillis());
+    if (policy.getStateMachineVersion() == context.policy().getStateMachineVersion()) {
+      PartitionClock clock = context.clock().advance(batch, policy, restore.isInProgress());
+      context =
+          new LogContext(clock, policy, context.deliveries(), context.rules(), context.upgrader());
+    } else {
+      switchVersion(batch, policy);
     }
-    boolean followsVersion1 = context.now() > 0 && !context.isVersionAtLeast(2);
-    if (policy.getStateMachineVersion() >= 3 && !context.isVersionAtLeast(3)) {
-      if (context.isVersionAtLeast(2) && getTotalRewindMillis() == 0) {
-        builds.recordVersion2StartTime();
-      }
-      long startTime = builds.getVersion2StartTime();
-      context = context.withEarlierRuns(followsVersion1, startTime > 0 ? startTime : context.now());
-      builds.switchToVersion3();
-    }
-    context =
-        new LogContext(
-            now,
-            latest,
-            lagMillis,
-            catchUp.getTotalMillis(),
-            rewinds,
-            policy,
-            context.skippedVersion2(),
-            context.version1EndTime());
-    if (!context.isVersionAtLeast(2) || restore.isInProgress()) {
-      builds.markUnknownUntil(now + getTotalRewindMillis());
-    }
-    batch.getBuildsList().forEach(builds::update);
-    builds.recordActivity(now + getTotalRewindMillis(), followsVersion1);
-    if (context.isVersionAtLeast(3) && startedRunCount == 0 && !restore.hasBegun()) {
+    builds.recordEntry(batch, context.clock().getIndexTime(), restore.isInProgress());
+    if (startedRunCount == 0 && !restore.hasBegun() && context.rules().tracksSweep()) {
       sweptEndSlot = Slots.COUNT;
     }
   }
 
-  /** Returns the number of last slots that may hold long runs in the format of version 1. */
+  private void switchVersion(CommandBatch batch, PartitionPolicy policy) {
+    int version = policy.getStateMachineVersion();
+    PartitionClock clock =
+        migration
+            .switchClock(context.clock(), version)
+            .advance(batch, policy, restore.isInProgress());
+    PartitionMetadata.Builder metadata = createMetadata();
+    migration.switchVersion(metadata, version, clock);
+    PartitionMetadata converted = metadata.setPolicy(policy).build();
+    BuildLedger previous = builds;
+    builds = migration.openBuilds(converted);
+    builds.inheritUpdateCount(previous);
+    openParts(converted, clock);
+  }
+
+  /** Returns the number of last slots that may hold runs in the format of an earlier release. */
   public int countUnsweptSlots() {
     return Math.clamp(slots.endSlot() - sweptEndSlot, 0, slots.size());
   }
@@ -222,32 +201,37 @@ public final class PartitionEngine {
 
   /** Returns a log time that is not after any dispatch since the run last suspended. */
   public long getRunnableSince(RunHandle handle) {
-    return Tasks.getRunnableSince(Objects.requireNonNull(handle.getRun()).record);
+    return RunnableTime.getRunnableSince(Objects.requireNonNull(handle.getRun()).record);
   }
 
   /** Returns whether log time may lag, so that an interval without entries delays timeouts. */
   public boolean isLagPossible() {
-    return catchUp.isLagPossible() || context.getRewoundMillis() > 0;
+    return context.clock().isLagPossible();
   }
 
   /** Returns whether an entry with {@code upperBound} on true time would set log time back. */
   public boolean isRewindDue(long upperBound) {
-    return Rewinds.isDue(context, upperBound);
+    return context.clock().isRewindDue(upperBound);
   }
 
   /** Returns the last epoch of cluster time in the log, or 0. */
   public long getTimeEpoch() {
-    return context.rewinds().getTimeEpoch();
+    return context.clock().getTimeEpoch();
   }
 
   /** Returns how far the time of the due indexes is ahead of log time, which is normally 0. */
   public long getTotalRewindMillis() {
-    return context.rewinds().getTotalMs();
+    return context.clock().getIndexOffsetMillis();
   }
 
-  /** Returns the adjustment for records that are read from the store off the engine's thread. */
-  public TimeAdjustment getTimeAdjustment() {
-    return new TimeAdjustment(context, catchUp.getState().getGapMs(), builds.createCopy());
+  /** Returns the context of the last entry, for reads of the store off the engine's thread. */
+  public LogContext getContext() {
+    return context;
+  }
+
+  /** Returns the exporter for the rows that are stored now. */
+  public BackupExporter createBackupExporter() {
+    return new BackupExporter(context, builds);
   }
 
   public long getLogTime() {
@@ -282,7 +266,7 @@ public final class PartitionEngine {
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
     if (run != null) {
-      run.payloads.selectDigest(context);
+      run.payloads.selectDigest(context.rules().usesSha256());
     }
     CommandResult result;
     if (command.hasRestore()) {
@@ -307,20 +291,18 @@ public final class PartitionEngine {
     boolean wasInProgress = restore.isInProgress();
     CommandResult result = restore.applyStep(handle, step, startedRunCount > 0, context);
     if (!wasInProgress && restore.isInProgress()) {
-      builds.setBackupVersion(
-          step.getStateMachineVersion(), context.now() + getTotalRewindMillis());
-      if (context.isVersionAtLeast(3)) {
-        int version = step.getStateMachineVersion();
-        context = context.withEarlierRuns(version < 2, version < 3 ? context.now() : 0);
-      }
+      builds.setBackupVersion(step.getStateMachineVersion(), context.clock().getIndexTime());
+      PartitionMetadata.Builder metadata = createMetadata();
+      migration.beginRestore(metadata, step.getStateMachineVersion());
+      openParts(metadata.build(), context.clock());
     }
     return result;
   }
 
   private void purgeRun(RunHandle handle, Run run, boolean convertsOnly) {
-    boolean isDeleted = !convertsOnly && Retention.purgeRun(run, context);
+    boolean isDeleted = !convertsOnly && Retention.purgeRun(run, context.now(), context);
     if (isDeleted) {
-      deliveryFence.onRunDeleted(run);
+      context.deliveries().onRunDeleted(run);
     }
     commitChange(handle, isDeleted ? null : run);
   }
@@ -352,7 +334,11 @@ public final class PartitionEngine {
     }
     Task.Builder task =
         Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
-    CodecRecords.addCodec(task, run, builds);
+    if (run.record.hasCodec()) {
+      task.setCodec(run.record.getCodec());
+    } else {
+      context.upgrader().describeUnrecordedCodec(task, run, builds.getProtocol1ActiveAt());
+    }
     return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, context))
         .setStateMachineVersion(context.policy().getStateMachineVersion());
   }
@@ -412,26 +398,25 @@ public final class PartitionEngine {
 
   /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
   public ByteString drainWrites(WriteBatch batch) {
-    if (context.isVersionAtLeast(3)) {
+    if (context.rules().compressesRecords()) {
       batch.allowCompression();
     }
     cache.drainWrites(batch);
+    return createMetadata().build().toByteString();
+  }
+
+  private PartitionMetadata.Builder createMetadata() {
     PartitionMetadata.Builder metadata =
         PartitionMetadata.newBuilder()
-            .setLogTime(context.now())
             .setPolicy(context.policy())
             .setStartedRunCount(startedRunCount)
-            .setSweptEndSlot(sweptEndSlot)
-            .setSkippedVersion2(context.skippedVersion2())
-            .setVersion1EndTime(context.version1EndTime())
-            .setRestore(restore.getProgress())
-            .setCatchUp(catchUp.getState())
-            .setDeliveryFence(deliveryFence.getAbsentRunFence());
+            .setSweptEndSlot(sweptEndSlot);
+    context.clock().writeTo(metadata);
+    context.deliveries().writeTo(metadata);
+    context.upgrader().writeTo(metadata);
+    restore.writeTo(metadata);
     builds.writeTo(metadata);
-    if (getTotalRewindMillis() > 0 || getTimeEpoch() != 0) {
-      metadata.setRewinds(context.rewinds());
-    }
-    return metadata.build().toByteString();
+    return metadata;
   }
 
   /** Reports that the batch of the last {@link #drainWrites} is visible in the store. */
@@ -455,52 +440,51 @@ public final class PartitionEngine {
     if (!command.hasStart() && !send.hasStart()) {
       return command.hasCommit() || command.hasFailTask()
           ? Tasks.TASK_LOST
-          : deliveryFence.refuseForAbsentRun(command, context);
+          : context.deliveries().refuseForAbsentRun(command, context);
     }
     if (handle.getRun() != null) {
       return Results.create(
           RESULT_CODE_UNAVAILABLE, "An expired run with this ID is still being deleted");
     }
-    CommandResult refusal = command.hasSend() ? Sends.checkQuota(0, send, context.policy()) : null;
+    CommandResult refusal = command.hasSend() ? Sends.checkQuota(0, send, context) : null;
     if (refusal != null) {
-      deliveryFence.onRefusalWithoutRun(command, context);
+      context.deliveries().recordRefusalWithoutRun(command);
       return refusal;
     }
-    long fence = deliveryFence.getAbsentRunFence();
-    refusal = DeliveryFence.checkStamp(command, fence, context);
+    refusal = context.deliveries().checkStart(command, context);
     if (refusal != null) {
       return refusal;
     }
     Run run = cache.createRun(handle);
-    run.record.setTotalRewindMs(getTotalRewindMillis());
-    run.payloads.selectDigest(context);
+    context.clock().initializeRecord(run.record);
+    run.payloads.selectDigest(context.rules().usesSha256());
     long instanceId =
         Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
     StartRun start = command.hasStart() ? command.getStart() : send.getStart();
     Lifecycle.initializeRun(run, start, instanceId, context.now());
-    KeySchemes.initializeRun(run, start, builds, context);
-    deliveryFence.onRunStarted(run);
-    DeliveryFence.recordAnswer(run, command, context);
+    KeySchemes.initializeRun(run, start, builds.getProtocol1ActiveAt(), context);
+    context.deliveries().onRunStarted(run);
+    context.deliveries().recordAnswer(run, command);
     if (send.getRemainingForwardCount() > 0) {
       run.record.setIsFollowUp(true).setAwaitingForwards(true);
     }
     CommandResult result =
         command.hasStart()
             ? Lifecycle.createStarted(run, command.getStart())
-            : Sends.applySend(run, command, fence, context);
+            : Sends.applySend(run, command, true, context);
     commitChange(handle, run);
     return result;
   }
 
   private CommandResult applyToRun(RunHandle handle, Run run, Command command) {
-    boolean timesAdjusted = TimeAdjustment.adjustRecord(run.record, context);
+    boolean timesAdjusted = context.clock().adjustRecord(run.record);
     boolean timedOut = expireOpenWait(run);
     CommandResult result = executeCommand(run, command);
     if (command.hasSetTimeoutHold()) {
       expireOpenWait(run);
     }
     boolean entryExpired = command.hasExpire() && TimerEntry.isEarly(run);
-    boolean stampRecorded = DeliveryFence.recordAnswer(run, command, context);
+    boolean stampRecorded = context.deliveries().recordAnswer(run, command);
     if (modifiesRun(command, result)
         || stampRecorded
         || timesAdjusted
@@ -527,7 +511,7 @@ public final class PartitionEngine {
     long now = context.now();
     return switch (command.getKindCase()) {
       case START -> Lifecycle.repeatStart(run, command.getStart(), context);
-      case SEND -> Sends.applySend(run, command, DeliveryFence.getFence(run), context);
+      case SEND -> Sends.applySend(run, command, false, context);
       case CANCEL -> Lifecycle.cancelRun(run, command.getCancel(), now);
       case TERMINATE -> Lifecycle.terminateRun(run, command.getTerminate(), context);
       case RESUME -> Parking.resumeRun(run, context);
@@ -547,7 +531,8 @@ public final class PartitionEngine {
 
   /** Records the timeout of the open wait if it is due and not held. Returns whether it did. */
   private boolean expireOpenWait(Run run) {
-    if (context.now() < Waits.getDeadline(run) || TimeoutHolds.isOpenWaitHeld(run, context)) {
+    if (!context.clock().isExpired(Waits.getDeadline(run))
+        || TimeoutHolds.isOpenWaitHeld(run, context)) {
       return false;
     }
     Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
@@ -556,14 +541,14 @@ public final class PartitionEngine {
 
   private void commitChange(RunHandle handle, @Nullable Run run) {
     if (run != null) {
-      Rewinds.adjustRecord(run.record, context);
-      Resends.markLettersOfVersion1(run, handle.getIndexEntries(), context);
-      DeadLetters.markLettersBeforeVersion2(run.record, builds, context);
+      context.clock().adjustIndexTimes(run.record);
+      context.rules().onRunChanged(run, handle.getIndexEntries().deadLetterValue());
       TimerEntry.updateSchedule(run, context);
       Outbox.updateSchedule(run, context.now());
       DeadLetters.updateFirstSequence(run, context);
       Sealer.sealAfterChange(run, context);
       Retention.updateSchedule(run, context);
+      context.upgrader().upgradeRecord(run.record);
     }
     handle.update(run);
   }
@@ -598,13 +583,15 @@ public final class PartitionEngine {
     };
   }
 
-  private static PartitionPolicy checkVersion(PartitionPolicy policy) {
+  private PartitionPolicy checkVersion(PartitionPolicy policy) {
     int version = policy.getStateMachineVersion();
-    if (version < 1 || version > STATE_MACHINE_VERSION) {
+    if (version < migration.getMinVersion() || version > STATE_MACHINE_VERSION) {
       throw new IllegalStateException(
           "The partition uses state machine version "
               + version
-              + ", but this release supports 1 to "
+              + ", but this release supports "
+              + migration.getMinVersion()
+              + " to "
               + STATE_MACHINE_VERSION);
     }
     return policy;

@@ -14,7 +14,7 @@ public abstract class EngineTestBase {
   public TestRun run;
 
   @BeforeEach
-  void startRun() {
+  protected void startRun() {
     partition = mode.createPartition();
     run = partition.startRun("order-17");
   }

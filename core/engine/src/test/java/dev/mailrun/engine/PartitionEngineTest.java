@@ -143,17 +143,4 @@ class PartitionEngineTest {
   private boolean isLoaded(String runId) {
     return partition.callPinned(runId, RunHandle::isLoaded);
   }
-
-  @Test
-  void stateMachineVersionSwitchesThroughTheLogAndNeverDecreases() {
-    var upgraded = new TestPartition(InlineLimits.DEFAULT, 1);
-    upgraded.restart(SlotRange.ALL);
-    assertThat(upgraded.engine.getPolicy().getStateMachineVersion()).isEqualTo(1);
-
-    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2));
-    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(1));
-    upgraded.restart(SlotRange.ALL);
-
-    assertThat(upgraded.engine.getPolicy().getStateMachineVersion()).isEqualTo(2);
-  }
 }

@@ -8,14 +8,16 @@ public enum StorageMode {
   SPILLED_AND_RESTARTED;
 
   public TestPartition createPartition() {
-    return createPartition(PartitionEngine.STATE_MACHINE_VERSION);
+    return createPartition(PartitionEngine.STATE_MACHINE_VERSION, Migration.NONE);
   }
 
-  public TestPartition createPartition(int stateMachineVersion) {
+  public TestPartition createPartition(int stateMachineVersion, Migration migration) {
     boolean spilled = this == SPILLED_AND_RESTARTED;
     var partition =
         new TestPartition(
-            spilled ? TestPartition.TINY_LIMITS : InlineLimits.DEFAULT, stateMachineVersion);
+            spilled ? TestPartition.TINY_LIMITS : InlineLimits.DEFAULT,
+            stateMachineVersion,
+            migration);
     partition.restartsBeforeCommands = spilled;
     return partition;
   }

@@ -66,21 +66,6 @@ class StoreCostTest {
   }
 
   @Test
-  void onlyVersion3CompressesRecords() {
-    assertThat(measureSendOfRepeatedBytes()).isLessThan(600);
-    startRunOfVersion1();
-    assertThat(measureSendOfRepeatedBytes()).isGreaterThan(2000);
-    partition = new TestPartition(InlineLimits.DEFAULT, 2);
-    run = partition.startRun(run.runId());
-    assertThat(measureSendOfRepeatedBytes()).isGreaterThan(2000);
-  }
-
-  private long measureSendOfRepeatedBytes() {
-    run.send(createSend("a", "r").setPayload(createPayload("x".repeat(2000))));
-    return partition.writeCheckpoint().getSizeBytes();
-  }
-
-  @Test
   void duplicateAndPrematureExpiryWriteNothing() {
     run.send("a", "r1");
     run.openWait(createWait("b").setTimeoutMs(10));
@@ -214,11 +199,6 @@ class StoreCostTest {
     assertThat(partition.writeCheckpoint().getMutations().size())
         .as("writes")
         .isLessThanOrEqualTo(maxOperationCount);
-  }
-
-  private void startRunOfVersion1() {
-    partition = new TestPartition(InlineLimits.DEFAULT, 1);
-    run = partition.startRun("shipment-12345678");
   }
 
   private void evictAll() {

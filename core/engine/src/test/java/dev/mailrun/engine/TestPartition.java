@@ -6,7 +6,6 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
 import dev.mailrun.engine.command.CommandValidator;
@@ -64,14 +63,16 @@ public final class TestPartition {
   public boolean restartsBeforeCommands;
 
   private final InlineLimits limits;
+  private final Migration migration;
   private ByteString metadata = ByteString.EMPTY;
   private WriteBatch inFlightBatch;
 
   public TestPartition(InlineLimits limits) {
-    this(limits, PartitionEngine.STATE_MACHINE_VERSION);
+    this(limits, PartitionEngine.STATE_MACHINE_VERSION, Migration.NONE);
   }
 
-  public TestPartition(InlineLimits limits, int stateMachineVersion) {
+  public TestPartition(InlineLimits limits, int stateMachineVersion, Migration migration) {
+    this.migration = migration;
     this.limits = limits;
     openEngine(SlotRange.ALL);
     setPolicy(
@@ -169,7 +170,7 @@ public final class TestPartition {
   public List<RunRow> exportRows() {
     writeCheckpoint();
     var chunk = new RunRowReader(store, List.of(SlotRange.ALL)).readChunk();
-    return engine.getTimeAdjustment().exportChunk(chunk).getRowsList();
+    return engine.createBackupExporter().exportChunk(chunk).getRowsList();
   }
 
   /** Loads the rows of a backup of {@code backupVersion}, and leaves the timeouts held. */
@@ -253,10 +254,7 @@ public final class TestPartition {
       assertThat(CommandValidator.validate(query)).isNull();
       page =
           Listings.list(
-              store,
-              new SlotRange(firstSlot, firstSlot + halfCount),
-              query,
-              engine.getTimeAdjustment());
+              store, new SlotRange(firstSlot, firstSlot + halfCount), query, engine.getContext());
       assertThat(page.getCode()).isEqualTo(RESULT_CODE_OK);
       pages.add(page);
     } while (page.hasNextCursor());
@@ -264,6 +262,6 @@ public final class TestPartition {
   }
 
   private void openEngine(SlotRange slots) {
-    engine = new PartitionEngine(slots, metadata, new RunCache(store, 1 << 20, limits));
+    engine = new PartitionEngine(slots, metadata, store, 1 << 20, limits, migration);
   }
 }

@@ -8,8 +8,8 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.outbox.Delivery;
-import dev.mailrun.engine.outbox.DeliveryFence;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.CancelRun;
@@ -186,14 +186,14 @@ public record TestRun(TestPartition partition, String runId) {
 
   /** Delivers the first outbox message, which its sender must repeat if it is fenced. */
   public void deliverNext() {
-    if (DeliveryFence.isFenced(deliverNextWithoutRetry())) {
+    if (DeliveryRules.isFenced(deliverNextWithoutRetry())) {
       deliverNext();
     }
   }
 
   /** Like {@link #deliverNext}, but the sender may end a fenced delivery as unknown. */
   public void deliverNextIfPending() {
-    if (getNextDelivery() != null && DeliveryFence.isFenced(deliverNextWithoutRetry())) {
+    if (getNextDelivery() != null && DeliveryRules.isFenced(deliverNextWithoutRetry())) {
       deliverNextIfPending();
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.query.Listings;
@@ -13,6 +14,7 @@ import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
@@ -77,7 +79,9 @@ final class FormatSweepScenario {
   private FormatSweepScenario(Simulation simulation, int sourceVersion) {
     this.simulation = simulation;
     limits = simulation.cluster.getShape().limits().node().inline();
-    sourceEngine = new PartitionEngine(SlotRange.ALL, ByteString.EMPTY, sourceStore, 0, limits);
+    sourceEngine =
+        new PartitionEngine(
+            SlotRange.ALL, ByteString.EMPTY, sourceStore, 0, limits, new EarlierVersions());
     sourceEngine.beginBatch(
         CommandBatch.newBuilder()
             .setEarliest(simulation.scheduler.getNowMillis())
@@ -198,8 +202,7 @@ final class FormatSweepScenario {
         .setWorkflow("listed")
         .setLimit(1)
         .setCursor(previousPage.getNextCursor());
-    return Listings.list(
-        sourceStore, SlotRange.ALL, query.build(), sourceEngine.getTimeAdjustment());
+    return Listings.list(sourceStore, SlotRange.ALL, query.build(), sourceEngine.getContext());
   }
 
   private void checkRemainingPages(QueryResult firstPage) {
@@ -307,7 +310,12 @@ final class FormatSweepScenario {
     return !node.isInMap()
         || (node.readGauge("mailrun.unswept.slots") == 0
             && !lacksSleepingRun(node)
-            && SweepPage.readPage(node.getStore(), Slots.encodeKeyPrefix(0), Slots.COUNT, limits)
+            && SweepPage.readPage(
+                    node.getStore(),
+                    Slots.encodeKeyPrefix(0),
+                    Slots.COUNT,
+                    limits,
+                    RunUpgrader.NONE)
                 .runIds()
                 .isEmpty());
   }

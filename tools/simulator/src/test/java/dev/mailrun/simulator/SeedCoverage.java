@@ -35,7 +35,7 @@ final class SeedCoverage {
           Node.class);
   private static final Pattern PACKAGES =
       Pattern.compile(
-          "dev/mailrun/(engine|raft|replication|cluster/time|server/(partition|dispatch|scheduling))/.*");
+          "dev/mailrun/(engine|migration/(log|record)|raft|replication|cluster/time|server/(partition|dispatch|scheduling))/.*");
 
   private SeedCoverage() {}
 

@@ -4,8 +4,9 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.format.BackupBuilds;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.task.Tasks;
+import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.EarlierBuilds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The builds that have received tasks of one partition, and when each last lost one. */
-public final class BuildLedger {
+public class BuildLedger {
   public static final int MAX_INACTIVE_BUILDS = 64;
 
   /** Bounds the total length of the change IDs in one exported record. */
@@ -28,47 +29,38 @@ public final class BuildLedger {
   /** A run that was runnable at this index time may have lost a task on any build. */
   private long unknownUntil;
 
-  /** From version 3: {@link #unknownUntil} stands only for the builds of a backup's cluster. */
+  /** {@link #unknownUntil} stands only for the builds of a backup's cluster. */
   private boolean isUnknownOnlyByRestore;
 
   private long updateCount;
 
-  /** From version 3 on it is true, and {@link #protocol1ActiveAt} takes its place. */
-  private boolean unknownBuildsUseOccurrenceKeys;
-
-  private boolean isVersion3;
   private long protocol1ActiveAt;
   private boolean hasActiveProtocol1Build;
-  private long version2StartTime;
 
   public BuildLedger(PartitionMetadata stored) {
-    int version = stored.getPolicy().getStateMachineVersion();
+
     stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
-    unknownUntil = version >= 2 ? stored.getBuildsUnknownUntil() : stored.getLogTime();
-    isVersion3 = version >= 3;
+    unknownUntil = stored.getBuildsUnknownUntil();
     isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
-    unknownBuildsUseOccurrenceKeys = isVersion3 || stored.getUnknownBuildsUseOccurrenceKeys();
+
     protocol1ActiveAt = stored.getProtocol1ActiveAt();
-    version2StartTime = stored.getVersion2StartTime();
+
     hasActiveProtocol1Build = listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
   }
 
   public BuildLedger createCopy() {
     PartitionMetadata.Builder metadata = PartitionMetadata.newBuilder();
-    metadata.getPolicyBuilder().setStateMachineVersion(isVersion3 ? 3 : 2);
+
     writeTo(metadata);
     return new BuildLedger(metadata.build());
   }
 
-  /** Adds the fields of the state machine version in the policy of {@code metadata}. */
+  /** Adds the state from which the ledger is opened again. */
   public void writeTo(PartitionMetadata.Builder metadata) {
     metadata
         .addAllBuilds(listRecords())
-        .setBuildsUnknownUntil(
-            metadata.getPolicy().getStateMachineVersion() >= 2 ? unknownUntil : 0)
-        .setUnknownBuildsUseOccurrenceKeys(!isVersion3 && unknownBuildsUseOccurrenceKeys)
+        .setBuildsUnknownUntil(unknownUntil)
         .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
-        .setVersion2StartTime(version2StartTime)
         .setProtocol1ActiveAt(protocol1ActiveAt);
   }
 
@@ -78,43 +70,21 @@ public final class BuildLedger {
   }
 
   /**
-   * Keeps the last time of version 1, at the end of version 2. That is {@link #unknownUntil},
-   * unless an evicted build or a backup of version 2 has raised it.
-   */
-  public void recordVersion2StartTime() {
-    if (!unknownBuildsUseOccurrenceKeys && listRecords().size() < MAX_INACTIVE_BUILDS) {
-      version2StartTime = unknownUntil;
-    }
-  }
-
-  public long getVersion2StartTime() {
-    return version2StartTime;
-  }
-
-  /** Derives {@link #getProtocol1ActiveAt} from what the earlier versions have recorded. */
-  public void switchToVersion3() {
-    isVersion3 = true;
-    protocol1ActiveAt = unknownBuildsUseOccurrenceKeys ? 0 : unknownUntil;
-    unknownBuildsUseOccurrenceKeys = true;
-    listRecords().forEach(this::recordProtocol1Loss);
-  }
-
-  /**
    * Makes a restored run without a history select the key scheme that it selected in the backup's
    * cluster, where its steps may have run after the backup.
    */
   public void setBackupVersion(int stateMachineVersion, long indexTime) {
-    if (isVersion3) {
-      protocol1ActiveAt = stateMachineVersion >= 2 ? 0 : indexTime;
-      isUnknownOnlyByRestore = true;
-    } else {
-      unknownBuildsUseOccurrenceKeys = stateMachineVersion >= 2;
-    }
+    protocol1ActiveAt = stateMachineVersion >= 2 ? 0 : indexTime;
+    isUnknownOnlyByRestore = true;
   }
 
-  /** Records a log entry. State machine version 1 lists no builds, and all have protocol 1. */
-  public void recordActivity(long indexTime, boolean followsVersion1) {
-    if (isVersion3 && (followsVersion1 || hasActiveProtocol1Build)) {
+  /** Applies the records of a log entry. */
+  public void recordEntry(CommandBatch batch, long indexTime, boolean isRestoring) {
+    if (isRestoring) {
+      markUnknownUntil(indexTime);
+    }
+    batch.getBuildsList().forEach(this::update);
+    if (hasActiveProtocol1Build) {
       protocol1ActiveAt = Math.max(protocol1ActiveAt, indexTime);
     }
   }
@@ -131,13 +101,18 @@ public final class BuildLedger {
         .orElse(build);
   }
 
-  public void markUnknownUntil(long indexTime) {
+  private void markUnknownUntil(long indexTime) {
     unknownUntil = Math.max(unknownUntil, indexTime);
   }
 
   /** Returns the number of calls of {@link #update} on this object. */
   public long getUpdateCount() {
     return updateCount;
+  }
+
+  /** Continues the {@linkplain #getUpdateCount count} of the ledger that this one replaces. */
+  public void inheritUpdateCount(BuildLedger previous) {
+    updateCount = previous.updateCount;
   }
 
   /** Replaces the record of a build. Beyond the limit, the oldest loss becomes one of any build. */
@@ -148,7 +123,7 @@ public final class BuildLedger {
       getRecords(record.getWorkflow()).add(record);
     }
     if (record.getProtocolVersion() < 2) {
-      recordProtocol1Loss(record);
+      protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
       hasActiveProtocol1Build =
           listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
     }
@@ -157,14 +132,19 @@ public final class BuildLedger {
           .filter(other -> !other.getActive())
           .sorted(Comparator.comparingLong(BuildRecord::getTaskLostAt).reversed())
           .skip(MAX_INACTIVE_BUILDS)
-          .forEach(
-              oldest -> {
-                markUnknownUntil(oldest.getTaskLostAt());
-                isUnknownOnlyByRestore = false;
-                unknownBuildsUseOccurrenceKeys &= isVersion3 || oldest.getProtocolVersion() >= 2;
-                remove(oldest);
-              });
+          .forEach(this::evictRecord);
     }
+  }
+
+  protected void evictRecord(BuildRecord oldest) {
+    markUnknownUntil(oldest.getTaskLostAt());
+    isUnknownOnlyByRestore = false;
+    remove(oldest);
+  }
+
+  /** Returns whether an unlisted build that lost a task since the index time has position keys. */
+  protected boolean mayUnknownBuildsUsePositionKeys(long runnableSince) {
+    return runnableSince <= protocol1ActiveAt;
   }
 
   /**
@@ -174,7 +154,7 @@ public final class BuildLedger {
   public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, long runnableSince) {
     if (runnableSince <= unknownUntil) {
       return EarlierBuilds.newBuilder()
-          .setPositionKeys(!unknownBuildsUseOccurrenceKeys || runnableSince <= protocol1ActiveAt)
+          .setPositionKeys(mayUnknownBuildsUsePositionKeys(runnableSince))
           .build();
     }
     List<List<String>> changeIdsByBuild = new ArrayList<>();
@@ -197,7 +177,7 @@ public final class BuildLedger {
   /** Describes the builds other than {@code current} that may have lost a task of {@code run}. */
   public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, RunHandle run) {
     RunRecord.Builder record = Objects.requireNonNull(run.getRun()).record;
-    long runnableSince = Tasks.getRunnableSince(record);
+    long runnableSince = RunnableTime.getRunnableSince(record);
     EarlierBuilds earlierBuilds = findEarlierBuilds(current, runnableSince);
     if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
       return earlierBuilds;
@@ -225,13 +205,10 @@ public final class BuildLedger {
 
   /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
   public void exportRecord(RunRecord.Builder record) {
-    if (!isVersion3
-        || record.getFinalStatusValue() != 0
-        || record.hasOpenWait()
-        || record.hasOpenDelivery()) {
+    if (record.getFinalStatusValue() != 0 || record.hasOpenWait() || record.hasOpenDelivery()) {
       return;
     }
-    long runnableSince = Tasks.getRunnableSince(record);
+    long runnableSince = RunnableTime.getRunnableSince(record);
     if (hasUnknownBuilds(runnableSince)) {
       record.setBackupBuilds(BackupBuilds.newBuilder().addBuilds(BuildRecord.getDefaultInstance()));
       return;
@@ -261,7 +238,7 @@ public final class BuildLedger {
   private List<String> listCommonChangeIds(RunRecord.Builder record, List<BuildRecord> builds) {
     Stream<List<String>> changeIdsByBuild = builds.stream().map(BuildRecord::getChangeIdsList);
     return intersectChangeIds(
-        Tasks.getRunnableSince(record) > unknownUntil
+        RunnableTime.getRunnableSince(record) > unknownUntil
             ? changeIdsByBuild
             : Stream.concat(
                 changeIdsByBuild, Stream.of(record.getBackupBuilds().getChangeIdsList())));
@@ -280,12 +257,6 @@ public final class BuildLedger {
 
   private Stream<BuildRecord> streamRecords(String workflow) {
     return recordsByWorkflow.getOrDefault(workflow, List.of()).stream();
-  }
-
-  private void recordProtocol1Loss(BuildRecord record) {
-    if (isVersion3 && record.getProtocolVersion() < 2) {
-      protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
-    }
   }
 
   private List<BuildRecord> getRecords(String workflow) {

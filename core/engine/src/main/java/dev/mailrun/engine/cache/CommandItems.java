@@ -2,10 +2,9 @@ package dev.mailrun.engine.cache;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.UnreadEvents;
-import dev.mailrun.engine.deadletter.Version1Reads;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.mailbox.Mailbox;
@@ -59,7 +58,7 @@ public final class CommandItems {
           createLongRunPrefetch(
               handle,
               copy -> {
-                Version1Reads.recoverLastRead(copy, context);
+                context.upgrader().recoverLastRead(copy, context);
                 UnreadEvents.reclaimUncommittedEvents(copy);
               });
       case PURGE ->
@@ -68,7 +67,8 @@ public final class CommandItems {
               : createLongRunPrefetch(
                   handle,
                   copy ->
-                      Retention.purgeRun(copy, context.advanceTo(Retention.getPurgeTime(copy))));
+                      Retention.purgeRun(
+                          copy, Math.max(context.now(), Retention.getPurgeTime(copy)), context));
       default -> null;
     };
   }
@@ -77,8 +77,8 @@ public final class CommandItems {
       RunHandle handle, CommitTask commit, LogContext context) {
     if (commit.hasFail() || commit.hasContinueAsNew()) {
       Run run = handle.getRun();
-      return run != null && Version1Reads.isSearchNeeded(run, context)
-          ? createLongRunPrefetch(handle, copy -> Version1Reads.recoverLastRead(copy, context))
+      return run != null && context.upgrader().isReadSearchNeeded(run)
+          ? createLongRunPrefetch(handle, copy -> context.upgrader().recoverLastRead(copy, context))
           : null;
     }
     int entryCount = commit.getEntriesCount();

@@ -2,6 +2,7 @@ package dev.mailrun.engine.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.ItemKey;
 import dev.mailrun.engine.item.RunItems;
@@ -48,6 +49,7 @@ public final class RunCache {
   private @Nullable RunHandle newestIdle;
   private @Nullable RunHandle decodedHandle;
   private String lastWorkflow = "";
+  private RunUpgrader upgrader = RunUpgrader.NONE;
 
   public RunCache(KeyValueReader store, long capacityBytes, InlineLimits limits) {
     this.store = store;
@@ -93,6 +95,14 @@ public final class RunCache {
     evictExcess();
   }
 
+  /** Selects the conversion of each record that is decoded from now on, which is every record. */
+  public void setUpgrader(RunUpgrader upgrader) {
+    this.upgrader = upgrader;
+    if (decodedHandle != null) {
+      decodedHandle.encodeRun();
+    }
+  }
+
   private void evictExcess() {
     while (idleBytes > capacityBytes && oldestIdle != null) {
       handles.remove(oldestIdle.getRunId());
@@ -121,6 +131,7 @@ public final class RunCache {
       lastWorkflow = run.record.getWorkflow();
     }
     run.record.setWorkflow(lastWorkflow);
+    upgrader.upgradeRecord(run.record);
     return run;
   }
 

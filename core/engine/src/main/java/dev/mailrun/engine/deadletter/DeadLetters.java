@@ -8,8 +8,7 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 
-import dev.mailrun.engine.build.BuildLedger;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.DecodeFailure;
 import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
@@ -41,7 +40,7 @@ public final class DeadLetters {
   private DeadLetters() {}
 
   /** Counts {@code letterCount} new dead letters, of which none precedes {@code firstSequence}. */
-  static void addToCount(Run run, long firstSequence, long letterCount) {
+  public static void addToCount(Run run, long firstSequence, long letterCount) {
     run.record
         .setFirstDeadLetterSequence(Math.min(getFirstSequence(run), firstSequence))
         .setDeadLetterCount(run.record.getDeadLetterCount() + letterCount);
@@ -56,20 +55,9 @@ public final class DeadLetters {
 
   /** Sets {@code first_dead_letter_sequence} after a change, exactly if dead letters remain. */
   public static void updateFirstSequence(Run run, LogContext context) {
-    if (context.isVersionAtLeast(2)) {
+    if (context.rules().tracksFirstDeadLetter()) {
       run.record.setFirstDeadLetterSequence(
           run.record.getDeadLetterCount() == 0 ? 0 : getFirstSequence(run));
-    }
-  }
-
-  /** Recognizes the letters of version 1 by their time, in a run that version 2 has changed. */
-  public static void markLettersBeforeVersion2(
-      RunRecord.Builder record, BuildLedger builds, LogContext context) {
-    if (record.getDeadLetterCount() > 0
-        && record.getClosedAt() > 0
-        && record.getClosedAt() <= builds.getVersion2StartTime()
-        && context.rewinds().getTotalMs() == 0) {
-      record.setHasVersion1DeadLetters(true);
     }
   }
 
@@ -113,7 +101,7 @@ public final class DeadLetters {
     if (marker.hasCompletedSteps()) {
       failure.setCompletedSteps(marker.getCompletedSteps());
     }
-    if (context.isVersionAtLeast(3)) {
+    if (context.rules().recordsStepsSequence()) {
       failure.setStepsSequence(LastReads.findStepsSequence(run, sequence, event));
     }
     run.mailbox.setEvent(
@@ -191,7 +179,7 @@ public final class DeadLetters {
     }
     if (!letter.getAcknowledged()) {
       markAcknowledged(run, sequence, letter.toBuilder(), context);
-      if (context.isVersionAtLeast(3)) {
+      if (context.rules().tracksAcknowledgements()) {
         run.record.setAcknowledgedAt(context.now());
       }
     }
@@ -211,7 +199,7 @@ public final class DeadLetters {
       }
     }
     // The purge of the history has skipped this payload, and does not return to it.
-    if (record.getHistoryPurged() && context.isVersionAtLeast(3)) {
+    if (record.getHistoryPurged() && context.rules().tracksAcknowledgements()) {
       letter.setPayload(run.payloads.purge(letter.getPayload()));
     }
     run.mailbox.setEvent(sequence, letter.setAcknowledged(true));

@@ -2,7 +2,7 @@ package dev.mailrun.engine.deadletter;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
@@ -38,7 +38,7 @@ public final class LastReads {
 
   /** Records that {@code wait} has read the events with {@code sequences}. */
   public static void recordWait(Run run, WaitEntry wait, List<Long> sequences, LogContext context) {
-    if (!context.isVersionAtLeast(2)) {
+    if (!context.rules().tracksLastReads()) {
       return;
     }
     boolean awaitsChild = EventReads.countChildNames(wait) > 0;
@@ -50,10 +50,7 @@ public final class LastReads {
     }
   }
 
-  /**
-   * Records one page of closeMailbox. All its pages are one read, to which {@link Version1Reads}
-   * adds those of version 1.
-   */
+  /** Records one page of closeMailbox. All its pages are one read. */
   public static void recordDrainedPage(
       Run run,
       List<Long> sequences,
@@ -66,7 +63,7 @@ public final class LastReads {
     LastRead.Builder read = run.record.getLastReadBuilder().setDrainIncomplete(hasMore);
     if (!hasMore) {
       read.clearRetainedCount();
-    } else if (!followsEarlierPage && context.isVersionAtLeast(3)) {
+    } else if (!followsEarlierPage && context.rules().countsRetainedEvents()) {
       read.setRetainedCount(0);
     }
     read.setEventCount(read.getEventCount() + sequences.size());
@@ -85,7 +82,7 @@ public final class LastReads {
     return getRead(run).hasRetainedCount();
   }
 
-  static void addToRetainedCount(Run run, StoredEvent event, int countDelta) {
+  public static void addToRetainedCount(Run run, StoredEvent event, int countDelta) {
     if (isUndelivered(run) && !UnreadEvents.isDiscardedName(run, event.getName())) {
       run.record
           .getLastReadBuilder()
@@ -143,7 +140,7 @@ public final class LastReads {
   }
 
   /** Returns the last read, which is empty if the run has none. */
-  static LastReadOrBuilder getRead(Run run) {
+  public static LastReadOrBuilder getRead(Run run) {
     return run.record.getLastReadOrBuilder();
   }
 
@@ -183,7 +180,7 @@ public final class LastReads {
       record.getLastReadBuilder().setHistoryDiscarded(true);
     }
     long firstSequence = getRead(run).getFirstDrainedSequence();
-    if (firstSequence != 0 && context.isVersionAtLeast(3)) {
+    if (firstSequence != 0 && context.rules().purgesDrainedPayloads()) {
       if (record.getFirstObsoleteDrainedSequence() == 0) {
         record.setFirstObsoleteDrainedSequence(firstSequence);
       }

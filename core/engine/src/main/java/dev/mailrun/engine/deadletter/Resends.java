@@ -10,18 +10,16 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
-import com.google.protobuf.ByteString;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.DeliveryRules;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.Resend;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.engine.index.IndexEntries;
-import dev.mailrun.engine.outbox.DeliveryFence;
+import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.task.KeySchemes;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResendDeadLetter;
@@ -34,7 +32,7 @@ import dev.mailrun.protocol.SendEvent;
  * <p>A dead letter reaches at most one run. Its target is recorded before the first attempt leaves,
  * and no other target or acknowledgement is admitted until an answer is recorded. An acceptance is
  * final. A refusal frees the letter, which is safe because it holds for every attempt that may
- * still be in flight; see {@link DeliveryFence}.
+ * still be in flight; see {@link DeliveryRules}.
  *
  * <p>An open run can commit a message while a re-send is in flight, so re-sends have delivery IDs
  * of their own, the negative numbers.
@@ -78,28 +76,12 @@ public final class Resends {
   /** The answer is retryable while the target may still refuse {@code letter}. */
   static CommandResult createAlreadyResent(Run run, StoredEvent letter, LogContext context) {
     return RunResults.createRefusal(
-        isPending(letter) && context.isVersionAtLeast(3)
+        isPending(letter) && context.rules().retriesDuringResend()
             ? RESULT_CODE_UNAVAILABLE
             : RESULT_CODE_DEAD_LETTER_RESOLVED,
         "The dead letter %s re-sent to run \"%s\""
             .formatted(isPending(letter) ? "is being" : "was", letter.getResend().getTargetRunId()),
         run);
-  }
-
-  /**
-   * Notes at the first change after version 1, which left {@code previous}, that it had letters.
-   */
-  public static void markLettersOfVersion1(Run run, IndexEntries previous, LogContext context) {
-    if (context.isVersionAtLeast(3) && ByteString.EMPTY.equals(previous.deadLetterValue())) {
-      run.record.setHasVersion1DeadLetters(true);
-    }
-  }
-
-  /** Stores the end of version 1 in a run that existed then, because a backup has no metadata. */
-  public static void exportRecord(RunRecord.Builder record, LogContext context) {
-    if (record.getStartedAt() <= context.version1EndTime()) {
-      record.setVersion1EndTime(context.version1EndTime());
-    }
   }
 
   /** Returns the delivery ID of the first pending re-send. */
@@ -142,8 +124,8 @@ public final class Resends {
     PendingResend pending = record.getPendingResends(0);
     boolean startsRun = !pending.getRequest().getStartWorkflow().isEmpty();
     CommandResult answer =
-        DeliveryFence.resolveAnswer(result, pending.getDeliveryStamp(), startsRun, context);
-    if (DeliveryFence.isFenced(answer)) {
+        context.deliveries().resolveAnswer(result, pending.getDeliveryStamp(), startsRun, context);
+    if (DeliveryRules.isFenced(answer)) {
       long stamp = Math.max(pending.getDeliveryStamp(), answer.getRenewedStamp());
       record.setPendingResends(0, pending.toBuilder().setDeliveryStamp(stamp));
       return;
@@ -200,7 +182,7 @@ public final class Resends {
     run.record.addPendingResends(
         PendingResend.newBuilder()
             .setRequest(request)
-            .setDeliveryStamp(DeliveryFence.createStamp(context)));
+            .setDeliveryStamp(context.deliveries().createStamp(context)));
     return PENDING;
   }
 }

@@ -6,7 +6,7 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
@@ -46,7 +46,7 @@ public final class UnreadEvents {
     return awaitsForward || isPolicyPending(run) ? EVENT_STATE_UNREAD : EVENT_STATE_DEAD_LETTER;
   }
 
-  /** Returns whether {@link Version1Reads} still counts the unread events of a closed run. */
+  /** Returns whether a search of the history still counts the unread events of a closed run. */
   public static boolean isPolicyPending(Run run) {
     return run.isClosed() && run.record.hasReadSearch() && LastReads.isUndelivered(run);
   }
@@ -127,10 +127,8 @@ public final class UnreadEvents {
     if (accepted) {
       run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_FORWARDED));
       forwarding.setFollowUpStarted(true);
-    } else if (context.isVersionAtLeast(2)) {
+    } else if (!context.rules().overrideRefusedForward(run, sequence)) {
       DeadLetters.addToCount(run, sequence, 1);
-    } else {
-      addDeadLetter(run, sequence, event);
     }
     forwarding
         .setRemainingCount(forwarding.getRemainingCount() - 1)
@@ -146,7 +144,7 @@ public final class UnreadEvents {
     run.mailbox.setEvent(sequence, event.toBuilder().setDeliveryUnknown(true));
   }
 
-  private static void addDeadLetter(Run run, long sequence, StoredEvent event) {
+  public static void addDeadLetter(Run run, long sequence, StoredEvent event) {
     run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER));
     run.record.setDeadLetterCount(run.record.getDeadLetterCount() + 1);
   }

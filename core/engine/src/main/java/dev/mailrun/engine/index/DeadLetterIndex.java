@@ -2,8 +2,8 @@ package dev.mailrun.engine.index;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunItems;
-import dev.mailrun.engine.record.RecordCodec;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;

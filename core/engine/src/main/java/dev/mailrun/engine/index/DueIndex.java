@@ -2,8 +2,8 @@ package dev.mailrun.engine.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.record.RecordCodec;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.wait.TimerEntry;

@@ -12,7 +12,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.engine.time.Rewinds;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.engine.wait.TimerEntry;
 import dev.mailrun.protocol.RunStatus;
 import java.util.List;
@@ -64,10 +64,14 @@ public record IndexEntries(
         run.record.getDeadLetterCount(),
         DeadLetterIndex.encodeValue(run),
         TimerEntry.getGroup(run),
-        Rewinds.toIndexTime(run, TimerEntry.getDueTime(run)),
-        run.hasHandlerWork() ? Rewinds.toIndexTime(run, run.record.getDispatchAt()) : ABSENT,
-        Outbox.hasMessage(run) ? Rewinds.toIndexTime(run, run.record.getOutboxSince()) : ABSENT,
-        Rewinds.toIndexTime(run, Retention.getPurgeTime(run)));
+        PartitionClock.toIndexTime(run.record, TimerEntry.getDueTime(run)),
+        run.hasHandlerWork()
+            ? PartitionClock.toIndexTime(run.record, run.record.getDispatchAt())
+            : ABSENT,
+        Outbox.hasMessage(run)
+            ? PartitionClock.toIndexTime(run.record, run.record.getOutboxSince())
+            : ABSENT,
+        PartitionClock.toIndexTime(run.record, Retention.getPurgeTime(run)));
   }
 
   public long getDueTime(Table index) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredList;
-import dev.mailrun.engine.record.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 

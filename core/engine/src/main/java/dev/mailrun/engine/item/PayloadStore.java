@@ -1,7 +1,6 @@
 package dev.mailrun.engine.item;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.command.LogContext;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.StoredPayload;
@@ -32,8 +31,8 @@ public final class PayloadStore {
   }
 
   /** Selects the digest of the state machine version. It precedes each command. */
-  public void selectDigest(LogContext context) {
-    usesSha256 = context.isVersionAtLeast(3);
+  public void selectDigest(boolean usesSha256) {
+    this.usesSha256 = usesSha256;
   }
 
   public StoredPayload store(Payload payload) {

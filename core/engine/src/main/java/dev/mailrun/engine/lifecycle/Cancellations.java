@@ -6,10 +6,9 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.task.Parking;
-import dev.mailrun.engine.task.Tasks;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.WaitEntry;
@@ -33,7 +32,8 @@ public final class Cancellations {
 
   /** Counts a wait that has just opened, if it repeats a cancellation that was delivered. */
   public static void countRepetition(Run run, WaitResolution resolution, LogContext context) {
-    if (run.record.getCancellation() != CANCELLATION_DELIVERED || !context.isVersionAtLeast(2)) {
+    if (run.record.getCancellation() != CANCELLATION_DELIVERED
+        || !context.rules().stopsIgnoredCancellations()) {
       return;
     }
     if (resolution == WAIT_RESOLUTION_CANCELLED) {
@@ -51,7 +51,7 @@ public final class Cancellations {
     }
     // Each retry commits a wait, which clears the failure count. Its delay must still double.
     run.record.setTaskFailureCount(Parking.MAX_CONSECUTIVE_FAILURES + excessCount - 1);
-    Tasks.recordFailure(run, IGNORED, true, context);
+    Parking.recordFailure(run, IGNORED, true, context);
     return true;
   }
 
@@ -60,7 +60,8 @@ public final class Cancellations {
    * delivered. Returns false if the next generation is to start.
    */
   static boolean interceptContinueAsNew(Run run, LogContext context) {
-    if (run.record.getCancellation() == CANCELLATION_DELIVERED && context.isVersionAtLeast(2)) {
+    if (run.record.getCancellation() == CANCELLATION_DELIVERED
+        && context.rules().stopsIgnoredCancellations()) {
       Lifecycle.closeRun(run, RUN_STATUS_CANCELLED, context.now());
       return true;
     }

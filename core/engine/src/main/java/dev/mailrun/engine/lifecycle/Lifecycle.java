@@ -5,28 +5,26 @@ import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
 import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.child.Children;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.UnreadEvents;
-import dev.mailrun.engine.deadletter.Version1Reads;
 import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.keyscheme.KeySchemes;
+import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.retention.Retention;
-import dev.mailrun.engine.task.KeySchemes;
-import dev.mailrun.engine.task.Parking;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
@@ -34,7 +32,6 @@ import java.util.List;
 
 /** Starts, cancels and closes runs. */
 public final class Lifecycle {
-  private static final long MAX_START_DELAY_MILLIS = 120_000;
 
   private Lifecycle() {}
 
@@ -59,33 +56,22 @@ public final class Lifecycle {
   public static CommandResult repeatStart(Run run, StartRun start, LogContext context) {
     boolean isRetry =
         start.getRequestToken() != 0 && start.getRequestToken() == run.record.getRequestToken();
-    boolean isUnstampedChild = !start.getParentRunId().isEmpty() && start.getDeliveryStamp() == 0;
-    if (!isRetry && isUnstampedChild && isAboutToExpire(run, context)) {
-      return Results.create(RESULT_CODE_UNAVAILABLE, "A run with this ID is about to expire");
-    }
+
     if (isRetry) {
       return createStarted(run, start);
     }
+    CommandResult refusal = context.deliveries().checkRepeatedStart(run, start, context);
+    if (refusal != null) {
+      return refusal;
+    }
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
-            .setConflict(context.isVersionAtLeast(2) && StartConflicts.isConflicting(run, start));
+            .setConflict(
+                context.rules().detectsStartConflicts()
+                    && StartConflicts.isConflicting(run, start));
     return start.getParentRunId().isEmpty()
         ? Retention.addRemainingRetention(result.build(), run, context)
         : result.build();
-  }
-
-  /**
-   * A parent records a refusal, so a delayed attempt of that start must not find the ID free. A
-   * parent of state machine version 2 sends no stamp that a {@code DeliveryFence} could refuse.
-   */
-  private static boolean isAboutToExpire(Run run, LogContext context) {
-    long retentionMillis = context.policy().getRunRetentionMs();
-    long marginMillis = Math.min(MAX_START_DELAY_MILLIS, retentionMillis / 2);
-    return context.isVersionAtLeast(2)
-        && run.isClosed()
-        && run.record.getDeadLetterCount() == 0
-        && run.record.getOutboxSince() == 0
-        && context.now() - run.record.getClosedAt() >= retentionMillis - marginMillis;
   }
 
   /** Answers the start that created {@code run}. */
@@ -118,12 +104,12 @@ public final class Lifecycle {
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }
-    Version1Reads.recoverLastRead(run, context);
+    context.upgrader().recoverLastRead(run, context);
     UnreadEvents.reclaimUncommittedEvents(run);
     LastReads.abandonRead(run);
     Cancellation cancellation = run.record.getCancellation();
     cancelOpenWait(run, now);
-    if (context.isVersionAtLeast(3)) {
+    if (context.rules().keepsCancellationAtTermination()) {
       // The wait ends as cancelled, but no handler receives that, and nobody may have requested it.
       run.record.setCancellation(cancellation);
     }
@@ -146,7 +132,7 @@ public final class Lifecycle {
   }
 
   public static void failRun(Run run, Failure failure, LogContext context) {
-    Version1Reads.recoverLastRead(run, context);
+    context.upgrader().recoverLastRead(run, context);
     LastReads.abandonRead(run);
     setFailure(run, failure);
     recordClose(
@@ -161,9 +147,9 @@ public final class Lifecycle {
       return;
     }
     long now = context.now();
-    Version1Reads.recoverLastRead(run, context);
+    context.upgrader().recoverLastRead(run, context);
     KeySchemes.recordContinueAsNew(run, context);
-    if (context.isVersionAtLeast(2)) {
+    if (context.rules().discardsObsoleteOutcomes()) {
       Children.recordContinueAsNew(run);
     }
     StartConflicts.retainInputDigest(run, context);
@@ -186,7 +172,7 @@ public final class Lifecycle {
       run.record.getReadSearchBuilder().setDiscardsHistory(true);
       return;
     }
-    if (context.isVersionAtLeast(2)) {
+    if (context.rules().tracksLastReads()) {
       LastReads.recordContinueAsNew(run, context);
     }
     run.history.discardAll();

@@ -1,7 +1,7 @@
 package dev.mailrun.engine.lifecycle;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.engine.item.PayloadStore;
@@ -16,7 +16,7 @@ public final class StartConflicts {
 
   /** Keeps a digest of the first input. The caller then replaces or deletes the input. */
   public static void retainInputDigest(Run run, LogContext context) {
-    if (context.isVersionAtLeast(2) && run.record.getGeneration() == 0) {
+    if (context.rules().detectsStartConflicts() && run.record.getGeneration() == 0) {
       run.record.setStartInput(run.payloads.toDigest(run.record.getInput()));
     }
   }

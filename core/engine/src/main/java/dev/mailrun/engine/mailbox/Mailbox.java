@@ -6,7 +6,6 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.command.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
@@ -253,11 +252,11 @@ public final class Mailbox {
 
   /**
    * Deletes about {@code maxItemCount} events and as many queues, and returns whether none remains.
-   * In state machine version 1, events and queues share that limit.
+   * Without {@code hasSeparateLimits}, events and queues share that limit.
    */
-  public boolean deleteAll(int maxItemCount, LogContext context) {
+  public boolean deleteAll(int maxItemCount, boolean hasSeparateLimits) {
     int unusedCount = events.deleteAll(maxItemCount);
-    int maxQueueCount = unusedCount > 0 && context.isVersionAtLeast(2) ? maxItemCount : unusedCount;
+    int maxQueueCount = unusedCount > 0 && hasSeparateLimits ? maxItemCount : unusedCount;
     for (int itemCount = 0; itemCount < maxQueueCount; itemCount++) {
       if (!queues.deleteSpilledQueue()) {
         return true;

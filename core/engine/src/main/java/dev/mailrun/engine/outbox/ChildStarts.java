@@ -2,11 +2,12 @@ package dev.mailrun.engine.outbox;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 
-import dev.mailrun.engine.command.LogContext;
-import dev.mailrun.engine.lifecycle.Children;
+import dev.mailrun.engine.child.Children;
+import dev.mailrun.engine.context.DeliveryRules;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.task.KeySchemes;
 import dev.mailrun.protocol.ChildAnswer;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -60,7 +61,7 @@ final class ChildStarts {
           }
           CommandResult answer = resolveAnswer(run, child, result, context);
           StartChildEntry.Builder updated = child.toBuilder();
-          if (DeliveryFence.isFenced(answer)) {
+          if (DeliveryRules.isFenced(answer)) {
             updated.setRenewedStamp(Math.max(getStamp(run, child), answer.getRenewedStamp()));
           } else {
             updated
@@ -95,7 +96,7 @@ final class ChildStarts {
   private static CommandResult resolveAnswer(
       Run parent, StartChildEntry child, CommandResult answer, LogContext context) {
     CommandResult resolved =
-        DeliveryFence.resolveAnswer(answer, getStamp(parent, child), true, context);
+        context.deliveries().resolveAnswer(answer, getStamp(parent, child), true, context);
     boolean isUnknown =
         answer.getCode() != RESULT_CODE_UNSPECIFIED
             && !resolved.equals(answer)
@@ -122,14 +123,12 @@ final class ChildStarts {
             .setRequestToken(Identifiers.computeDeliveryToken(instanceId, deliveryId))
             .setParentRunId(run.runId)
             .setParentInstanceId(instanceId);
-    if (context.isVersionAtLeast(2)) {
+    if (context.rules().derivesInstanceIds()) {
       start
           .setParentGeneration(run.record.getGeneration())
           .setInstanceId(Children.computeNextInstanceId(run, child.getRunId()));
     }
-    if (context.isVersionAtLeast(3)) {
-      start.setDeliveryStamp(getStamp(run, child));
-    }
+    context.deliveries().addressChildStart(start, getStamp(run, child));
     KeySchemes.setInheritedScheme(start, run, context);
     return Command.newBuilder().setRunId(child.getRunId()).setStart(start).build();
   }

@@ -1,15 +1,20 @@
 package dev.mailrun.engine.outbox;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.DeliveryRules;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.StartRun;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,41 +26,165 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That also fences deliveries which got no answer. Their senders record a higher stamp in place
  * of an answer, and try again. Stamps are close to cluster time only so that this is rare.
- *
- * <p>Before state machine version 3 a stamp is never renewed. A receiver instead delays its
- * refusal, or repeats it, until log time has passed the stamp.
  */
-public final class DeliveryFence {
+public class DeliveryFence implements DeliveryRules {
   /** Lets the next attempt arrive before other deliveries have raised the fence past its stamp. */
   private static final long MAX_RENEWAL_MARGIN_MILLIS = 10_000;
-
-  private static final CommandResult ABSENCE_NOT_FINAL =
-      Results.create(
-          RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");
 
   private static final CommandResult RECEIVER_MAY_BE_PURGED =
       Results.create(
           RESULT_CODE_UNKNOWN, "The target may have stored the event before its retention ended");
 
+  private static final long MAX_START_DELAY_MILLIS = 120_000;
+
   private long absentRunFence;
 
-  public DeliveryFence(long absentRunFence) {
-    this.absentRunFence = absentRunFence;
+  public DeliveryFence(PartitionMetadata stored) {
+    this.absentRunFence = stored.getDeliveryFence();
   }
 
-  public long getAbsentRunFence() {
-    return absentRunFence;
+  @Override
+  public void writeTo(PartitionMetadata.Builder metadata) {
+    metadata.setDeliveryFence(absentRunFence);
   }
 
-  public static long getFence(Run run) {
-    return Math.max(run.record.getStartedAt() - 1, run.record.getDeliveryFence());
+  @Override
+  public CommandResult refuseForAbsentRun(Command command, LogContext context) {
+    recordRefusalWithoutRun(command);
+    return RunResults.RUN_NOT_FOUND;
+  }
+
+  @Override
+  public void recordRefusalWithoutRun(Command command) {
+    absentRunFence = Math.max(absentRunFence, getStamp(command));
+  }
+
+  @Override
+  public @Nullable CommandResult checkStart(Command command, LogContext context) {
+    return checkStamp(command, absentRunFence, context);
+  }
+
+  /**
+   * A parent records a refusal, so a delayed attempt of that start must not find the ID free. An
+   * attempt that left its parent before state machine version 3 has no stamp to refuse it by.
+   */
+  @Override
+  public @Nullable CommandResult checkRepeatedStart(Run run, StartRun start, LogContext context) {
+    long retentionMillis = context.policy().getRunRetentionMs();
+    long marginMillis = Math.min(MAX_START_DELAY_MILLIS, retentionMillis / 2);
+    return !start.getParentRunId().isEmpty()
+            && start.getDeliveryStamp() == 0
+            && run.isClosed()
+            && run.record.getDeadLetterCount() == 0
+            && run.record.getOutboxSince() == 0
+            && context.now() - run.record.getClosedAt() >= retentionMillis - marginMillis
+        ? Results.create(RESULT_CODE_UNAVAILABLE, "A run with this ID is about to expire")
+        : null;
+  }
+
+  /** A run-to-run send counts as made when its sender recorded it, at or before its stamp. */
+  @Override
+  public @Nullable CommandResult checkAddressee(Run run, SendEvent send) {
+    boolean isStartedAfterSend =
+        send.getDeliveryStamp() != 0
+            && !send.hasStart()
+            && send.getRemainingForwardCount() == 0
+            && !run.record.getPrecedesRewind()
+            && run.record.getStartedAt() > send.getDeliveryStamp();
+    return isStartedAfterSend ? RunResults.RUN_NOT_FOUND : null;
+  }
+
+  @Override
+  public @Nullable CommandResult checkNewEvent(Run run, SendEvent send, LogContext context) {
+    if (send.getDeliveryStamp() == 0 || !context.clock().isStartedInEpoch(run.record, send)) {
+      return null;
+    }
+    // An attempt with another precedesTimeEpoch must not store the event after this answer.
+    raiseFence(run, send);
+    return RunResults.RUN_NOT_FOUND;
+  }
+
+  /** The fence covers that case in {@link #checkAcceptance}. */
+  @Override
+  public @Nullable CommandResult checkEarlierQuotaRefusal(Run run, SendEvent send) {
+    return null;
+  }
+
+  @Override
+  public void recordQuotaRefusal(Run run, SendEvent send) {
+    if (send.getDeliveryStamp() != 0) {
+      raiseFence(run, send);
+    }
+  }
+
+  @Override
+  public @Nullable CommandResult checkAcceptance(Run run, Command command, LogContext context) {
+    return checkStamp(command, getFence(run), context);
+  }
+
+  @Override
+  public boolean recordAnswer(Run run, Command command) {
+    long stamp = getStamp(command);
+    if (stamp <= run.record.getHighestAnsweredStamp()) {
+      return false;
+    }
+    run.record.setHighestAnsweredStamp(stamp);
+    return true;
+  }
+
+  @Override
+  public void onRunStarted(Run run) {
+    if (absentRunFence > getFence(run)) {
+      run.record.setDeliveryFence(absentRunFence);
+    }
+  }
+
+  @Override
+  public void onRunDeleted(Run run) {
+    absentRunFence = Math.max(absentRunFence, run.record.getHighestAnsweredStamp());
+  }
+
+  @Override
+  public long createStamp(LogContext context) {
+    return context.clock().getMaxTrueTime();
+  }
+
+  @Override
+  public void addressSend(SendEvent.Builder send, Run sender, LogContext context) {
+    send.setDeliveryStamp(sender.record.getDeliveryStamp());
+    context.clock().addEpochAfterDelivery(send, sender.record);
+  }
+
+  @Override
+  public void addressChildStart(StartRun.Builder start, long stamp) {
+    start.setDeliveryStamp(stamp);
+  }
+
+  @Override
+  public void addressForward(SendEvent.Builder send, long stamp) {
+    send.setDeliveryStamp(stamp);
+  }
+
+  /** A renewed stamp is up to half of the retention ahead of its first attempt. */
+  @Override
+  public CommandResult resolveAnswer(
+      CommandResult answer, long stamp, boolean startsRun, LogContext context) {
+    boolean mayFollowPurge =
+        switch (answer.getCode()) {
+          case RESULT_CODE_STARTED, RESULT_CODE_ACCEPTED, RESULT_CODE_DUPLICATE -> false;
+          case RESULT_CODE_RUN_NOT_FOUND -> true;
+          default -> startsRun;
+        };
+    return mayFollowPurge
+            && context.clock().getLatestTime() - stamp >= context.policy().getRunRetentionMs() / 2
+        ? RECEIVER_MAY_BE_PURGED
+        : answer;
   }
 
   /** Returns the answer to a fenced attempt, or null if {@code command} may take effect. */
-  public static @Nullable CommandResult checkStamp(
-      Command command, long fence, LogContext context) {
+  protected @Nullable CommandResult checkStamp(Command command, long fence, LogContext context) {
     long stamp = getStamp(command);
-    if (stamp == 0 || stamp > fence || !context.isVersionAtLeast(3)) {
+    if (stamp == 0 || stamp > fence) {
       return null;
     }
     // With a margin above the retention, purges would keep the fence ahead of all new stamps.
@@ -67,72 +196,15 @@ public final class DeliveryFence {
         .build();
   }
 
-  public static long createStamp(LogContext context) {
-    return context.latest() + context.possibleLagMillis();
+  private static long getFence(Run run) {
+    return Math.max(run.record.getStartedAt() - 1, run.record.getDeliveryFence());
   }
 
-  /**
-   * Returns {@code answer}, or UNKNOWN if a run may have stored an earlier attempt with {@code
-   * stamp} and been purged since. A renewed stamp is up to half of the retention ahead of its first
-   * attempt.
-   *
-   * @param startsRun whether the delivery starts an absent run, and so never gets RUN_NOT_FOUND
-   */
-  public static CommandResult resolveAnswer(
-      CommandResult answer, long stamp, boolean startsRun, LogContext context) {
-    boolean mayFollowPurge =
-        switch (answer.getCode()) {
-          case RESULT_CODE_STARTED, RESULT_CODE_ACCEPTED, RESULT_CODE_DUPLICATE -> false;
-          case RESULT_CODE_RUN_NOT_FOUND -> true;
-          default -> startsRun;
-        };
-    return mayFollowPurge
-            && context.isVersionAtLeast(3)
-            && context.latest() - stamp >= context.policy().getRunRetentionMs() / 2
-        ? RECEIVER_MAY_BE_PURGED
-        : answer;
+  private static void raiseFence(Run run, SendEvent send) {
+    run.record.setDeliveryFence(Math.max(run.record.getDeliveryFence(), send.getDeliveryStamp()));
   }
 
-  public static boolean isFenced(CommandResult answer) {
-    return answer.getRenewedStamp() != 0;
-  }
-
-  /** Records that {@code run} has answered {@code command}. Returns whether that modified it. */
-  public static boolean recordAnswer(Run run, Command command, LogContext context) {
-    long stamp = getStamp(command);
-    if (stamp <= run.record.getHighestAnsweredStamp() || !context.isVersionAtLeast(3)) {
-      return false;
-    }
-    run.record.setHighestAnsweredStamp(stamp);
-    return true;
-  }
-
-  /** Versions 1 and 2 store no fence, and wait until the start time of every later run is one. */
-  public CommandResult refuseForAbsentRun(Command command, LogContext context) {
-    onRefusalWithoutRun(command, context);
-    long stamp = getStamp(command);
-    return context.isVersionAtLeast(3) || stamp == 0 || stamp < context.now()
-        ? RunResults.RUN_NOT_FOUND
-        : ABSENCE_NOT_FINAL;
-  }
-
-  public void onRefusalWithoutRun(Command command, LogContext context) {
-    if (context.isVersionAtLeast(3)) {
-      absentRunFence = Math.max(absentRunFence, getStamp(command));
-    }
-  }
-
-  public void onRunStarted(Run run) {
-    if (absentRunFence > getFence(run)) {
-      run.record.setDeliveryFence(absentRunFence);
-    }
-  }
-
-  public void onRunDeleted(Run run) {
-    absentRunFence = Math.max(absentRunFence, run.record.getHighestAnsweredStamp());
-  }
-
-  private static long getStamp(Command command) {
+  protected static long getStamp(Command command) {
     return command.hasStart()
         ? command.getStart().getDeliveryStamp()
         : command.getSend().getDeliveryStamp();

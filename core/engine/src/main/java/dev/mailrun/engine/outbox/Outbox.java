@@ -5,17 +5,17 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.DeliveryRules;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.Resends;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.task.KeySchemes;
-import dev.mailrun.engine.time.Rewinds;
 import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -103,7 +103,7 @@ public final class Outbox {
     int completedCount = 1;
     if (entry.hasStartChild()) {
       completedCount = ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context);
-    } else if (DeliveryFence.isFenced(answer)) {
+    } else if (DeliveryRules.isFenced(answer)) {
       record.setDeliveryStamp(Math.max(record.getDeliveryStamp(), answer.getRenewedStamp()));
       completedCount = 0;
     } else if (record.hasOpenDelivery()) {
@@ -111,7 +111,7 @@ public final class Outbox {
     } else if (record.getParentNotificationPending()) {
       record.clearParentNotificationPending();
     } else {
-      if (answer.getCode() == RESULT_CODE_UNKNOWN && context.isVersionAtLeast(3)) {
+      if (answer.getCode() == RESULT_CODE_UNKNOWN) {
         UnreadEvents.markForwardUnknown(run);
       }
       UnreadEvents.completeForward(run, isStored(answer), context);
@@ -147,12 +147,14 @@ public final class Outbox {
   /** Resolves {@code result} if it answers a run-to-run send or a forward. */
   private static CommandResult resolveAnswer(Run run, CommandResult result, LogContext context) {
     if (run.record.hasOpenDelivery()) {
-      return DeliveryFence.resolveAnswer(result, run.record.getDeliveryStamp(), false, context);
+      return context
+          .deliveries()
+          .resolveAnswer(result, run.record.getDeliveryStamp(), false, context);
     }
     boolean startsRun = !run.record.getForwarding().getFollowUpStarted();
     return run.record.getParentNotificationPending()
         ? result
-        : DeliveryFence.resolveAnswer(result, getForwardStamp(run), startsRun, context);
+        : context.deliveries().resolveAnswer(result, getForwardStamp(run), startsRun, context);
   }
 
   private static long getForwardStamp(Run run) {
@@ -160,10 +162,8 @@ public final class Outbox {
   }
 
   private static Command.Builder buildSend(Run run, SendEventEntry entry, LogContext context) {
-    SendEvent.Builder send =
-        createSend(run, entry.getName(), entry.getPayload())
-            .setDeliveryStamp(run.record.getDeliveryStamp());
-    Rewinds.addEpochAfterDelivery(send, run, context);
+    SendEvent.Builder send = createSend(run, entry.getName(), entry.getPayload());
+    context.deliveries().addressSend(send, run, context);
     return Command.newBuilder().setRunId(entry.getRunId()).setSend(send);
   }
 
@@ -200,12 +200,10 @@ public final class Outbox {
             .setReferenceId(event.getReferenceId())
             .setPayload(run.payloads.load(event.getPayload()))
             .setRemainingForwardCount(forwarding.getRemainingCount());
-    if (context.isVersionAtLeast(3)) {
-      send.setDeliveryStamp(getForwardStamp(run));
-    }
+    context.deliveries().addressForward(send, getForwardStamp(run));
     if (!forwarding.getFollowUpStarted()) {
       send.getStartBuilder().setWorkflow(run.record.getUnreadEventPolicy().getFollowUpWorkflow());
-      if (context.isVersionAtLeast(2)) {
+      if (context.rules().derivesInstanceIds()) {
         send.getStartBuilder()
             .setInstanceId(
                 Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));

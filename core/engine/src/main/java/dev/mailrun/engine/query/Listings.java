@@ -1,9 +1,11 @@
 package dev.mailrun.engine.query;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
@@ -12,7 +14,6 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.time.TimeAdjustment;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListRuns;
@@ -45,7 +46,7 @@ public final class Listings {
    * records.
    */
   public static QueryResult list(
-      KeyValueReader store, SlotRange slots, Query query, TimeAdjustment times) {
+      KeyValueReader store, SlotRange slots, Query query, LogContext context) {
     ListCursor cursor =
         query.hasListRuns()
             ? query.getListRuns().getCursor()
@@ -57,6 +58,12 @@ public final class Listings {
         cursor.getAfterKey().isEmpty()
             ? Slots.encodeKeyPrefix(cursor.getSlot())
             : cursor.getAfterKey().toByteArray();
+    if (selectIndex(query) == Table.LISTING && context.upgrader().isObsoleteCursor(startKey)) {
+      return Results.toQueryResult(
+          Results.create(
+              RESULT_CODE_INVALID_ARGUMENT,
+              "The page token is from a listing that began on release 0.1.0; list again without it"));
+    }
     QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
     byte[] nextKey;
 
@@ -65,10 +72,11 @@ public final class Listings {
       nextKey =
           switch (selectIndex(query)) {
             case TIMERS ->
-                new OverdueListing(store, query.getListRuns(), times, result)
+                new OverdueListing(store, query.getListRuns(), context.clock(), result)
                     .fillPage(keys, startKey);
             case LISTING ->
-                new RunListing(store, query.getListRuns(), times, result).fillPage(keys, startKey);
+                new RunListing(store, query.getListRuns(), context.clock(), result)
+                    .fillPage(keys, startKey);
             default ->
                 new DeadLetterListing(store, query.getListDeadLetters(), result)
                     .fillPage(keys, startKey);

@@ -4,8 +4,7 @@ import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.time.Rewinds;
-import dev.mailrun.engine.time.TimeAdjustment;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
@@ -18,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class OverdueListing {
   private final KeyValueReader store;
   private final ListRuns filter;
-  private final TimeAdjustment times;
+  private final PartitionClock clock;
   private final QueryResult.Builder page;
   private long pageBytes;
 
   OverdueListing(
-      KeyValueReader store, ListRuns filter, TimeAdjustment times, QueryResult.Builder page) {
+      KeyValueReader store, ListRuns filter, PartitionClock clock, QueryResult.Builder page) {
     this.store = store;
     this.filter = filter;
-    this.times = times;
+    this.clock = clock;
     this.page = page;
   }
 
@@ -53,9 +52,9 @@ final class OverdueListing {
   }
 
   private void addIfMatching(Run run) {
-    times.adjustCopy(run.record);
+    clock.adjustCopy(run.record);
     RunDescription description = RunQueries.describeRun(run, false).build();
-    if (Rewinds.toIndexTime(run, Waits.getDeadline(run)) <= filter.getOverdueAt()
+    if (PartitionClock.toIndexTime(run.record, Waits.getDeadline(run)) <= filter.getOverdueAt()
         && description.getOpenWait().getNamesCount() > 0
         && (filter.getStatusValue() == 0 || description.getStatus() == filter.getStatus())
         && (filter.getWorkflow().isEmpty()

@@ -5,7 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.RunRecord;
@@ -13,7 +13,6 @@ import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.Scopes;
-import dev.mailrun.engine.time.TimeAdjustment;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
@@ -53,15 +52,10 @@ public final class RunQueries {
     if (!result.getRun().hasOpenWait()) {
       return result;
     }
-    RunRecord.Builder copy =
-        RunRecord.newBuilder()
-            .setOpenWait(result.getRun().getOpenWait())
-            .setTotalRewindMs(run.record.getTotalRewindMs());
-    return TimeAdjustment.adjustRecord(copy, context)
-        ? result.toBuilder()
-            .setRun(result.getRun().toBuilder().setOpenWait(copy.getOpenWait()))
-            .build()
-        : result;
+    return result.toBuilder()
+        .setRun(
+            result.getRun().toBuilder().setOpenWait(context.clock().getAdjustedWait(run.record)))
+        .build();
   }
 
   static int getPageSize(int requestedLimit) {

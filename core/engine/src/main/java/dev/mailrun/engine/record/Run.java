@@ -10,6 +10,7 @@ import dev.mailrun.engine.history.BlockGroups;
 import dev.mailrun.engine.history.History;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.PayloadStore;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.mailbox.EventList;
 import dev.mailrun.engine.mailbox.Mailbox;

@@ -1,7 +1,7 @@
 package dev.mailrun.engine.record;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
@@ -11,6 +11,7 @@ import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.history.EncodedEntry;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.PayloadStore;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.protocol.MailboxEvent;
@@ -69,10 +70,10 @@ public final class Sealer {
 
   /** Converts a run that has become long, and moves what needs no read. */
   public static void sealAfterChange(Run run, LogContext context) {
-    if (context.isVersionAtLeast(2) && isConversionDue(run.record, run.limits)) {
+    if (context.rules().sealsLongRuns() && isConversionDue(run.record, run.limits)) {
       convertRun(run);
     }
-    if (context.isVersionAtLeast(3) && run.record.hasSealed()) {
+    if (context.rules().usesJoinedFormat() && run.record.hasSealed()) {
       run.record.setFormatVersion(RecordCodec.JOINED_FORMAT);
     }
     moveDueItems(run, false);
@@ -83,7 +84,7 @@ public final class Sealer {
    * store outside the record, from where each task would have to read it.
    */
   public static void convertForEntry(Run run, int sizeBytes, LogContext context) {
-    if (context.isVersionAtLeast(3)
+    if (context.rules().usesJoinedFormat()
         && !run.record.hasSealed()
         && !run.payloads.fitsInList(sizeBytes)) {
       convertRun(run);

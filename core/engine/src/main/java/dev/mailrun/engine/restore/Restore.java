@@ -9,15 +9,16 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
 import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.RestorePhase;
 import dev.mailrun.engine.format.RestoreProgress;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunItems;
-import dev.mailrun.engine.record.RecordCodec;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.time.Deadlines;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.Results;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * that it is loading, and FINISH is refused until that hold is in the partition's log. The same
  * change of the settings ends {@code awaiting_restore}.
  */
-public final class Restore {
+public class Restore {
   public static final CommandResult IN_PROGRESS =
       Results.create(RESULT_CODE_UNAVAILABLE, "A backup is being restored");
 
@@ -49,7 +50,8 @@ public final class Restore {
   private RestorePhase phase;
   private String backupId;
 
-  public Restore(SlotRange slots, RunCache cache, RestoreProgress progress) {
+  public Restore(SlotRange slots, RunCache cache, PartitionMetadata stored) {
+    RestoreProgress progress = stored.getRestore();
     this.cache = cache;
     this.success = RunResults.OK.toBuilder().setEndSlot(slots.endSlot()).build();
     this.phase = progress.getPhase();
@@ -82,8 +84,8 @@ public final class Restore {
     return phase == RESTORE_PHASE_LOADING;
   }
 
-  public RestoreProgress getProgress() {
-    return RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId).build();
+  public void writeTo(PartitionMetadata.Builder metadata) {
+    metadata.setRestore(RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId));
   }
 
   public CommandResult applyStep(
@@ -91,15 +93,14 @@ public final class Restore {
     if (!step.getBackupId().equals(backupId)) {
       return applyStepOfNewBackup(step, hadRuns, context);
     }
-    if (phase == RESTORE_PHASE_FINISHED && context.isVersionAtLeast(3)) {
-      return success.toBuilder().setRestoreFinished(true).build();
+    if (phase == RESTORE_PHASE_FINISHED) {
+      return answerAfterFinish(success);
     }
     if (step.getAction() == RestoreAction.RESTORE_ACTION_LOAD_ROW && isInProgress()) {
       phase = RESTORE_PHASE_LOADING;
       loadRow(handle, step.getRow(), context);
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
-      boolean isHeld = context.policy().getTimeoutsHeld() && !context.policy().getAwaitingRestore();
-      if (isInProgress() && context.isVersionAtLeast(2) && !isHeld) {
+      if (isInProgress() && !mayFinish(context.policy())) {
         phase = RESTORE_PHASE_LOADING;
         return HOLD_PENDING;
       }
@@ -110,6 +111,14 @@ public final class Restore {
       backupId = "";
     }
     return success;
+  }
+
+  protected CommandResult answerAfterFinish(CommandResult success) {
+    return success.toBuilder().setRestoreFinished(true).build();
+  }
+
+  protected boolean mayFinish(PartitionPolicy policy) {
+    return policy.getTimeoutsHeld() && !policy.getAwaitingRestore();
   }
 
   private CommandResult applyStepOfNewBackup(
@@ -154,9 +163,7 @@ public final class Restore {
     byte[] value = row.getValue().toByteArray();
     if (kind == null) {
       Run run = cache.decodeRun(handle, value);
-      // This cluster's time has any lag of the backup's cluster behind it.
-      Deadlines.applyCatchUp(run.record, Long.MAX_VALUE);
-      run.record.setTotalRewindMs(context.rewinds().getTotalMs());
+      context.clock().importRecord(run.record);
       handle.update(run);
     } else {
       cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);

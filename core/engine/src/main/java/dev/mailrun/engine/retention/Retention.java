@@ -1,17 +1,18 @@
 package dev.mailrun.engine.retention;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.child.Children;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.UnreadEvents;
-import dev.mailrun.engine.deadletter.Version1Reads;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.engine.lifecycle.Children;
 import dev.mailrun.engine.lifecycle.StartConflicts;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
@@ -53,7 +54,7 @@ public final class Retention {
   /** Tells a client for how long {@code result} of a closed run holds for its lost attempts. */
   public static CommandResult addRemainingRetention(
       CommandResult result, Run run, LogContext context) {
-    if (!run.isClosed() || !context.isVersionAtLeast(3)) {
+    if (!run.isClosed() || !context.rules().reportsRemainingRetention()) {
       return result;
     }
     long now = context.now();
@@ -67,7 +68,7 @@ public final class Retention {
 
   public static int estimateItemCount(Run run) {
     if (run.record.hasReadSearch()) {
-      return Version1Reads.MAX_ITEMS_PER_COMMAND;
+      return RunUpgrader.MAX_SEARCHED_ITEMS;
     }
     boolean touchesItems =
         run.isClosed()
@@ -80,19 +81,22 @@ public final class Retention {
         + (touchesItems ? (int) Math.min(itemCount, Limits.MAX_OUTCOME_EVENTS) : 0);
   }
 
-  /** Does the work that is due, and returns whether only the record remains to be deleted. */
-  public static boolean purgeRun(Run run, LogContext context) {
+  /**
+   * Does the work that is due at the log time {@code now}, and returns whether only the record
+   * remains to be deleted.
+   */
+  public static boolean purgeRun(Run run, long now, LogContext context) {
     RunRecord.Builder record = run.record;
-    if (context.isVersionAtLeast(3)
+    if (context.rules().deletesSmallRunsAtOnce()
         && run.hasOnlyRecordKey()
-        && context.now() >= computeExpiryTime(run, true, context)) {
+        && now >= computeExpiryTime(run, true, context)) {
       return true;
     }
-    Version1Reads.continueSearch(run, context);
+    context.upgrader().continueReadSearch(run, context);
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
     LastReads.purgeObsoleteDrainedEvents(run, MAX_ITEMS_PER_STAGE);
-    if (!record.getHistoryPurged() && context.now() >= computeExpiryTime(run, context)) {
+    if (!record.getHistoryPurged() && now >= computeExpiryTime(run, context)) {
       run.history.discardAll();
       StartConflicts.retainInputDigest(run, context);
       run.payloads.release(record.getInput());
@@ -106,7 +110,7 @@ public final class Retention {
     if (!record.getHistoryPurged() || run.history.hasDiscarded()) {
       return false;
     }
-    if (!record.getDeleting() && context.now() < computeExpiryTime(run, context)) {
+    if (!record.getDeleting() && now < computeExpiryTime(run, context)) {
       purgePayloads(run);
       return false;
     }
@@ -130,7 +134,7 @@ public final class Retention {
 
   private static long computeExpiryTime(Run run, boolean ofWholeRun, LogContext context) {
     PartitionPolicy policy = context.policy();
-    long closedAt = Math.max(run.record.getClosedAt(), context.rewinds().getHighestLogTime());
+    long closedAt = context.clock().getRetentionStartTime(run.record.getClosedAt());
     RunRecord.Builder record = run.record;
     if (!run.isClosed()
         || record.hasReadSearch()
@@ -139,7 +143,7 @@ public final class Retention {
       return Long.MAX_VALUE;
     }
     if (!ofWholeRun) {
-      return LogContext.addSaturated(
+      return Millis.addSaturated(
           closedAt, Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
     }
     return record.getDeadLetterCount() > 0
@@ -151,7 +155,7 @@ public final class Retention {
       Run run, long closedAt, long acknowledgedAt, PartitionPolicy policy) {
     long retentionMillis = policy.getRunRetentionMs();
     return Math.max(
-        LogContext.addSaturated(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
+        Millis.addSaturated(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
         acknowledgedAt + Math.min(retentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS));
   }
 
@@ -178,7 +182,8 @@ public final class Retention {
 
   private static boolean deleteItems(Run run, LogContext context) {
     run.record.setDeleting(true);
-    if (!run.mailbox.deleteAll(MAX_ITEMS_PER_STAGE, context)) {
+    if (!run.mailbox.deleteAll(
+        MAX_ITEMS_PER_STAGE, context.rules().limitsQueueDeletionsSeparately())) {
       return false;
     }
     run.payloads.release(run.record.getResult());

@@ -1,9 +1,10 @@
 package dev.mailrun.engine.retention;
 
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.InlineLimits;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.record.RecordCodec;
 import dev.mailrun.engine.record.Sealer;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
@@ -24,7 +25,11 @@ public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
 
   /** Scans from {@code firstKey} toward {@code endSlot}. It blocks, and may run on any thread. */
   public static SweepPage readPage(
-      KeyValueReader store, byte[] firstKey, int endSlot, InlineLimits limits) {
+      KeyValueReader store,
+      byte[] firstKey,
+      int endSlot,
+      InlineLimits limits,
+      RunUpgrader upgrader) {
     byte[] endKey = Slots.encodeKeyPrefix(endSlot);
     List<String> runIds = new ArrayList<>();
     int scannedBytes = 0;
@@ -36,7 +41,9 @@ public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
         byte[] record = cursor.getValue();
         scannedBytes += record.length;
         RunRecord.Builder decoded = RecordCodec.decodeRecord(record);
-        if (Sealer.isConversionDue(decoded, limits) || TimerEntry.lacksGroup(decoded)) {
+        if (Sealer.isConversionDue(decoded, limits)
+            || TimerEntry.lacksGroup(decoded)
+            || upgrader.upgradeRecord(decoded)) {
           runIds.add(RunKeys.decodeRunId(cursor.getKey()));
         }
         found = cursor.next();

@@ -7,17 +7,16 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.child.Children;
+import dev.mailrun.engine.context.DeliveryRules;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.engine.lifecycle.Children;
 import dev.mailrun.engine.mailbox.Mailbox;
-import dev.mailrun.engine.outbox.DeliveryFence;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.retention.Retention;
-import dev.mailrun.engine.time.Rewinds;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -37,38 +36,31 @@ public final class Sends {
 
   /** Returns whether {@code send} makes a follow-up run runnable even if it is not accepted. */
   public static boolean endsForwarding(SendEvent send, LogContext context) {
-    return send.getRemainingForwardCount() == 1 && context.isVersionAtLeast(2);
+    return send.getRemainingForwardCount() == 1 && context.rules().endsForwardingOnRefusal();
   }
 
-  /** Applies the send of {@code command}, which a {@link DeliveryFence} at {@code fence} guards. */
-  public static CommandResult applySend(Run run, Command command, long fence, LogContext context) {
+  /** Applies the send of {@code command}, which has just started the run if {@code isNewRun}. */
+  public static CommandResult applySend(
+      Run run, Command command, boolean isNewRun, LogContext context) {
     SendEvent send = command.getSend();
     long targetInstanceId = send.getTargetInstanceId();
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
       return RunResults.RUN_NOT_FOUND;
     }
-    if (isStartedAfterSend(run, send)) {
-      return RunResults.RUN_NOT_FOUND;
+    CommandResult refusal = context.deliveries().checkAddressee(run, send);
+    if (refusal != null) {
+      return refusal;
     }
-    CommandResult result = storeEvent(run, command, fence, context);
-    if (endsForwarding(send, context) && !DeliveryFence.isFenced(result)) {
+    CommandResult result = storeEvent(run, command, isNewRun, context);
+    if (endsForwarding(send, context) && !DeliveryRules.isFenced(result)) {
       run.record.clearAwaitingForwards();
     }
     boolean isFromClient = !isRunToRun(send) && targetInstanceId == 0;
     return isFromClient ? Retention.addRemainingRetention(result, run, context) : result;
   }
 
-  /** A run-to-run send counts as made when its sender recorded it, at or before its stamp. */
-  private static boolean isStartedAfterSend(Run run, SendEvent send) {
-    return isRunToRun(send)
-        && !send.hasStart()
-        && send.getRemainingForwardCount() == 0
-        && !run.record.getPrecedesRewind()
-        && run.record.getStartedAt() > send.getDeliveryStamp();
-  }
-
   private static CommandResult storeEvent(
-      Run run, Command command, long fence, LogContext context) {
+      Run run, Command command, boolean isNewRun, LogContext context) {
     SendEvent send = command.getSend();
     long originalSequence = run.mailbox.findSequence(send.getReferenceId());
     if (originalSequence != 0) {
@@ -80,8 +72,8 @@ public final class Sends {
       return describeDuplicate(run, send, earlierSequence);
     }
     CommandResult refusal = checkAdmission(run, send, context);
-    if (refusal == null) {
-      refusal = DeliveryFence.checkStamp(command, fence, context);
+    if (refusal == null && !isNewRun) {
+      refusal = context.deliveries().checkAcceptance(run, command, context);
     }
     if (refusal != null) {
       return refusal;
@@ -94,15 +86,16 @@ public final class Sends {
       Run run, SendEvent send, long sequence, LogContext context) {
     long acceptedAt = run.mailbox.getEvent(sequence).getAcceptedAt();
     return acceptedAt > send.getSourceClosedAt()
-        && acceptedAt <= Math.max(context.version1EndTime(), run.record.getVersion1EndTime())
+        && acceptedAt <= context.rules().getUnrecordedResendEndTime(run)
         && isIdentical(run, send, sequence);
   }
 
   /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */
   public static @Nullable CommandResult checkQuota(
-      long usedBytes, SendEvent send, PartitionPolicy policy) {
+      long usedBytes, SendEvent send, LogContext context) {
+    PartitionPolicy policy = context.policy();
     int reservedBytes =
-        policy.getStateMachineVersion() >= 2 ? Math.max(send.getPrecedingBytes(), 0) : 0;
+        context.rules().reservesPrecedingBytes() ? Math.max(send.getPrecedingBytes(), 0) : 0;
     // Child outcomes and forwarded events were already accepted elsewhere.
     if (usedBytes + reservedBytes + Mailbox.computeQuotaBytes(send) <= policy.getRunQuotaBytes()
         || Mailbox.isChildOutcomeName(send.getName())
@@ -134,10 +127,9 @@ public final class Sends {
   private static @Nullable CommandResult checkAdmission(
       Run run, SendEvent send, LogContext context) {
     RunRecord.Builder record = run.record;
-    if (isRunToRun(send) && Rewinds.isStartedInEpoch(run, send, context)) {
-      // An attempt with another precedesTimeEpoch must not store the event after this answer.
-      record.setDeliveryFence(Math.max(record.getDeliveryFence(), send.getDeliveryStamp()));
-      return RunResults.RUN_NOT_FOUND;
+    CommandResult refusal = context.deliveries().checkNewEvent(run, send, context);
+    if (refusal != null) {
+      return refusal;
     }
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
@@ -149,19 +141,17 @@ public final class Sends {
           : RunResults.createRefusal(
               RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
     }
-    if (isRunToRun(send)
-        && !context.isVersionAtLeast(3)
-        && send.getDeliveryStamp() <= record.getDeliveryFence()) {
-      return Results.create(
-          RESULT_CODE_QUOTA_EXCEEDED, "The run was at its quota when the event was sent");
+    refusal = context.deliveries().checkEarlierQuotaRefusal(run, send);
+    if (refusal != null) {
+      return refusal;
     }
-    CommandResult refusal =
+    refusal =
         checkQuota(
             record.getUnreadBytes() + record.getReadBytes() + record.getHistoryBytes(),
             send,
-            context.policy());
-    if (refusal != null && isRunToRun(send)) {
-      record.setDeliveryFence(Math.max(record.getDeliveryFence(), send.getDeliveryStamp()));
+            context);
+    if (refusal != null) {
+      context.deliveries().recordQuotaRefusal(run, send);
     }
     return refusal;
   }

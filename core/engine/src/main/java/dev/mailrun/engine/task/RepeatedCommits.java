@@ -2,7 +2,7 @@ package dev.mailrun.engine.task;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.CommandResult;
@@ -19,7 +19,7 @@ public final class RepeatedCommits {
   private RepeatedCommits() {}
 
   static void recordCommit(Run run, CommitTask commit, boolean taskContinues, LogContext context) {
-    if (!context.isVersionAtLeast(2)) {
+    if (!context.rules().recordsLastCommit()) {
       return;
     }
     run.record.setLastCommitId(taskContinues ? commit.getCommitId() : 0);

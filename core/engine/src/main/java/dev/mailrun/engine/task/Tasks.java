@@ -5,27 +5,23 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
-import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandVersions;
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.format.StoredEntry;
-import dev.mailrun.engine.format.StoredListOrBuilder;
-import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.item.RecordCodec;
+import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.lifecycle.Lifecycle;
-import dev.mailrun.engine.outbox.DeliveryFence;
-import dev.mailrun.engine.record.RecordCodec;
+import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.record.Scopes;
 import dev.mailrun.engine.record.Sealer;
-import dev.mailrun.engine.time.Rewinds;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandResult;
@@ -33,7 +29,6 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
@@ -109,11 +104,11 @@ public final class Tasks {
     if (!isCurrent(run, failure.getInstanceId(), failure.getGeneration(), failure.getPosition())) {
       return TASK_LOST;
     }
-    if (context.isVersionAtLeast(3)) {
+    if (context.rules().recordsFailedBuilds()) {
       Parking.updateCrashedBuilds(run, failure);
     }
-    recordFailure(run, failure.getCause(), failure.getPark(), context);
-    if (context.isVersionAtLeast(3) && failure.hasDecodeFailureBuild()) {
+    Parking.recordFailure(run, failure.getCause(), failure.getPark(), context);
+    if (context.rules().recordsFailedBuilds() && failure.hasDecodeFailureBuild()) {
       recordDecodeFailure(run.record, failure.getDecodeFailureBuild());
     }
     return RunResults.createSuccess(run);
@@ -123,53 +118,9 @@ public final class Tasks {
     List<BuildRecord> builds =
         Stream.concat(Stream.of(build), record.getDecodeFailureBuildsList().stream())
             .distinct()
-            .limit(BuildLedger.MAX_INACTIVE_BUILDS)
+            .limit(Parking.MAX_FAILED_BUILDS)
             .toList();
     record.clearDecodeFailureBuilds().addAllDecodeFailureBuilds(builds);
-  }
-
-  public static void recordFailure(Run run, Failure cause, boolean parkAtOnce, LogContext context) {
-    if (context.isVersionAtLeast(2) && run.hasHandlerWork()) {
-      run.record.setRunnableSince(getRecordedRunnableSince(run.record));
-    }
-    Parking.recordFailure(run, cause, parkAtOnce, context);
-  }
-
-  /** Returns a log time that is not after any dispatch since the run last suspended. */
-  public static long getRunnableSince(RunRecord.Builder record) {
-    long recorded = getRecordedRunnableSince(record);
-    if (record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED) {
-      return recorded;
-    }
-    if (record.getTaskFailureCount() == 0) {
-      // A resume before version 3 leaves only its own time.
-      return Math.min(recorded, Rewinds.toIndexTime(record, getLastProgressTime(record)));
-    }
-    // A failure at version 1 leaves only its retry time, which a later version records instead.
-    long startedAt = Rewinds.toIndexTime(record, record.getStartedAt());
-    return Math.min(recorded, Math.max(startedAt, recorded - Parking.MAX_RETRY_DELAY_MILLIS));
-  }
-
-  /** Returns the time of the last entry or the start, or dispatch_at if the record lacks it. */
-  private static long getLastProgressTime(RunRecord.Builder record) {
-    if (record.getHistoryBytes() == 0 && record.getGeneration() == 0) {
-      return record.getStartedAt();
-    }
-    StoredListOrBuilder entries = record.getHistoryOrBuilder();
-    if (entries.getInlineItemsCount() == 0 || entries.getSpilledEnd() > entries.getSpilledStart()) {
-      return record.getDispatchAt();
-    }
-    StoredEntry last =
-        StoredMessages.parse(
-            StoredEntry.parser(), entries.getInlineItems(entries.getInlineItemsCount() - 1));
-    return last.hasEntry()
-        ? StoredMessages.parse(HistoryEntry.parser(), last.getEntry()).getRecordedAt()
-        : record.getDispatchAt();
-  }
-
-  private static long getRecordedRunnableSince(RunRecord.Builder record) {
-    long runnableSince = record.getRunnableSince();
-    return runnableSince == 0 ? Rewinds.toIndexTime(record, record.getDispatchAt()) : runnableSince;
   }
 
   public static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
@@ -179,7 +130,7 @@ public final class Tasks {
     boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
     // A commit without progress neither proves the handler healthy nor acts on the last outcome.
     if (endsGeneration || commit.getEntriesCount() > 0) {
-      if (run.record.getParked() && context.isVersionAtLeast(2)) {
+      if (run.record.getParked() && context.rules().allowsEarlyRetries()) {
         // A new build gets a parked run before its retry time, which must not delay the next task.
         run.record.setDispatchAt(Math.min(run.record.getDispatchAt(), context.now()));
       }
@@ -194,7 +145,7 @@ public final class Tasks {
       lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
     }
     // Parking would lose the entries that the worker holds, or a step that only it may start.
-    boolean defersParking = commit.getPartial() && context.isVersionAtLeast(3);
+    boolean defersParking = commit.getPartial() && context.rules().defersParking();
     if (defersParking || announcementIndex == 0 || !isOverQuota(run, context)) {
       for (int index = announcementIndex; index < commit.getEntriesCount(); index++) {
         appendEntry(run, commit.getEntries(index), context);
@@ -224,7 +175,7 @@ public final class Tasks {
   /** Returns the index from which the entries of {@code commit} announce at-most-once steps. */
   private static int findTrailingAnnouncements(CommitTask commit, LogContext context) {
     int index = commit.getEntriesCount();
-    while (context.isVersionAtLeast(3)
+    while (context.rules().defersParking()
         && index > 0
         && commit.getEntries(index - 1).getMarker().getKind() == MARKER_KIND_STEP_START) {
       index--;
@@ -277,7 +228,7 @@ public final class Tasks {
         return true;
       }
       case START_CHILD, SEND_EVENT ->
-          run.history.openDelivery(entry, DeliveryFence.createStamp(context));
+          run.history.openDelivery(entry, context.deliveries().createStamp(context));
       default -> {
         run.history.append(entry.toBuilder(), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());
@@ -313,7 +264,7 @@ public final class Tasks {
             + quotaBytes
             + "; continue as new or raise the quota";
     Failure cause = Failure.newBuilder().setType("QuotaExceeded").setMessage(message).build();
-    recordFailure(run, cause, true, context);
+    Parking.recordFailure(run, cause, true, context);
     return true;
   }
 }

@@ -3,10 +3,10 @@ package dev.mailrun.engine.wait;
 import static dev.mailrun.protocol.Limits.HOLD_TOKEN_RETENTION_MILLIS;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.time.Rewinds;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -22,7 +22,7 @@ import java.util.List;
  * steps, are never held, because no event can end them.
  */
 public final class TimeoutHolds {
-  /** The last tokens are kept at any age. Before state machine version 3, no others are. */
+  /** The last tokens are kept at any age. */
   private static final int MIN_TOKEN_COUNT = 8;
 
   private static final int MAX_TOKEN_COUNT = 2_048;
@@ -60,8 +60,8 @@ public final class TimeoutHolds {
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }
-    boolean keepsTimes = context.isVersionAtLeast(3);
-    long now = Rewinds.toIndexTime(run, context.now());
+    boolean keepsTimes = context.rules().keepsHoldTokenTimes();
+    long now = PartitionClock.toIndexTime(run.record, context.now());
     List<Long> times = new ArrayList<>(run.record.getTimeoutHoldTimesList());
     times.addAll(0, Collections.nCopies(tokens.size() - times.size(), now));
     int expiredCount = 0;

@@ -1,6 +1,6 @@
 package dev.mailrun.engine.wait;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.WaitEntry;
@@ -45,11 +45,10 @@ public final class TimerEntry {
     if (isEarly(run) && !isWorthKeeping(run, run.record.getEarlyTimerAt() - now, now)) {
       run.record.clearEarlyTimerAt();
     }
-    if (!context.isVersionAtLeast(2) || getDueTime(run) == Long.MAX_VALUE) {
+    if (getDueTime(run) == Long.MAX_VALUE) {
       run.record.clearTimerGroup().clearTimerHasWorkflowHash();
-    } else if (!context.isVersionAtLeast(3)) {
-      run.record.setTimerHasWorkflowHash(true);
-    } else if (!isEarly(run) || lacksGroup(run.record)) {
+    } else if (!context.rules().overrideTimerGroup(run.record)
+        && (!isEarly(run) || lacksGroup(run.record))) {
       run.record.setTimerGroup(computeGroup(run.record)).clearTimerHasWorkflowHash();
     }
   }

@@ -8,7 +8,7 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_OPEN;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
-import dev.mailrun.engine.command.LogContext;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.NameQueue;
@@ -17,7 +17,7 @@ import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.time.Deadlines;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
@@ -40,13 +40,13 @@ public final class Waits {
   public static boolean openWait(Run run, WaitEntry request, LogContext context) {
     WaitEntry.Builder wait =
         request.toBuilder().clearEvents().clearResolution().setOpenedAt(context.now());
-    Deadlines.computeDeadline(wait, context);
+    context.clock().computeDeadline(wait);
     LastReads.beginWait(run, request);
     List<Long> sequences = readMatchingEvents(run, request);
     LastReads.recordWait(run, request, sequences, context);
     WaitResolution resolution =
         sequences.isEmpty()
-            ? resolveWithoutEvents(run, wait, context.now())
+            ? resolveWithoutEvents(run, wait, context.clock())
             : WAIT_RESOLUTION_EVENTS;
     Cancellations.countRepetition(run, resolution, context);
     boolean isHeld =
@@ -102,7 +102,7 @@ public final class Waits {
     var outcome = CloseMailboxEntry.newBuilder().setHasMore(hasUnreadSentEvents(record));
     run.history.append(
         HistoryEntry.newBuilder().setCloseMailbox(outcome), sequences, context.now());
-    if (context.isVersionAtLeast(2)) {
+    if (context.rules().tracksLastReads()) {
       LastReads.recordDrainedPage(
           run, sequences, outcome.getHasMore(), followsEarlierPage, context);
     }
@@ -150,7 +150,8 @@ public final class Waits {
     }
   }
 
-  private static WaitResolution resolveWithoutEvents(Run run, WaitEntry.Builder wait, long now) {
+  private static WaitResolution resolveWithoutEvents(
+      Run run, WaitEntry.Builder wait, PartitionClock clock) {
     Cancellation cancellation = run.record.getCancellation();
     // Once delivered, a cancellation spares sleeps and child outcomes, which compensation needs.
     if ((cancellation == CANCELLATION_REQUESTED && !wait.getShielded())
@@ -159,7 +160,7 @@ public final class Waits {
     }
     // Without a deadline, a wait that no event can end would stay open forever.
     boolean timedOut =
-        wait.hasDeadline() ? now >= wait.getDeadline() : hasOnlyClosedNames(run, wait);
+        wait.hasDeadline() ? clock.isExpired(wait.getDeadline()) : hasOnlyClosedNames(run, wait);
     return timedOut ? WAIT_RESOLUTION_TIMEOUT : WAIT_RESOLUTION_OPEN;
   }
 

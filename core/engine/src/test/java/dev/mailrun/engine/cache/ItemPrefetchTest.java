@@ -81,28 +81,6 @@ class ItemPrefetchTest {
     assertThat(partition.store.readCount).isZero();
   }
 
-  @Test
-  void consecutiveUnsealedItemsAreReadInRanges() {
-    var partition = new TestPartition(InlineLimits.DEFAULT, 1);
-    TestRun run = partition.startRun(this.run.runId());
-    for (int index = 0; index < 1000; index++) {
-      run.send("a", "r" + index);
-      run.openWait(createWait("a"));
-    }
-    Task expected = run.buildTask(0, 300).build();
-    partition.restart(SlotRange.ALL);
-    partition.store.readCount = 0;
-    RunHandle handle = partition.engine.pinRun(run.runId());
-    ItemPrefetch prefetch = partition.engine.createTaskPrefetch(handle, 0, 300);
-    prefetch.readItems(partition.store, sizeBytes -> true);
-
-    Task task = prefetch.callWithItems(() -> partition.engine.buildTask(handle, 0, 300).build());
-
-    assertThat(task).isEqualTo(expected);
-    assertThat(HistoryBlocks.expand(task.getHistoryList())).hasSize(700);
-    assertThat(partition.store.readCount).isLessThan(10);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writeAfterThePrefetchIsVisible(boolean stored) {

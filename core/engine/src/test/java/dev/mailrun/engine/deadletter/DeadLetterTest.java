@@ -17,9 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
-import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
-import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.EventState;
@@ -156,23 +154,6 @@ class DeadLetterTest extends EngineTestBase {
         .extracting(event -> event.getDeadLetter().getCause())
         .containsExactly(
             DEAD_LETTER_CAUSE_UNFINISHED, DEAD_LETTER_CAUSE_UNDECODABLE, DEAD_LETTER_CAUSE_UNREAD);
-  }
-
-  @Test
-  void deadLettersOfVersion1AreCountedAndNeedForceIfTheyWereRead() {
-    partition = new TestPartition(InlineLimits.DEFAULT, 1);
-    run = partition.startRun("order-17");
-    sendPayments(3);
-    run.openWait(createWait("payment"));
-    run.terminate();
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-
-    assertThat(partition.countIndexedDeadLetters()).isEqualTo(3);
-    run.acknowledge(3);
-    assertThat(partition.countIndexedDeadLetters()).isEqualTo(2);
-    assertThat(partition.listDeadLetters(10))
-        .extracting(letter -> letter.getEvent().getDeadLetter().getCause())
-        .containsExactly(DEAD_LETTER_CAUSE_UNFINISHED, DEAD_LETTER_CAUSE_UNREAD);
   }
 
   private void sendPayments(int eventCount) {

@@ -9,11 +9,9 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -26,15 +24,11 @@ import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.CloseMailboxEntry;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class OutboxTest extends EngineTestBase {
   private static final String OUTCOME_NAME = Limits.CHILD_EVENT_PREFIX + "child";
@@ -120,44 +114,6 @@ class OutboxTest extends EngineTestBase {
   }
 
   @Test
-  void sendRefusedAsNotFoundIsNeverAcceptedByALaterRunInVersion1() {
-    useVersion(1);
-    partition.uncertaintyMillis = 5;
-    run.sendToRun("receiver", "a");
-    Command attempt = run.getNextDelivery().command();
-
-    partition.now += 5;
-    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_UNAVAILABLE);
-    partition.now += 1;
-    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-    partition.startRun("receiver");
-
-    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "1, RESULT_CODE_QUOTA_EXCEEDED",
-    "2, RESULT_CODE_QUOTA_EXCEEDED",
-    "3, RESULT_CODE_TASK_LOST"
-  })
-  void sendRefusedForTheQuotaIsNeverAcceptedLater(int version, ResultCode expectedCode) {
-    useVersion(version);
-    TestRun receiver = partition.startRun("receiver");
-    run.sendToRun("receiver", "a");
-    Command attempt = run.getNextDelivery().command();
-    partition.setPolicy(partition.engine.getPolicy().toBuilder().setRunQuotaBytes(1));
-    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_QUOTA_EXCEEDED);
-    run.deliverNext();
-    partition.setPolicy(partition.engine.getPolicy().toBuilder().setRunQuotaBytes(1 << 20));
-
-    assertThat(partition.apply(attempt).getCode()).isEqualTo(expectedCode);
-    run.sendToRun("receiver", "b");
-    run.deliverNext();
-    assertThat(receiver.listEvents()).extracting(MailboxEvent::getName).containsExactly("b");
-  }
-
-  @Test
   void staleCompletionDoesNotAnswerTheNextMessage() {
     run.sendToRun("absent", "a");
     Delivery first = run.getNextDelivery();
@@ -237,10 +193,5 @@ class OutboxTest extends EngineTestBase {
     followUp.complete();
 
     assertThat(followUp.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
-  }
-
-  private void useVersion(int stateMachineVersion) {
-    partition = mode.createPartition(stateMachineVersion);
-    run = partition.startRun(run.runId());
   }
 }

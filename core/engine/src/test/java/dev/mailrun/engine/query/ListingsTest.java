@@ -7,15 +7,9 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
-import dev.mailrun.engine.index.DueIndex;
-import dev.mailrun.engine.index.ListingIndex;
 import dev.mailrun.engine.item.InlineLimits;
-import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
@@ -33,9 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-class ListingsTest {
+public class ListingsTest {
   private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
 
   @ParameterizedTest
@@ -73,13 +66,10 @@ class ListingsTest {
         .isEqualTo(expectedIds);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void pagesHaveNoGapsOrRepeatsWhileStatusesChange(int initialVersion) {
-    var partition = new TestPartition(InlineLimits.DEFAULT, initialVersion);
+  @Test
+  void pagesHaveNoGapsOrRepeatsWhileStatusesChange() {
     List<String> runIds = findRunIdsOfSlot(30);
     runIds.forEach(partition::startRun);
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
     var random = new Random(1);
     List<String> listedIds = new ArrayList<>();
     QueryResult page = QueryResult.getDefaultInstance();
@@ -95,59 +85,10 @@ class ListingsTest {
     assertThat(listedIds).containsExactlyInAnyOrderElementsOf(runIds);
   }
 
-  /** A page of 0.1.0 has the first keys of the index, and its cursor is the next one. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void listingContinuesFromEachCursorOfTheFirstRelease(int version) {
-    assertListingContinuesFromEachCursor(version);
-  }
-
-  private static void assertListingContinuesFromEachCursor(int version) {
-    var upgraded = new TestPartition(InlineLimits.DEFAULT, 1);
-    List<String> runIds = findRunIdsOfSlot(12);
-    runIds.forEach(upgraded::startRun);
-    IntStream.range(0, 6).forEach(index -> upgraded.getRun(runIds.get(2 * index)).complete());
-    upgraded.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(version));
-    upgraded.writeCheckpoint();
-    List<String> earlierIds = new ArrayList<>();
-
-    try (var keys = upgraded.store.openCursor(Table.LISTING, Slots.encodeKeyPrefix(Slots.COUNT))) {
-      for (boolean valid = keys.seek(Slots.encodeKeyPrefix(0)); valid; valid = keys.next()) {
-        List<String> listedIds = new ArrayList<>(earlierIds);
-        QueryResult.Builder first = QueryResult.newBuilder();
-        first
-            .getNextCursorBuilder()
-            .setSlot(RunKeys.decodeSlot(keys.getKey()))
-            .setAfterKey(ByteString.copyFrom(keys.getKey()));
-        for (QueryResult page = first.build(); page.hasNextCursor(); ) {
-          page = listPage(upgraded, page.getNextCursor());
-          page.getRunsList().forEach(run -> listedIds.add(run.getRunId()));
-        }
-        assertThat(listedIds).containsExactlyInAnyOrderElementsOf(runIds);
-        earlierIds.add(DueIndex.decodeKey(ListingIndex.removeStatus(keys.getKey())).runId());
-      }
-    }
-    assertThat(earlierIds).hasSameSizeAs(runIds);
-  }
-
-  /** Lists all runs, and applies {@code change} after the first page. */
-  private static List<String> listRunIdsAcross(TestPartition partition, Runnable change) {
-    partition.writeCheckpoint();
-    QueryResult page = listPage(partition, ListCursor.getDefaultInstance());
-    List<RunDescription> runs = new ArrayList<>(page.getRunsList());
-    change.run();
-    partition.writeCheckpoint();
-    while (page.hasNextCursor()) {
-      page = listPage(partition, page.getNextCursor());
-      runs.addAll(page.getRunsList());
-    }
-    return runs.stream().map(RunDescription::getRunId).toList();
-  }
-
-  private static QueryResult listPage(TestPartition partition, ListCursor cursor) {
+  public static QueryResult listPage(TestPartition partition, ListCursor cursor) {
     var query = Query.newBuilder().setListRuns(ListRuns.newBuilder().setLimit(2).setCursor(cursor));
     return Listings.list(
-        partition.store, SlotRange.ALL, query.build(), partition.engine.getTimeAdjustment());
+        partition.store, SlotRange.ALL, query.build(), partition.engine.getContext());
   }
 
   @Test
@@ -183,67 +124,15 @@ class ListingsTest {
 
     assertThat(
             Listings.list(
-                    partition.store,
-                    new SlotRange(1, 2),
-                    query,
-                    partition.engine.getTimeAdjustment())
+                    partition.store, new SlotRange(1, 2), query, partition.engine.getContext())
                 .getCode())
         .isEqualTo(RESULT_CODE_SLOT_MOVED);
   }
 
-  @Test
-  @ExpectedToFail("Version 1 orders the runs of a slot by status first")
-  void listingAtVersion1HasARunOnceWhoseStatusChanges() {
-    var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
-    List<String> runIds = findRunIdsOfSlot(6);
-    runIds.forEach(mixed::startRun);
+  public static List<String> findRunIdsOfSlot(int runCount) {
 
-    assertThat(listRunIdsAcross(mixed, () -> runIds.forEach(id -> mixed.getRun(id).complete())))
-        .containsExactlyInAnyOrderElementsOf(runIds);
-  }
-
-  @Test
-  @ExpectedToFail("A cursor of 0.1.0 cannot be told from one of the second release")
-  void listingContinuesFromEachCursorOfTheFirstReleaseAtVersion2() {
-    assertListingContinuesFromEachCursor(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void listingContinuesAcrossTheSwitchFromVersion1ToVersion2(int trailingZeroCount) {
-    var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
-    List<String> runIds = findRunIdsOfSlot(6, "\0".repeat(trailingZeroCount));
-    runIds.forEach(mixed::startRun);
-    runIds.stream().sorted().limit(3).forEach(id -> mixed.getRun(id).complete());
-    var policy = PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(2);
-
-    assertThat(listRunIdsAcross(mixed, () -> mixed.setPolicy(policy)))
-        .containsExactlyInAnyOrderElementsOf(runIds);
-  }
-
-  @Test
-  void pageAtVersion1MayEndBetweenKeysThatDifferByATrailingZero() {
-    var mixed = new TestPartition(InlineLimits.DEFAULT, 1);
-    String prefix =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> "z" + index)
-            .filter(runId -> Slots.computeSlot(runId) == Slots.computeSlot(runId + "\0"))
-            .findFirst()
-            .orElseThrow();
-    List<String> runIds =
-        List.of(Slots.findRunId(Slots.computeSlot(prefix)), prefix, prefix + "\0");
-    runIds.forEach(mixed::startRun);
-
-    assertThat(listRunIdsAcross(mixed, () -> {})).isEqualTo(runIds);
-  }
-
-  private static List<String> findRunIdsOfSlot(int runCount) {
-    return findRunIdsOfSlot(runCount, "");
-  }
-
-  private static List<String> findRunIdsOfSlot(int runCount, String suffix) {
     return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> "r" + index + suffix)
+        .mapToObj(index -> "r" + index)
         .filter(runId -> Slots.computeSlot(runId) == 5)
         .limit(runCount)
         .toList();

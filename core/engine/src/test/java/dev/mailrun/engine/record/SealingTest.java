@@ -17,21 +17,17 @@ import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.SealLimits;
-import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
-import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
 import java.util.Base64;
 import java.util.List;
@@ -41,10 +37,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SealingTest {
+public class SealingTest {
   private static final InlineLimits NEVER_SEALED =
       new InlineLimits(1 << 20, 0, 1 << 30, 100, SealLimits.DEFAULT);
 
@@ -94,7 +89,7 @@ class SealingTest {
 
   @Test
   void newSendAndItsCommitReadOnlyASmallRecord() {
-    TestRun run = startLoop(100);
+    TestRun run = startLoop(partition, 100);
     int readCount = 0;
 
     for (int index = 100; index < 200; index++) {
@@ -110,7 +105,7 @@ class SealingTest {
 
   @Test
   void taskCarriesCompressedBlocks() {
-    TestRun run = startLoop(99);
+    TestRun run = startLoop(partition, 99);
     run.send(createScan(99));
     evictAll();
 
@@ -144,18 +139,6 @@ class SealingTest {
       assertThat(partition.store.readCount).isEqualTo(1);
     }
     assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isGreaterThan(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 1", "2, 1", "3, 0"})
-  void largeFirstStepResultStaysInTheRecordFromVersion3(int version, int expectedKeyCount) {
-    partition = new TestPartition(InlineLimits.DEFAULT, version);
-    TestRun run = partition.startRun("run");
-
-    run.commit(createCommit(createStep("label", "1".repeat(1_500))));
-    evictAll();
-
-    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isEqualTo(expectedKeyCount);
   }
 
   /** Replicas may have different compressors, and must still write the same keys. */
@@ -245,51 +228,6 @@ class SealingTest {
     assertThat(partition.store.dumpContents()).isEmpty();
   }
 
-  @Test
-  void runOfVersion1IsSealedByPurgesAfterItsNextChange() {
-    partition = new TestPartition(InlineLimits.DEFAULT, 1);
-    TestRun run = startLoop(300);
-    List<HistoryEntry> history = run.readHistory().subList(0, 600);
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-
-    handleScan(run, 300);
-    partition.runBackgroundWork();
-
-    assertThat(run.readHistory().subList(0, 600)).isEqualTo(history);
-    assertThat(partition.store.getKeyCount(Table.OVERFLOW)).isEqualTo(300 / 16);
-    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isLessThan(15);
-    assertThat(run.send(createScan(150)).getSequence()).isEqualTo(151);
-  }
-
-  @Test
-  void sweepFindsIdleLongRunsAndBothHalvesOfASplitKeepItsProgress() {
-    assertThat(partition.engine.countUnsweptSlots()).isZero();
-    partition = new TestPartition(InlineLimits.DEFAULT, 1);
-    startLoop(20);
-    partition.startRun("short");
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-    assertThat(partition.engine.countUnsweptSlots()).isEqualTo(Slots.COUNT);
-    assertThat(findUnconvertedRunIds()).containsExactly("run");
-
-    partition.apply(
-        Command.newBuilder()
-            .setRunId("run")
-            .setPurge(PurgeRun.newBuilder().setSweptEndSlot(150))
-            .build());
-
-    assertThat(findUnconvertedRunIds()).isEmpty();
-    partition.restart(new SlotRange(0, 100));
-    assertThat(partition.engine.countUnsweptSlots()).isZero();
-    partition.restart(new SlotRange(100, 200));
-    assertThat(partition.engine.countUnsweptSlots()).isEqualTo(50);
-  }
-
-  private List<String> findUnconvertedRunIds() {
-    partition.writeCheckpoint();
-    return SweepPage.readPage(partition.store, new byte[0], Slots.COUNT, InlineLimits.DEFAULT)
-        .runIds();
-  }
-
   private static CommandResult applyRandomCommand(TestRun run, long seed) {
     var random = new Random(seed);
     String name = List.of("a", "a", "a", "b").get(random.nextInt(4));
@@ -355,7 +293,7 @@ class SealingTest {
         .build();
   }
 
-  private TestRun startLoop(int eventCount) {
+  public static TestRun startLoop(TestPartition partition, int eventCount) {
     TestRun run = partition.startRun("run");
     run.openWait(createWait("scan"));
     for (int index = 0; index < eventCount; index++) {
@@ -365,7 +303,7 @@ class SealingTest {
   }
 
   private TestRun startLoopWithPurges(int eventCount) {
-    TestRun run = startLoop(0);
+    TestRun run = startLoop(partition, 0);
     for (int index = 0; index < eventCount; index++) {
       handleScan(run, index);
       run.purge();
@@ -373,12 +311,12 @@ class SealingTest {
     return run;
   }
 
-  private static void handleScan(TestRun run, int index) {
+  public static void handleScan(TestRun run, int index) {
     assertThat(run.send(createScan(index)).getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
     run.commit(createCommit(createStep("notify", "true"), createEntry(createWait("scan"))));
   }
 
-  private static SendEvent.Builder createScan(int index) {
+  public static SendEvent.Builder createScan(int index) {
     return createSend("scan", "scan-" + index).setPayload(createPayload(index + "x".repeat(1_000)));
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.TestRun;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResendDeadLetter;
@@ -15,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Payloads are deleted when nothing needs them, and duplicates are still compared with them. */
 public class PayloadLifetimeTest extends EngineTestBase {
@@ -32,31 +32,13 @@ public class PayloadLifetimeTest extends EngineTestBase {
     run = partition.getRun("large");
     run.start(createStart("shipment").setInput(first));
     run.send(createSend("a", "r1").setPayload(first));
-    assertOnlySecondConflicts(first, colliding);
+    assertOnlySecondConflicts(run, first, colliding);
 
     run.openWait(createWait("a"));
     run.complete();
     passHistoryRetention();
     assertThat(run.getEvent(1).hasPayload()).isFalse();
-    assertOnlySecondConflicts(first, colliding);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void payloadThatVersion2StoredIsComparedInFull(int laterReadCount) {
-    Payload first = createPayload(FIRST_VALUE + " ".repeat(5_000));
-    partition = mode.createPartition(2);
-    run = partition.getRun("large");
-    run.start(createStart("shipment").setInput(first));
-    run.send(createSend("a", "r1").setPayload(first));
-    for (int index = 0; index < laterReadCount; index++) {
-      run.send("a", "later-" + index);
-      run.openWait(createWait("a").setMaxEvents(2));
-    }
-    partition.runBackgroundWork();
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-
-    assertOnlySecondConflicts(first, createPayload(COLLIDING_VALUE + " ".repeat(5_000)));
+    assertOnlySecondConflicts(run, first, colliding);
   }
 
   @Test
@@ -107,21 +89,6 @@ public class PayloadLifetimeTest extends EngineTestBase {
     assertThat(hasPayload(Limits.MAX_OUTCOME_EVENTS + 1)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("Only the CRCs remain of a purged payload that version 2 stored")
-  void purgedPayloadOfVersion2ConflictsWithOneOfEqualCrcs() {
-    partition = mode.createPartition(2);
-    run = partition.startRun("large");
-    run.send(createSend("a", "r1").setPayload(createPayload(FIRST_VALUE + " ".repeat(5_000))));
-    run.openWait(createWait("a"));
-    run.complete();
-    passHistoryRetention();
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-
-    Payload colliding = createPayload(COLLIDING_VALUE + " ".repeat(5_000));
-    assertThat(run.send(createSend("a", "r1").setPayload(colliding)).getConflict()).isTrue();
-  }
-
   private boolean hasPayload(int sequence) {
     return run.getEvent(sequence).hasPayload();
   }
@@ -131,7 +98,7 @@ public class PayloadLifetimeTest extends EngineTestBase {
     partition.runBackgroundWork();
   }
 
-  private void assertOnlySecondConflicts(Payload first, Payload second) {
+  public static void assertOnlySecondConflicts(TestRun run, Payload first, Payload second) {
     assertThat(run.send(createSend("a", "r1").setPayload(first)).getConflict()).isFalse();
     assertThat(run.send(createSend("a", "r1").setPayload(second)).getConflict()).isTrue();
     assertThat(run.start(createStart("shipment").setInput(first)).getConflict()).isFalse();

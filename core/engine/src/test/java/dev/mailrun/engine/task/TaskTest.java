@@ -21,6 +21,7 @@ import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;

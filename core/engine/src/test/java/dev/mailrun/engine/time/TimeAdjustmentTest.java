@@ -98,7 +98,7 @@ class TimeAdjustmentTest extends EngineTestBase {
     partition.writeCheckpoint();
     Query query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance()).build();
     QueryResult page =
-        Listings.list(partition.store, SlotRange.ALL, query, partition.engine.getTimeAdjustment());
+        Listings.list(partition.store, SlotRange.ALL, query, partition.engine.getContext());
 
     assertThat(List.of(run.describe(), page.getRuns(0)))
         .map(description -> description.getOpenWait().getDeadline())

@@ -2,8 +2,8 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.engine.restore.BackupExporter;
 import dev.mailrun.engine.restore.RunRowReader;
-import dev.mailrun.engine.time.TimeAdjustment;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
@@ -40,7 +40,7 @@ public final class BackupSession {
   }
 
   /** The unread rows of one partition. */
-  private record Export(RunRowReader rows, TimeAdjustment times) {}
+  private record Export(RunRowReader rows, BackupExporter exporter) {}
 
   private final String backupId;
   private final PartitionContext context;
@@ -122,7 +122,7 @@ public final class BackupSession {
       exports.add(
           new Export(
               new RunRowReader(opened, List.of(slotRanges.get(index))),
-              leaderships.get(index).getEngine().getTimeAdjustment()));
+              leaderships.get(index).getEngine().createBackupExporter()));
     }
     return endStep(State.SNAPSHOT_TAKEN);
   }
@@ -170,7 +170,7 @@ public final class BackupSession {
     for (; !exports.isEmpty(); exports.removeFirst()) {
       BackupChunk chunk = exports.getFirst().rows().readChunk();
       if (chunk.getRowsCount() > 0) {
-        return exports.getFirst().times().exportChunk(chunk);
+        return exports.getFirst().exporter().exportChunk(chunk);
       }
     }
     return BackupChunk.getDefaultInstance();

@@ -1,6 +1,7 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -78,10 +79,13 @@ final class FormatSweep implements Leadership.Service {
   private void scanPage() {
     PartitionContext context = leadership.getContext();
     byte[] firstKey = nextKey;
+    RunUpgrader upgrader = leadership.getEngine().getContext().upgrader();
     nextPageTime = leadership.getTime() + PAGE_INTERVAL_MILLIS;
     inFlightCount++;
     context.scanStore(
-        store -> SweepPage.readPage(store, firstKey, slots.endSlot(), context.limits().inline()),
+        store ->
+            SweepPage.readPage(
+                store, firstKey, slots.endSlot(), context.limits().inline(), upgrader),
         page -> {
           nextKey = page.nextKey();
           scannedEndSlot = page.getEndSlot();

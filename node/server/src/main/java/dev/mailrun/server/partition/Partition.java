@@ -1,12 +1,14 @@
 package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.Migration;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
 import dev.mailrun.engine.command.CommandValidator;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.replication.Replica;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * ones. Everything that only the leader does belongs to its {@link Leadership}.
  */
 public final class Partition implements StateMachine.Reloadable {
+  private static final Migration MIGRATION = new EarlierVersions();
+
   /** What the node keeps track of. */
   interface Listener {
     void onLeadershipStart(Leadership leadership);
@@ -70,7 +74,12 @@ public final class Partition implements StateMachine.Reloadable {
     onTruncate(0);
     engine =
         new PartitionEngine(
-            replica.getSlots(), metadata, context.store(), cacheBytes, context.limits().inline());
+            replica.getSlots(),
+            metadata,
+            context.store(),
+            cacheBytes,
+            context.limits().inline(),
+            MIGRATION);
     dependencies = new DeliveryDependencies(metadata);
   }
 

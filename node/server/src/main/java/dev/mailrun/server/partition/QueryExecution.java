@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.query.Listings;
-import dev.mailrun.engine.time.TimeAdjustment;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
@@ -111,14 +111,14 @@ public final class QueryExecution {
 
   private void readListing() {
     SlotRange slots = leadership.getReplica().getSlots();
-    TimeAdjustment times = leadership.getEngine().getTimeAdjustment();
+    LogContext logContext = leadership.getEngine().getContext();
     Query listing = Listings.addTime(query, leadership.getTime());
     leadership
         .getContext()
         .scanStore(
             ReadBudget.Purpose.QUERY,
             MAX_LISTING_BYTES,
-            store -> Listings.list(store, slots, listing, times),
+            store -> Listings.list(store, slots, listing, logContext),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));
   }

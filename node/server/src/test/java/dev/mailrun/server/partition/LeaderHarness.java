@@ -136,7 +136,7 @@ public final class LeaderHarness implements Replica {
   public List<RunRow> exportRows() {
     advanceMillis(2 * NANOSECONDS.toMillis(CHECKPOINT_PERIOD_NANOS));
     var chunk = new RunRowReader(store, List.of(SlotRange.ALL)).readChunk();
-    return getLeadership().getEngine().getTimeAdjustment().exportChunk(chunk).getRowsList();
+    return getLeadership().getEngine().createBackupExporter().exportChunk(chunk).getRowsList();
   }
 
   /** Restores {@code rows} a minute later, within the current leadership. */

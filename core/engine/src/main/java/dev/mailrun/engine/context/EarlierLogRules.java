@@ -1,0 +1,197 @@
+package dev.mailrun.engine.context;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.record.Run;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The points at which log entries of an earlier state machine version have another effect. The
+ * default of each method is the present rule, and the migration module overrides it. Instances are
+ * immutable.
+ *
+ * <p>Replicas of two releases apply one log and copy each other's rows, so the effect of a released
+ * version never changes. A new rule for an existing command therefore needs a method here.
+ */
+public interface EarlierLogRules {
+  EarlierLogRules NONE = new EarlierLogRules() {};
+
+  /** Returns whether the record holds the events of the last event wait or closeMailbox. */
+  default boolean tracksLastReads() {
+    return true;
+  }
+
+  /** Returns whether the record holds the sequence of its first dead letter. */
+  default boolean tracksFirstDeadLetter() {
+    return true;
+  }
+
+  /** Returns whether a repeated start is compared with the first, of which a digest is kept. */
+  default boolean detectsStartConflicts() {
+    return true;
+  }
+
+  /** Returns whether continue-as-new discards the unread outcomes of children. */
+  default boolean discardsObsoleteOutcomes() {
+    return true;
+  }
+
+  /** Returns whether an outbox chooses the instance IDs of the runs that it starts. */
+  default boolean derivesInstanceIds() {
+    return true;
+  }
+
+  /** Returns whether a run is converted to the sealed format when it becomes long. */
+  default boolean sealsLongRuns() {
+    return true;
+  }
+
+  /** Returns whether the record holds the ID of the last commit of a continuing task. */
+  default boolean recordsLastCommit() {
+    return true;
+  }
+
+  /** Returns whether a parked run may be retried early without postponing its next task. */
+  default boolean allowsEarlyRetries() {
+    return true;
+  }
+
+  /** Returns whether a failed task leaves the time since which its run is runnable. */
+  default boolean keepsRunnableSinceAtFailure() {
+    return true;
+  }
+
+  /** Returns whether a handler cannot outlast its cancellation by waiting or continuing as new. */
+  default boolean stopsIgnoredCancellations() {
+    return true;
+  }
+
+  /** Returns whether the quota counts the earlier sends of the same request. */
+  default boolean reservesPrecedingBytes() {
+    return true;
+  }
+
+  /** Returns whether the last forward makes a follow-up run runnable even if it is not accepted. */
+  default boolean endsForwardingOnRefusal() {
+    return true;
+  }
+
+  /** Returns whether a purge has one limit for events and another for name queues. */
+  default boolean limitsQueueDeletionsSeparately() {
+    return true;
+  }
+
+  /** Returns whether a run stores the key scheme of its next generation and descendants. */
+  default boolean recordsKeySchemeDecisions() {
+    return true;
+  }
+
+  /** Returns whether a run stores the builds that crashed on it or could not decode it. */
+  default boolean recordsFailedBuilds() {
+    return true;
+  }
+
+  /** Returns whether the quota spares partial commits and announcements of at-most-once steps. */
+  default boolean defersParking() {
+    return true;
+  }
+
+  /** Returns whether a resume leaves the time since which its run is runnable. */
+  default boolean keepsRunnableSinceAtResume() {
+    return true;
+  }
+
+  /** Returns whether a termination leaves the state of the cancellation unchanged. */
+  default boolean keepsCancellationAtTermination() {
+    return true;
+  }
+
+  /** Returns whether answers of a closed run state how long it is kept. */
+  default boolean reportsRemainingRetention() {
+    return true;
+  }
+
+  /** Returns whether one purge deletes an expired run that has only a record. */
+  default boolean deletesSmallRunsAtOnce() {
+    return true;
+  }
+
+  /** Returns whether the tokens of timeout holds are kept by age. */
+  default boolean keepsHoldTokenTimes() {
+    return true;
+  }
+
+  /** Returns whether sealed records have format 3, and a large entry converts a short run. */
+  default boolean usesJoinedFormat() {
+    return true;
+  }
+
+  /** Returns whether the digests of payloads are from SHA-256. */
+  default boolean usesSha256() {
+    return true;
+  }
+
+  /** Returns whether the unread event policy covers the pages of an unfinished closeMailbox. */
+  default boolean countsRetainedEvents() {
+    return true;
+  }
+
+  /**
+   * Returns whether the payloads that closeMailbox returned to an earlier generation are deleted.
+   */
+  default boolean purgesDrainedPayloads() {
+    return true;
+  }
+
+  /** Returns whether an undecodable event may refer to the completed steps of another. */
+  default boolean recordsStepsSequence() {
+    return true;
+  }
+
+  /** Returns whether an acknowledgement stores its time and deletes an expired payload. */
+  default boolean tracksAcknowledgements() {
+    return true;
+  }
+
+  /** Returns whether a request for a dead letter with a pending re-send is refused retryably. */
+  default boolean retriesDuringResend() {
+    return true;
+  }
+
+  /** Returns whether a checkpoint may compress run records. */
+  default boolean compressesRecords() {
+    return true;
+  }
+
+  /** Returns whether a partition without runs counts as swept. */
+  default boolean tracksSweep() {
+    return true;
+  }
+
+  /** Returns true if it has set the group of the run's TIMERS entry in place of the engine. */
+  default boolean overrideTimerGroup(RunRecord.Builder record) {
+    return false;
+  }
+
+  /** Returns true if it has made a dead letter of a refused forward in place of the engine. */
+  default boolean overrideRefusedForward(Run run, long sequence) {
+    return false;
+  }
+
+  /** Returns whether a run that stores no decision passes position keys to its descendants. */
+  default boolean defaultsToPositionKeys() {
+    return false;
+  }
+
+  /** Returns the last log time at which the run may have accepted a re-send of release 0.1.0. */
+  default long getUnrecordedResendEndTime(Run run) {
+    return run.record.getVersion1EndTime();
+  }
+
+  /**
+   * Is called after each change of {@code run}, before its schedules are updated.
+   *
+   * @param previousDeadLetterValue the value of its DEAD_LETTERS entry before the change
+   */
+  default void onRunChanged(Run run, @Nullable ByteString previousDeadLetterValue) {}
+}

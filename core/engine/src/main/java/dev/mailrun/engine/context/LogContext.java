@@ -1,0 +1,20 @@
+package dev.mailrun.engine.context;
+
+import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.protocol.PartitionPolicy;
+
+/**
+ * The inputs of a command besides the command and its run. Any thread may read through an instance,
+ * but only the engine's thread may apply a command with it, which changes {@code deliveries}.
+ */
+public record LogContext(
+    PartitionClock clock,
+    PartitionPolicy policy,
+    DeliveryRules deliveries,
+    EarlierLogRules rules,
+    RunUpgrader upgrader) {
+  /** Returns the log time. */
+  public long now() {
+    return clock.getLogTime();
+  }
+}

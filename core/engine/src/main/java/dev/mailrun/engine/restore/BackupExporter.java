@@ -1,0 +1,38 @@
+package dev.mailrun.engine.restore;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.RecordCodec;
+import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.RunRow;
+
+/**
+ * Makes stored records independent of their partition's metadata, which a backup lacks. An instance
+ * is immutable, and any thread may use it.
+ */
+public final class BackupExporter {
+  private final LogContext context;
+  private final BuildLedger builds;
+
+  public BackupExporter(LogContext context, BuildLedger builds) {
+    this.context = context;
+    this.builds = builds.createCopy();
+  }
+
+  /** The rows of {@code chunk} must have been stored before this object was created. */
+  public BackupChunk exportChunk(BackupChunk chunk) {
+    BackupChunk.Builder exported = chunk.toBuilder();
+    for (RunRow.Builder row : exported.getRowsBuilderList()) {
+      if (row.getItemKind() == 0) {
+        RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
+        builds.exportRecord(record);
+        context.upgrader().exportRecord(record, context.clock());
+        context.clock().exportRecord(record);
+        row.setValue(UnsafeByteOperations.unsafeWrap(RecordCodec.encodeRecord(record)));
+      }
+    }
+    return exported.build();
+  }
+}

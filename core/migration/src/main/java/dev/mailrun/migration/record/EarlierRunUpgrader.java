@@ -1,0 +1,116 @@
+package dev.mailrun.migration.record;
+
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.context.RunUpgrader;
+import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.index.ListingIndex;
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.keyscheme.KeySchemes;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.protocol.Task;
+import java.time.Duration;
+
+/**
+ * Converts the runs of releases 0.1.0 and 0.2.0, which 0.3.0 left as they were. What needs only the
+ * record and the partition's {@link RunOrigin} is written into the record. What needs the history
+ * is computed when it is first used, because an idle run may have a history of any length.
+ */
+public class EarlierRunUpgrader implements RunUpgrader {
+  /** Covers workers that are down for a while, or rarely get a task of this partition. */
+  private static final long PROTOCOL_1_EXPIRY_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** Ends the cursors of 0.3.0 in the order of 0.1.0. UTF-8 does not use this byte. */
+  private static final byte KEY_ORDER_SUFFIX = (byte) 0xff;
+
+  private final RunOrigin origin;
+
+  public EarlierRunUpgrader(RunOrigin origin) {
+    this.origin = origin;
+  }
+
+  @Override
+  public boolean upgradeRecord(RunRecord.Builder record) {
+    // Version 1 stored no first sequence.
+    boolean hasVersion1Letters =
+        (record.getDeadLetterCount() > 0 && record.getFirstDeadLetterSequence() == 0)
+            || origin.hasLettersFromBeforeVersion2(record);
+    return storeOrigin(record, hasVersion1Letters);
+  }
+
+  @Override
+  public void exportRecord(RunRecord.Builder record, PartitionClock clock) {
+    upgradeRecord(record);
+  }
+
+  /** Returns whether {@code record} changed. */
+  protected final boolean storeOrigin(RunRecord.Builder record, boolean hasVersion1Letters) {
+    boolean isChanged = false;
+    // The descendants of a run of version 1 have position keys, also after a restore.
+    if (origin.skippedVersion2() && KeySchemes.isUndecided(record)) {
+      record.setOccurrenceKeysAllowed(false);
+      isChanged = true;
+    }
+    if (hasVersion1Letters && !record.getHasVersion1DeadLetters()) {
+      record.setHasVersion1DeadLetters(true);
+      isChanged = true;
+    }
+    if (record.getStartedAt() <= origin.version1EndTime()
+        && record.getVersion1EndTime() != origin.version1EndTime()) {
+      record.setVersion1EndTime(origin.version1EndTime());
+      isChanged = true;
+    }
+    return isChanged;
+  }
+
+  @Override
+  public boolean isReadSearchNeeded(Run run) {
+    return Version1Reads.isSearchNeeded(run);
+  }
+
+  @Override
+  public void recoverLastRead(Run run, LogContext context) {
+    if (isReadSearchNeeded(run)) {
+      run.record.getReadSearchBuilder().setEndPosition(run.history.getLength());
+      Version1Reads.continueSearch(run, context);
+    }
+  }
+
+  @Override
+  public void continueReadSearch(Run run, LogContext context) {
+    Version1Reads.continueSearch(run, context);
+  }
+
+  @Override
+  public void describeUnrecordedCodec(Task.Builder task, Run run, long protocol1ActiveAt) {
+    UnrecordedCodecs.describeCodec(task, run, protocol1ActiveAt);
+  }
+
+  /**
+   * A worker of protocol version 1 numbers idempotency keys by position. A backup cannot record
+   * which worker will get a later task, so a run that starts while such workers are in use has
+   * position keys on every worker.
+   */
+  @Override
+  public boolean requiresPositionKeys(long indexTime, long protocol1ActiveAt) {
+    return protocol1ActiveAt != 0 && indexTime - protocol1ActiveAt < PROTOCOL_1_EXPIRY_MILLIS;
+  }
+
+  /**
+   * Release 0.1.0 listed a slot by status first, and its cursors are index keys. So are those of
+   * 0.2.0, whose order is the present one. On a partition that has skipped version 2, the cursors
+   * of all later releases have status 0.
+   */
+  @Override
+  public boolean isObsoleteCursor(byte[] position) {
+    return position.length > RunKeys.SLOT_BYTES
+        && ListingIndex.decodeStatus(position) != 0
+        && (origin.skippedVersion2() || position[position.length - 1] == KEY_ORDER_SUFFIX);
+  }
+
+  @Override
+  public void writeTo(PartitionMetadata.Builder metadata) {
+    origin.writeTo(metadata);
+  }
+}

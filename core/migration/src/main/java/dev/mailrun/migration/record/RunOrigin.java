@@ -1,0 +1,42 @@
+package dev.mailrun.migration.record;
+
+import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.format.PartitionMetadataOrBuilder;
+import dev.mailrun.engine.format.RunRecord;
+
+/**
+ * What a partition knows of its runs from before state machine version 3.
+ *
+ * @param skippedVersion2 whether they come directly from version 1, by an upgrade or a restore
+ * @param version1EndTime a log time after which version 1 accepted no event, or 0
+ * @param version2StartTime the log time at which version 2 followed version 1, or 0 if unknown
+ */
+public record RunOrigin(boolean skippedVersion2, long version1EndTime, long version2StartTime) {
+  public static RunOrigin readFrom(PartitionMetadataOrBuilder stored) {
+    return new RunOrigin(
+        stored.getSkippedVersion2(), stored.getVersion1EndTime(), stored.getVersion2StartTime());
+  }
+
+  /** Returns whether the partition may have a run from before version 3. */
+  public boolean hasEarlierRuns() {
+    return skippedVersion2 || version1EndTime > 0;
+  }
+
+  /**
+   * Recognizes the dead letters of version 1 by their time, in a run that version 2 has changed. A
+   * rewind makes that time ambiguous.
+   */
+  public boolean hasLettersFromBeforeVersion2(RunRecord.Builder record) {
+    return record.getDeadLetterCount() > 0
+        && record.getClosedAt() > 0
+        && record.getClosedAt() <= version2StartTime
+        && record.getTotalRewindMs() == 0;
+  }
+
+  void writeTo(PartitionMetadata.Builder metadata) {
+    metadata
+        .setSkippedVersion2(skippedVersion2)
+        .setVersion1EndTime(version1EndTime)
+        .setVersion2StartTime(version2StartTime);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.mailrun.migration.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.engine.Commands;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.TestPartition;
+import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.parking.Parking;
+import dev.mailrun.migration.EarlierPartitions;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.EarlierBuilds;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A worker of 0.1.0 may have started a step of a run that it parked at state machine version 1. */
+class FailedRunUpgradeTest {
+  private final TestPartition partition = EarlierPartitions.createPartition(1);
+  private final TestRun run = partition.startRun("order");
+
+  @BeforeEach
+  void parkRun() {
+    run.failTask(true);
+  }
+
+  @Test
+  void nextTaskKnowsOfTheEarlierBuild() {
+    switchToVersion(3);
+
+    assertReleasedBuildIsReported();
+  }
+
+  @Test
+  void earlyRetryAtVersion2KeepsTheEarlierBuild() {
+    switchToVersion(2);
+    run.failTask(true);
+    switchToVersion(3);
+
+    assertReleasedBuildIsReported();
+  }
+
+  @Test
+  void resumptionKeepsTheEarlierBuild() {
+    switchToVersion(3);
+    partition.now += 1_000;
+    run.resume();
+
+    assertReleasedBuildIsReported();
+  }
+
+  @Test
+  void longestRetryDelayKeepsTheEarlierBuild() {
+    for (int failureCount = 0; failureCount < 10; failureCount++) {
+      partition.now += Parking.MAX_RETRY_DELAY_MILLIS;
+      run.failTask(true);
+    }
+    switchToVersion(3);
+
+    assertReleasedBuildIsReported();
+  }
+
+  @Test
+  void resumptionAtVersion2KeepsTheEarlierBuild() {
+    assertBuildIsReportedAfterResumptionAtVersion2();
+  }
+
+  @Test
+  void resumptionAtVersion2KeepsTheEarlierBuildOfALaterStep() {
+    run.resume();
+    run.commit(Commands.createCommit(Commands.createStep("quote", "1")));
+    run.failTask(true);
+
+    assertBuildIsReportedAfterResumptionAtVersion2();
+  }
+
+  @Test
+  @ExpectedToFail("Neither earlier version stores when a generation began")
+  void resumptionAtVersion2KeepsTheEarlierBuildOfALaterGeneration() {
+    run.resume();
+    run.continueAsNew();
+    run.failTask(true);
+
+    assertBuildIsReportedAfterResumptionAtVersion2();
+  }
+
+  private void assertBuildIsReportedAfterResumptionAtVersion2() {
+    switchToVersion(2);
+    partition.now += 1_000;
+    run.resume();
+    switchToVersion(3);
+
+    assertReleasedBuildIsReported();
+  }
+
+  private void switchToVersion(int version) {
+    partition.now += 1_000;
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(version));
+  }
+
+  private void assertReleasedBuildIsReported() {
+    RunHandle handle = partition.engine.pinRun("order");
+    EarlierBuilds earlierBuilds =
+        partition
+            .engine
+            .getBuilds()
+            .findEarlierBuilds(
+                BuildRecord.newBuilder().setProtocolVersion(3).build(),
+                partition.engine.getRunnableSince(handle));
+    assertThat(earlierBuilds).isNotNull().matches(EarlierBuilds::getPositionKeys);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.mailrun.migration.release;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/** A store in memory, with a digest of its contents that is independent of the order of writes. */
+final class DigestStore implements KeyValueReader {
+  private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
+  private long digest;
+
+  long getDigest() {
+    return digest;
+  }
+
+  int countRows() {
+    return tables.values().stream().mapToInt(Map::size).sum();
+  }
+
+  void write(WriteBatch batch) {
+    for (WriteBatch.Mutation mutation : batch.getMutations()) {
+      byte[] value = mutation.computeValue(this);
+      Map<byte[], byte[]> rows = getRows(mutation.table());
+      byte[] previous =
+          value == null ? rows.remove(mutation.key()) : rows.put(mutation.key(), value);
+      digest += hashRow(mutation, value) - hashRow(mutation, previous);
+    }
+  }
+
+  @Override
+  public byte[] get(Table table, byte[] key) {
+    return getRows(table).get(key);
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    NavigableMap<byte[], byte[]> rows = getRows(table).headMap(endKey, false);
+    return new Cursor() {
+      private Map.Entry<byte[], byte[]> row;
+
+      @Override
+      public boolean seek(byte[] key) {
+        row = rows.ceilingEntry(key);
+        return row != null;
+      }
+
+      @Override
+      public boolean next() {
+        row = rows.higherEntry(row.getKey());
+        return row != null;
+      }
+
+      @Override
+      public byte[] getKey() {
+        return row.getKey();
+      }
+
+      @Override
+      public byte[] getValue() {
+        return row.getValue();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private NavigableMap<byte[], byte[]> getRows(Table table) {
+    return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+  }
+
+  private static long hashRow(WriteBatch.Mutation mutation, byte[] value) {
+    if (value == null) {
+      return 0;
+    }
+    var checksum = new CRC32C();
+    checksum.update(mutation.table().getFormatId());
+    checksum.update(mutation.key());
+    checksum.update(value);
+    return checksum.getValue();
+  }
+}
