@@ -15,6 +15,12 @@ public record StoreSettings(
 
   private static final long MIN_BYTES = 1 << 20;
 
+  /** The JVM's own memory outside the heap, and a minimal page cache. */
+  private static final long RESERVED_BYTES = 768L << 20;
+
+  /** {@link #fitMemory} scales in this many steps, so that each size is in whole MiB. */
+  private static final int SCALE_PARTS = 16;
+
   public StoreSettings {
     if (recordIndexBytes < MIN_BYTES || blockCacheBytes < MIN_BYTES || memtableBytes < MIN_BYTES) {
       throw new IllegalArgumentException(
@@ -25,6 +31,21 @@ public record StoreSettings(
 
   public StoreSettings(long recordIndexBytes, long blockCacheBytes, long memtableBytes) {
     this(recordIndexBytes, blockCacheBytes, memtableBytes, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns {@link #DEFAULT}, scaled down as far as a machine or container with {@code memoryBytes}
+   * requires. The launcher gives the heap three eighths of a small memory.
+   */
+  public static StoreSettings fitMemory(long memoryBytes) {
+    long defaultBytes =
+        DEFAULT.recordIndexBytes + DEFAULT.blockCacheBytes + 2 * DEFAULT.memtableBytes;
+    long availableBytes = memoryBytes / 8 * 5 - RESERVED_BYTES;
+    long parts = Math.clamp(availableBytes / (defaultBytes / SCALE_PARTS), 1, SCALE_PARTS);
+    return new StoreSettings(
+        DEFAULT.recordIndexBytes / SCALE_PARTS * parts,
+        DEFAULT.blockCacheBytes / SCALE_PARTS * parts,
+        DEFAULT.memtableBytes / SCALE_PARTS * parts);
   }
 
   public StoreSettings withMaxOpenFiles(int fileCount) {

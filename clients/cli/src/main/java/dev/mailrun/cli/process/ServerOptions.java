@@ -1,5 +1,6 @@
 package dev.mailrun.cli.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.mailrun.cli.Units;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.engine.PartitionEngine;
@@ -9,6 +10,7 @@ import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeProcess;
 import dev.mailrun.storage.StoreSettings;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,11 @@ import picocli.CommandLine.Option;
 
 /** Every setting of a node, and its translation into the node's configuration. */
 final class ServerOptions {
+  /** In a container, the JVM reports the container's limit as the total memory. */
+  private static final StoreSettings STORE_DEFAULTS =
+      StoreSettings.fitMemory(
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+
   private static final PartitionPolicy POLICY = PartitionEngine.DEFAULT_POLICY;
 
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Default: mailrun-data.")
@@ -73,21 +80,21 @@ final class ServerOptions {
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       description = "The limit of the record log's index, outside the heap.")
-  private long recordIndexBytes = StoreSettings.DEFAULT.recordIndexBytes();
+  private long recordIndexBytes = STORE_DEFAULTS.recordIndexBytes();
 
   @Option(
       names = "--block-cache",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       description = "RocksDB's cache, outside the heap.")
-  private long blockCacheBytes = StoreSettings.DEFAULT.blockCacheBytes();
+  private long blockCacheBytes = STORE_DEFAULTS.blockCacheBytes();
 
   @Option(
       names = "--memtable",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       description = "RocksDB's write buffer; up to two exist, outside the heap.")
-  private long memtableBytes = StoreSettings.DEFAULT.memtableBytes();
+  private long memtableBytes = STORE_DEFAULTS.memtableBytes();
 
   /** Has no effect. A configuration of 0.2.0 may contain it. */
   @SuppressWarnings("UnusedVariable")
