@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. Release ea95f00 has it too.
 
-Status: fixed between workflows, and open within one
+Status: fixed
 
 ## Promise
 
@@ -44,3 +44,18 @@ Long runs that hold their workflow's whole share delay its other runs until one 
 900 KB each on a heap of 512 MB: 0 and 8 of 12 small runs completed. Before the fix 12 did with steps of 1 ms, and 7 with steps of 200 ms.
 The time slice applies only to handlers. Extending it to memory was not tried.
 `HandlerSchedulerTest.taskThatHoldsAllMemoryBecomesOverdueAfterItsTimeSlice` is expected to fail.
+
+## The time slice for memory
+
+A task that has used its time slice is now released between two steps if over half of the worker's task memory is in use, and it holds at least an even
+share. That alone would not do: the node sent a released task again before all others. Now only a task without progress keeps its rank.
+
+Thirty runs of 900 KB and twelve small ones of the same workflow, on a heap of 512 MB. One run each, on a busy machine:
+
+| Step | 0.3.0: small runs completed in 20 s; steps of the large ones | Now |
+|---|---|---|
+| 1 ms | 0; 229,944 | 12, within 1.0 s; 99,850 |
+| 200 ms | 0; 3,328 | 12, within 2.1 s; 3,113 |
+
+The large runs pay with a replay after each slice, which is much with thousands of quick steps and no recorded loop. The simulator ran on the same
+cores during the second column, so the first row overstates that cost. The expected failure passes unchanged.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: fixed for workers that die regularly within 30 s, and otherwise open
+Status: fixed by [retries at doubling intervals](../crash-retries.md), which replace the fix below
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6, and repeated at 67377057.
 
-Status: fixed, except for commits that become slow for good
+Status: fixed, after a trial of one second
 
 ## Promise
 
@@ -49,3 +49,14 @@ now begin with one fast commit. The effect of both fixes on goodput under a real
 **Still open** if commits become slow for good while the node runs. A minimum over recent commits would also rise during
 a lasting overload, and turn the count off when it is needed.
 Expected to fail: `DispatcherTest.backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow`.
+
+## A baseline that can rise
+
+Commits that became slow for good and an overload look alike, but they react differently: refusals relieve only the overload. `CommitLatencyMonitor` therefore
+raises its baseline once runs have counted as delayed for a second in which no commit was fast. The next fast commit lowers it again.
+
+A plain windowed minimum was rejected on paper. Under a lasting overload the controller holds the latency near its threshold, so the minimum of each window
+would rise toward the threshold and take the threshold with it. With the trial, one commit below the threshold restarts the second.
+
+The expected failure demanded no delayed run from the first slow commit, which contradicts `runsCountAsDelayedOnlyWhileCreditsWaitForTheLog` on equal input.
+It now skips the first 25 rounds of 83 ms, and checks 20 as before.

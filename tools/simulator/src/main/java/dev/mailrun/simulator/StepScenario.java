@@ -34,7 +34,7 @@ final class StepScenario {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Latency RESTART_DELAY = Latency.ofMillis(100, 1_000);
   private static final Latency PAUSE_DURATION = Latency.ofMillis(0, 6_000);
-  private static final Duration FIRST_PARKED_RETRY = Duration.ofSeconds(20);
+  private static final Duration SECOND_PARKED_INTERVAL = Duration.ofSeconds(20);
   private static final int RUN_COUNT = 12;
 
   /** So many that each leaves some nodes of a small cluster. */
@@ -166,13 +166,20 @@ final class StepScenario {
         "the run that kills workers is parked",
         () -> statusByRunId.get(SteppingWorkflow.LETHAL_RUN_ID) == RunStatus.RUN_STATUS_PARKED,
         TIMEOUT);
-    workflow.fixLethalRun();
-    simulation.scheduler.runFor(FIRST_PARKED_RETRY);
-    if (statusByRunId.get(SteppingWorkflow.LETHAL_RUN_ID) != RunStatus.RUN_STATUS_PARKED) {
-      throw new Violation("steps", "the parked run returned to the build whose workers it killed");
+    List<Boolean> kills = workflow.getLethalAttemptKills();
+    int startIndex = kills.size();
+    simulation.scheduler.runFor(SECOND_PARKED_INTERVAL);
+    // An attempt that fails instead is recorded, which unparks the run.
+    if (kills.stream().skip(startIndex).takeWhile(killed -> killed).count() > 1) {
+      throw new Violation(
+          "steps", "the parked run killed two workers within " + SECOND_PARKED_INTERVAL);
     }
-    buildId = "build-2";
-    workers.forEach(worker -> worker.shutDown(TIMEOUT));
+    workflow.fixLethalRun();
+    // Without a deploy, the next retry must complete the run.
+    if (simulation.random.nextBoolean()) {
+      buildId = "build-2";
+      workers.forEach(worker -> worker.shutDown(TIMEOUT));
+    }
   }
 
   private ThreadedWorker startWorker(Machine machine) {

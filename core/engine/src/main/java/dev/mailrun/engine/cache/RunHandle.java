@@ -9,7 +9,6 @@ import dev.mailrun.engine.item.ItemKey;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.keyscheme.KeySchemes;
-import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.store.RecordCompression;
@@ -200,24 +199,12 @@ public final class RunHandle {
         && (decoded.record.getTaskFailureCount() > 0 || decoded.record.getRunnableSince() != 0);
   }
 
-  /** Returns the builds whose workers have died on the loaded run since its last progress. */
-  public Set<String> getCrashedBuildIds() {
-    return Set.copyOf(requireNonNull(getRun()).record.getCrashedBuildIdsList());
-  }
-
-  /** Returns whether the run is not parked, and its next failed task would park it. */
-  public boolean isAtLastAttempt() {
+  /** Returns the builds whose workers were lost with the run, or none unless it is parked. */
+  public Set<String> getCrashedBuildIdsIfParked() {
     Run decoded = getRun();
-    return decoded != null
-        && decoded.record.getTaskFailureCount() == Parking.MAX_CONSECUTIVE_FAILURES - 1;
-  }
-
-  /** Returns whether the run is parked, and has killed a worker of the build {@code buildId}. */
-  public boolean isParkedForKillingBuild(String buildId) {
-    Run decoded = getRun();
-    return decoded != null
-        && decoded.record.getParked()
-        && decoded.record.getCrashedBuildIdsList().contains(buildId);
+    return decoded != null && decoded.record.getParked()
+        ? Set.copyOf(decoded.record.getCrashedBuildIdsList())
+        : Set.of();
   }
 
   /** Returns the least {@code WorkerHello.protocol_version} that can execute the run. */

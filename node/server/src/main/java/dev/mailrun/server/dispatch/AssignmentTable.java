@@ -284,7 +284,7 @@ final class AssignmentTable {
             .toList();
     for (Assignment assignment : lost) {
       leadership.getContext().metrics().countLostTask();
-      if (recordLoss(assignment, lossNanos) && assignment.isExecutingAlone()) {
+      if (recordLoss(assignment, lossNanos)) {
         fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run, worker.hello)));
       } else {
         revoke(assignment);
@@ -294,26 +294,18 @@ final class AssignmentTable {
   }
 
   /**
-   * Returns whether the loss may count as a failure. The last one needs a worker that was stable.
+   * Returns whether the loss counts as a failure of the run. Once such failures have parked it,
+   * every loss does, so that it reaches workers only at growing intervals.
    */
   private boolean recordLoss(Assignment assignment, long lossNanos) {
-    OptionalLong startNanos = assignment.getStartNanos();
-    if (startNanos.isEmpty()) {
-      return false;
+    if (!assignment.run.getCrashedBuildIdsIfParked().isEmpty()) {
+      return true;
     }
-    RunHandle run = assignment.run;
-    WorkerSession worker = assignment.worker;
-    boolean wasStable =
-        hints
-            .getWorkerLosses(run.getRunId())
-            .isStableAge(NANOSECONDS.toMicros(startNanos.getAsLong() - worker.attachNanos));
-    boolean isRepeatedLoss =
-        hints.addWorkerLoss(
-            run.getRunId(),
-            NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()),
-            NANOSECONDS.toMicros(lossNanos - worker.attachNanos),
-            run.isAtLastAttempt() && !run.getCrashedBuildIds().contains(worker.hello.getBuildId()));
-    return isRepeatedLoss && (wasStable || !run.isAtLastAttempt());
+    OptionalLong startNanos = assignment.getStartNanos();
+    return startNanos.isPresent()
+        && hints.addWorkerLoss(
+            assignment.run.getRunId(), NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()))
+        && assignment.isExecutingAlone();
   }
 
   /** Tells the worker of a run that a cancellation or a termination has been applied. */

@@ -49,9 +49,6 @@ public final class Dispatcher {
   /** Bounds the unanswered commands of all workers. Large ones get half, so that others pass. */
   static final long MAX_PENDING_COMMAND_BYTES = 128 << 20;
 
-  /** The mean age of unanswered commands that take 50 ms, which is several lingers and syncs. */
-  private static final long SLOW_COMMIT_AGE_MICROS = 25_000;
-
   private static final int LARGE_COMMAND_BYTES = 16 << 10;
 
   private final EventLoop loop;
@@ -66,18 +63,11 @@ public final class Dispatcher {
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
+  private final CommitLatencyMonitor commitLatency = new CommitLatencyMonitor();
   private long turnStartNanos;
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
   private long pendingCommandBytes;
-  private int pendingCommandCount;
-
-  /** It may overflow, which its difference to a multiple of the time undoes. */
-  private long pendingSubmitMicrosSum;
-
-  /** The latency of the fastest applied commit. Before the first, none is slow. */
-  private long minCommitMicros = Integer.MAX_VALUE;
-
   private int delayedRunCount;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
@@ -127,16 +117,15 @@ public final class Dispatcher {
   }
 
   private void endTurn() {
-    long totalAgeMicros = pendingCommandCount * getUptimeMicros() - pendingSubmitMicrosSum;
-    // Refusing commands cannot shorten the latency that the disks or the network always have.
-    long slowAgeMicros = Math.max(SLOW_COMMIT_AGE_MICROS, 2 * minCommitMicros);
-    boolean areCommitsSlow = totalAgeMicros > pendingCommandCount * slowAgeMicros;
+    long nowMicros = getUptimeMicros();
+    boolean areCommitsSlow = commitLatency.areCommitsSlow(nowMicros);
     activePools.forEach(pool -> pool.endTurn(areCommitsSlow));
     activePools.removeIf(WorkerPool::isIdle);
     delayedRunCount = 0;
     for (PartitionDispatcher partition : partitionsById.values()) {
       delayedRunCount += partition.countDelayedRuns();
     }
+    commitLatency.endTurn(nowMicros, delayedRunCount > 0);
   }
 
   /**
@@ -185,9 +174,7 @@ public final class Dispatcher {
       return null;
     }
     // The rest of the hello identifies the worker across its connections.
-    var session =
-        new WorkerSession(
-            link, hello.toBuilder().clearHasReceivedNoTask().build(), loop.getNanoTime());
+    var session = new WorkerSession(link, hello.toBuilder().clearHasReceivedNoTask().build());
     long newPoolCount =
         session.getWorkflows().stream().filter(name -> !poolsByWorkflow.containsKey(name)).count();
     if (poolsByWorkflow.size() + newPoolCount > MAX_WORKFLOWS_PER_NODE) {
@@ -308,17 +295,15 @@ public final class Dispatcher {
       long submitMicros = getUptimeMicros();
       boolean isCommit = request.getCommand().hasCommit();
       pendingCommandBytes += sizeBytes;
-      pendingCommandCount++;
-      pendingSubmitMicrosSum += submitMicros;
+      commitLatency.onSubmitted(submitMicros);
       table.submit(
           session,
           request,
           result -> {
             pendingCommandBytes -= sizeBytes;
-            pendingCommandCount--;
-            pendingSubmitMicrosSum -= submitMicros;
+            commitLatency.onAnswered(submitMicros);
             if (isCommit && result.getCode() == ResultCode.RESULT_CODE_OK) {
-              minCommitMicros = Math.min(minCommitMicros, getUptimeMicros() - submitMicros);
+              commitLatency.recordAppliedCommit(getUptimeMicros() - submitMicros);
             }
             callback.accept(result);
           });
@@ -379,11 +364,6 @@ public final class Dispatcher {
         worker ->
             nowNanos - requireNonNull(lastFrameNanosBySession.get(worker))
                 < HEARTBEAT_TIMEOUT_NANOS);
-  }
-
-  /** Notes that another node has a worker of a build of {@code workflow} that this one lacks. */
-  void onBuildDiscovered(String workflow) {
-    partitionsById.values().forEach(partition -> partition.onBuildDiscovered(workflow));
   }
 
   @Nullable WorkerPool findPool(String workflow) {

@@ -17,7 +17,7 @@ final class FailureCommands {
       Failure.newBuilder()
           .setType("WorkerCrash")
           .setMessage(
-              "Several workers in a row were lost while they executed this run. If it is parked, resume it or deploy another build")
+              "Several workers in a row were lost while they executed this run. If it is parked, it is retried at doubling intervals, and at once after a resume or a deploy")
           .build();
 
   private FailureCommands() {}

@@ -74,13 +74,6 @@ final class PartitionDispatcher implements Leadership.Service {
     }
   }
 
-  void onBuildDiscovered(String workflow) {
-    WorkflowQueue queue = activateQueue(workflow);
-    if (queue != null) {
-      queue.onBuildDiscovered();
-    }
-  }
-
   @Override
   public void onDue(Table index, RunHandle run, long expiredDeadline) {
     if ((index != Table.RUNNABLE && index != Table.PARKED)
@@ -99,7 +92,11 @@ final class PartitionDispatcher implements Leadership.Service {
   }
 
   private void requeue(Assignment assignment) {
-    boolean wasReleased = assignment.wasAbandoned && assignment.worker.isAttached();
+    // A run that has made progress was released to let others pass, and so queues behind them.
+    boolean wasReleased =
+        assignment.wasAbandoned
+            && assignment.worker.isAttached()
+            && !assignment.hasSubmittedCommand();
     WorkflowQueue queue =
         wasReleased && !assignment.isRedelivery ? activateQueue(assignment.workflow) : null;
     if (queue == null || !queue.tryAddReleasedRun(assignment.run)) {

@@ -18,10 +18,6 @@ final class RemoteBuilds {
     return requested;
   }
 
-  boolean containsAll(Set<String> otherBuildIds) {
-    return buildIds.containsAll(otherBuildIds);
-  }
-
   /** Returns how long it can take this node to learn of a build that is running. */
   long getDiscoveryMillis() {
     return discoveryMillis;

@@ -16,31 +16,13 @@ final class RunHints {
   private static final int MAX_RUNS_PER_KIND = 8_192;
   private static final int MAX_DECLINING_WORKERS = 16;
 
-  /** A lost worker that was this many times as old as its task had been stable without it. */
-  private static final int STABLE_AGE_FACTOR = 4;
-
-  /** Bounds a run's wait, and is below the 60 s after which a referred worker leaves if idle. */
-  private static final long MAX_STABLE_AGE_MICROS = 30_000_000;
-
   /** A worker that keeps a run's suspended handler, which has replayed up to position. */
   record CachedHandler(WorkerSession worker, int generation, int position, long number) {}
 
-  /**
-   * See {@code Task.worker_loss_count} and {@code Task.worker_survival_micros}.
-   *
-   * @param stableAgeMicros the time since its attachment from which a worker is unlikely to be in a
-   *     crash loop that explains these losses
-   * @param affectsAllBuilds whether builds without a recorded crash need that age too
-   */
-  record WorkerLosses(
-      int count, long survivalMicros, long stableAgeMicros, boolean affectsAllBuilds) {
-    static final WorkerLosses NONE = new WorkerLosses(0, 0, 0, false);
+  /** See {@code Task.worker_loss_count} and {@code Task.worker_survival_micros}. */
+  record WorkerLosses(int count, long survivalMicros) {
+    static final WorkerLosses NONE = new WorkerLosses(0, 0);
     private static final long JITTER_MICROS = 20_000;
-
-    /** Returns false if there were too few losses to estimate {@link #stableAgeMicros}. */
-    boolean isStableAge(long ageMicros) {
-      return count > TaskRouter.SUSPECT_LOSS_COUNT && ageMicros >= stableAgeMicros;
-    }
 
     /** Returns whether the last worker survived about as long, within a factor of two. */
     boolean matchesSurvival(long micros) {
@@ -106,25 +88,9 @@ final class RunHints {
    * Returns whether the loss resembles the previous one. A run that kills workers tends to take the
    * same time for it, while other causes strike at any time.
    */
-  boolean addWorkerLoss(
-      String runId, long survivalMicros, long workerAgeMicros, boolean isExemptBuild) {
+  boolean addWorkerLoss(String runId, long survivalMicros) {
     WorkerLosses previous = getWorkerLosses(runId);
-    // It never falls, or a run that kills old workers faster would alternate between old and new.
-    long stableAgeMicros =
-        previous.count() < TaskRouter.SUSPECT_LOSS_COUNT
-            ? 0
-            : Math.clamp(
-                Math.min(workerAgeMicros + survivalMicros, STABLE_AGE_FACTOR * survivalMicros),
-                previous.stableAgeMicros(),
-                MAX_STABLE_AGE_MICROS);
-    putBounded(
-        workerLosses,
-        runId,
-        new WorkerLosses(
-            previous.count() + 1,
-            survivalMicros,
-            stableAgeMicros,
-            previous.affectsAllBuilds() || isExemptBuild));
+    putBounded(workerLosses, runId, new WorkerLosses(previous.count() + 1, survivalMicros));
     return previous.matchesSurvival(survivalMicros);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
@@ -18,6 +19,9 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** From this many lost workers in a row, a run is suspected of killing them. */
   static final int SUSPECT_LOSS_COUNT = 2;
 
+  /** From this loss count, a worker starts an exclusive task only while no other suspect runs. */
+  private static final int EXCLUSIVE_LOSS_COUNT = 10;
+
   /** After a mere exception, a due retry waits this long for a credit of another build. */
   private static final long OTHER_BUILD_TIMEOUT_MILLIS = 2_000;
 
@@ -27,13 +31,18 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
         >= Limits.MIN_SUPPORTED_VERSION;
   }
 
-  /** Returns the workers that can execute {@code run}, as far as its record shows. */
+  /**
+   * Returns the workers that can execute {@code run}, as far as its record shows. A parked run
+   * returns to a build whose workers were lost with it only at its retry time.
+   */
   Predicate<WorkerSession> createCompatibilityFilter(RunHandle run) {
     int minVersion = run.getMinWorkerProtocolVersion();
+    boolean isRetryDue = run.getDueTime(Table.PARKED) <= leadership.getTime();
+    Set<String> excludedBuildIds = isRetryDue ? Set.of() : run.getCrashedBuildIdsIfParked();
     return worker ->
         acceptsCommits()
             && worker.hello.getProtocolVersion() >= minVersion
-            && !run.isParkedForKillingBuild(worker.hello.getBuildId());
+            && !excludedBuildIds.contains(worker.hello.getBuildId());
   }
 
   /**
@@ -84,28 +93,12 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
   /** Returns a worker with a credit that passes {@code filter}, preferring a cached handler's. */
   @Nullable WorkerSession findWorker(
       RunHandle run, WorkerPool pool, Predicate<WorkerSession> filter) {
-    if (run.isAtLastAttempt()) {
-      return pool.findWorker(filter.and(createStabilityFilter(run)));
-    }
     RunHints.CachedHandler cached = hints.getCachedHandler(run.getRunId());
     return cached != null
             && cached.worker().canTakeTask(pool.workflow)
             && filter.test(cached.worker())
         ? cached.worker()
         : pool.findWorker(filter);
-  }
-
-  /**
-   * Excludes the workers of a crashed build that have not yet survived without {@code run} for
-   * longer than the lost ones did with it. A crash loop with another cause thus does not park it.
-   */
-  private Predicate<WorkerSession> createStabilityFilter(RunHandle run) {
-    RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
-    long nowNanos = leadership.getContext().loop().getNanoTime();
-    Set<String> crashedBuildIds = run.getCrashedBuildIds();
-    return worker ->
-        (!losses.affectsAllBuilds() && !crashedBuildIds.contains(worker.hello.getBuildId()))
-            || NANOSECONDS.toMicros(nowNanos - worker.attachNanos) >= losses.stableAgeMicros();
   }
 
   @Nullable ItemPrefetch createTaskPrefetch(RunHandle run, WorkerSession worker) {
@@ -120,10 +113,10 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
         requireNonNull(
             leadership.getEngine().buildTask(run, cached.generation(), cached.position()));
     RunHints.WorkerLosses losses = hints.getWorkerLosses(run.getRunId());
-    if (losses.count() >= SUSPECT_LOSS_COUNT) {
-      task.setWorkerLossCount(losses.count())
-          .setWorkerSurvivalMicros(losses.survivalMicros())
-          .setIsLastAttempt(run.isAtLastAttempt());
+    if (!run.getCrashedBuildIdsIfParked().isEmpty()) {
+      task.setWorkerLossCount(EXCLUSIVE_LOSS_COUNT).setExclusive(true);
+    } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
+      task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
     }
     return task.setToken(token).setClusterTime(leadership.getClusterTime());
   }

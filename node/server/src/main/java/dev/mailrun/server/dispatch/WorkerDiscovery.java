@@ -163,9 +163,6 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
                         && !pool.hasWorker(createBuildFilter(sighting)))
             .toList();
     Set<String> buildIds = remote.stream().map(WorkerSighting::getBuildId).collect(toSet());
-    if (!pool.remoteBuilds.containsAll(buildIds)) {
-      dispatcher.onBuildDiscovered(pool.workflow);
-    }
     Set<String> requestedBuildIds = pool.remoteBuilds.update(buildIds, discoveryMillis);
     for (WorkerSighting sighting : remote) {
       if (requestedBuildIds.contains(sighting.getBuildId())) {

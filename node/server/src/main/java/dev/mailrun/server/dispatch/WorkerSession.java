@@ -44,7 +44,6 @@ public final class WorkerSession {
 
   final Link link;
   final WorkerHello hello;
-  final long attachNanos;
 
   /** The highest {@code Request.first_cached_handler_number} so far. */
   long firstCachedHandlerNumber;
@@ -60,10 +59,9 @@ public final class WorkerSession {
   private long creditBytes;
   private int smallestPoolSize;
 
-  WorkerSession(Link link, WorkerHello hello, long attachNanos) {
+  WorkerSession(Link link, WorkerHello hello) {
     this.link = link;
     this.hello = hello;
-    this.attachNanos = attachNanos;
     hello.getWorkflowsList().forEach(workflow -> usageByWorkflow.put(workflow, new Usage()));
   }
 

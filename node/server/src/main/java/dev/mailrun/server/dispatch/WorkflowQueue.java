@@ -108,9 +108,6 @@ final class WorkflowQueue {
   /** Whether a run has left {@link #backlog} until the reclaim window closes. */
   private boolean hasSkippedInheritedRun;
 
-  /** Whether a run has left {@link #parked} until a build appears that it has not killed. */
-  private boolean hasSkippedParkedRun;
-
   private int loadingCount;
 
   WorkflowQueue(
@@ -200,15 +197,7 @@ final class WorkflowQueue {
     return new DueRun(run.getRunId(), run.getSlot(), 0, run.getDueTime(getIndex(run)), readyTime);
   }
 
-  void onBuildDiscovered() {
-    if (hasSkippedParkedRun) {
-      hasSkippedParkedRun = false;
-      parked.rescanIndex();
-    }
-  }
-
   void retryParkedRuns(String buildId) {
-    onBuildDiscovered();
     sweepsByBuildId.values().removeIf(sweep -> !pool.hasWorker(sweep.filter));
     sweepsByBuildId.putLast(buildId, new ParkedSweep(buildId));
     if (sweepsByBuildId.size() > MAX_SWEEPS) {
@@ -408,13 +397,7 @@ final class WorkflowQueue {
   }
 
   private void deferRun(Table index, RunHandle run) {
-    if (pool.hasWorker(worker -> !run.isParkedForKillingBuild(worker.hello.getBuildId()))) {
-      pool.markStarved();
-    } else if (!pool.remoteBuilds.requestOtherBuilds(run.getCrashedBuildIds())) {
-      // The run waits for a deploy, possibly for days.
-      hasSkippedParkedRun = true;
-      return;
-    }
+    pool.markStarved();
     DueQueue queue = index == Table.PARKED ? parked : backlog;
     queue.addRun(createEntry(run, leadership.getTime() + DEFERRAL_MILLIS));
   }

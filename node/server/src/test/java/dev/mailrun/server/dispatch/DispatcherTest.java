@@ -7,10 +7,8 @@ import static dev.mailrun.server.partition.TestCommands.createCompletion;
 import static dev.mailrun.server.partition.TestCommands.createStart;
 import static dev.mailrun.server.partition.TestCommands.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
@@ -32,17 +30,12 @@ import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.protocol.WorkerHello;
-import dev.mailrun.server.dispatch.wire.DiscoveryMessage;
-import dev.mailrun.server.dispatch.wire.WorkerSighting;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import dev.mailrun.transport.TurnScheduler;
-import dev.mailrun.transport.peer.PeerChannel;
-import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -50,6 +43,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
@@ -742,17 +736,13 @@ class DispatcherTest {
   }
 
   @Test
-  void restartedWorkerDoesNotGetTheParkedRunThatKilledIt() {
-    harness.submit(createStart("run"));
-    while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
-      crashWorker(true, 0);
-    }
+  void restartedWorkerDoesNotGetTheParkedRunThatKilledItBeforeItsRetryTime() {
+    parkRunForCrashes();
 
     var restarted = new TestWorker(harness, "build", 10);
     assertThat(restarted.takeTasksAfter(3_000)).isEmpty();
     harness.reelect();
     assertThat(restarted.takeTasksAfter(3_000)).isEmpty();
-    assertThat(restarted.takeTasksAfter(60_000)).isEmpty();
 
     harness.submit(
         Command.newBuilder().setRunId("run").setResume(ResumeRun.getDefaultInstance()).build());
@@ -760,62 +750,13 @@ class DispatcherTest {
   }
 
   @Test
-  void parkedRunReturnsToNoneOfTheBuildsThatItKilled() {
-    harness.submit(createStart("run"));
-    while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
-      crashWorker(true, 0);
-    }
+  void parkedRunReturnsEarlyToNoneOfTheBuildsThatItKilled() {
+    parkRunForCrashes();
     crashWorker("canary", true, 0);
 
     var worker = new TestWorker(harness, "build", 10);
-    assertThat(new TestWorker(harness, "canary", 10).takeTasksAfter(60_000)).isEmpty();
+    assertThat(new TestWorker(harness, "canary", 10).takeTasksAfter(9_000)).isEmpty();
     assertThat(worker.takeTasksAfter(0)).isEmpty();
-  }
-
-  @Test
-  void crashLoopWithAnotherCauseParksNoRun() {
-    verifyCrashLoopParksNoRun();
-  }
-
-  private void verifyCrashLoopParksNoRun() {
-    harness.submit(createStart("run"));
-    for (int crash = 0; crash < 10; crash++) {
-      crashWorker(true, 2_000);
-    }
-
-    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, build", "false, next"})
-  void crashLoopParksNoRunAfterALeaderChangeOrADeploy(boolean changesLeader, String buildId) {
-    verifyCrashLoopParksNoRun();
-    if (changesLeader) {
-      harness.reelect();
-      harness.advanceMillis(3_000);
-    }
-
-    for (int crash = 0; crash < 10; crash++) {
-      crashWorker(buildId, true, 2_000);
-    }
-
-    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
-    var stable = new TestWorker(harness, buildId, 10);
-    Task task = stable.takeTasksAfter(8_200).getFirst();
-    assertThat(task.getIsLastAttempt()).isTrue();
-    var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
-    stable.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
-    harness.advanceMillis(2_000);
-    harness.dispatcher.detach(stable.session);
-    harness.advanceMillis(50);
-    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
-  }
-
-  @Test
-  void runContinuesOnItsBuildAfterACrashLoop() {
-    verifyCrashLoopParksNoRun();
-
-    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(8_200)).hasSize(1);
   }
 
   @ParameterizedTest
@@ -837,13 +778,14 @@ class DispatcherTest {
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
   }
 
-  @Test
-  @ExpectedToFail("A worker that has been attached for 30 s counts as stable")
-  void slowCrashLoopWithAnotherCauseParksNoRun() {
+  @ParameterizedTest
+  @CsvSource({"2, build, false", "2, build, true", "2, next, false", "90, build, false"})
+  void runCompletesWithoutAnOperatorAfterACrashLoopWithAnotherCause(
+      int workerLifeSeconds, String buildId, boolean changesLeader) {
     harness.submit(createStart("run"));
     for (int crash = 0; crash < 10; crash++) {
       var worker = new TestWorker(harness, "build", 10);
-      for (int second = 0; second < 90; second++) {
+      for (int second = 0; second < workerLifeSeconds; second++) {
         for (Task task : worker.takeTasksAfter(1_000)) {
           var report = SuspectReport.newBuilder().setToken(task.getToken()).setAlone(true);
           worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
@@ -851,79 +793,68 @@ class DispatcherTest {
       }
       harness.dispatcher.detach(worker.session);
     }
+    if (changesLeader) {
+      harness.reelect();
+    }
 
-    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_RUNNING);
+    // The last interval is at most 1.5 times as long as all earlier ones and the first together.
+    var stable = new TestWorker(harness, buildId, 10);
+    List<Task> tasks = stable.takeTasksAfter(15_000L * (workerLifeSeconds + 1));
+    stable.commit(createCompletion(tasks.getFirst()));
+    harness.advanceMillis(50);
+
+    assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parkedRunReachesWorkersAtDoublingIntervals(boolean reportsStart) {
+    parkRunForCrashes();
+
+    for (long minSeconds = 10; minSeconds <= 160; minSeconds *= 2) {
+      var worker = new TestWorker(harness, "build", 10);
+      assertThat(worker.takeTasksAfter(1_000 * minSeconds - 500)).isEmpty();
+      List<Task> tasks = worker.takeTasksAfter(500 * minSeconds + 1_000);
+      assertThat(tasks).singleElement().matches(Task::getExclusive);
+      if (reportsStart) {
+        var report = SuspectReport.newBuilder().setToken(tasks.getFirst().getToken());
+        worker.sendFrame(ClientFrame.newBuilder().addSuspectReports(report));
+      }
+      harness.dispatcher.detach(worker.session);
+    }
   }
 
   @Test
-  void parkedRunThatKilledTheOnlyBuildCausesNoWork() {
-    parkRunBesideItsBuild();
+  void parkedRunThatKilledTheOnlyBuildCausesNoWorkUntilItsRetryTime() {
+    parkRunForCrashes();
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(1_000)).isEmpty();
     var turnCount = new AtomicInteger();
     harness.turns.addStage(TurnScheduler.Phase.SEND, turnCount::incrementAndGet);
-    harness.advanceMillis(10_000);
+    harness.advanceMillis(7_000);
     int parkedTurnCount = turnCount.get();
     var terminate = TerminateRun.getDefaultInstance();
     harness.submit(Command.newBuilder().setRunId("run").setTerminate(terminate).build());
     harness.advanceMillis(1_000);
     turnCount.set(0);
 
-    harness.advanceMillis(10_000);
+    harness.advanceMillis(7_000);
 
     assertThat(parkedTurnCount).isLessThanOrEqualTo(turnCount.get() + 5);
   }
 
-  @Test
-  void parkedRunRequestsARemoteWorkerOfABuildThatItHasNotKilled() {
-    parkRunBesideItsBuild();
-    WorkerPool pool = harness.dispatcher.listPools().getFirst();
-    List<DiscoveryMessage> messages = new ArrayList<>();
-    var messenger =
-        new PeerMessenger() {
-          @Override
-          public void register(PeerChannel channel, Receiver receiver) {}
-
-          @Override
-          public void send(int targetId, PeerChannel channel, MessageLite message) {
-            messages.add((DiscoveryMessage) message);
-          }
-
-          @Override
-          public void sendNow(int targetId, PeerChannel channel, MessageLite message) {
-            send(targetId, channel, message);
-          }
-
-          @Override
-          public boolean isWritable(int targetId) {
-            return true;
-          }
-        };
-    var discovery = new WorkerDiscovery(harness.loop, new Random(1), messenger, harness.dispatcher);
-    discovery.start();
-    var gossip = DiscoveryMessage.newBuilder();
-    for (String buildId : List.of("build", "fixed")) {
-      gossip.addSightingsBuilder().setWorkflow(pool.workflow).setNodeId(2).setBuildId(buildId);
-    }
-
-    assertThatNoException().isThrownBy(() -> discovery.onMessage(2, gossip.build().toByteString()));
-    harness.advanceMillis(2_000);
-
-    assertThat(messages)
-        .flatMap(DiscoveryMessage::getRequestedBuildsList)
-        .map(WorkerSighting::getBuildId)
-        .containsOnly("fixed");
-  }
-
-  /** Returns after the first retry time of the run. */
-  private void parkRunBesideItsBuild() {
+  private void parkRunForCrashes() {
     harness.submit(createStart("run"));
-    crashWorkers(10, true);
+    for (int crash = 0; crash < 10 && getStatus() != RunStatus.RUN_STATUS_PARKED; crash++) {
+      crashWorker(true, 0);
+      harness.advanceMillis(50);
+    }
     assertThat(getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
-    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(60_000)).isEmpty();
   }
 
   @Test
   void parkedRunReachesANewBuildWhoseSweepWasReplaced() {
-    parkRunBesideItsBuild();
+    parkRunForCrashes();
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(1_000)).isEmpty();
 
     var fixed = new TestWorker(harness, "fixed", 10);
     harness.dispatcher.detach(new TestWorker(harness, "canary", 0).session);
@@ -953,7 +884,8 @@ class DispatcherTest {
 
   @Test
   void retryOfAParkedRunIsReclaimedAfterAResume() {
-    parkRunBesideItsBuild();
+    parkRunForCrashes();
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(1_000)).isEmpty();
     var holder = new TestWorker(harness, "fixed", 1);
     Task task = holder.takeTasksAfter(500).getFirst();
     var other = new TestWorker(harness, "fixed", 1);
@@ -973,11 +905,8 @@ class DispatcherTest {
 
   @Test
   void newBuildGetsTheParkedRunThatKilledAnother() {
-    harness.submit(createStart("run"));
-    while (getStatus() != RunStatus.RUN_STATUS_PARKED) {
-      crashWorker(true, 0);
-    }
-    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(20_000)).isEmpty();
+    parkRunForCrashes();
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(9_000)).isEmpty();
 
     assertThat(new TestWorker(harness, "fixed", 10).takeTasksAfter(500)).hasSize(1);
   }
@@ -1170,30 +1099,32 @@ class DispatcherTest {
 
   @Test
   void backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow() {
-    verifySlowCommitsDelayNoBacklog();
+    verifySlowCommitsDelayNoBacklog(0);
   }
 
-  private void verifySlowCommitsDelayNoBacklog() {
+  private void verifySlowCommitsDelayNoBacklog(int uncheckedRoundCount) {
     var worker = new TestWorker(harness, "build", 4);
     IntStream.range(0, 500).forEach(index -> harness.submit(createStart("run-" + index)));
     harness.advanceMillis(50);
     harness.setCommitDelayMillis(80);
 
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < uncheckedRoundCount + 20; round++) {
       worker.takeTasksAfter(1).forEach(task -> worker.commit(createCompletion(task)));
       runTurns(70);
-      assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+      if (round >= uncheckedRoundCount) {
+        assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
+      }
       runTurns(12);
       worker.addCredits(4);
     }
   }
 
   @Test
-  @ExpectedToFail("Commits that have become slow look like those of an overloaded node")
   void backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow() {
     completeRunWithAFastCommit();
 
-    verifySlowCommitsDelayNoBacklog();
+    // The change looks like an overload until refusals have been tried for a second.
+    verifySlowCommitsDelayNoBacklog(25);
   }
 
   private void completeRunWithAFastCommit() {

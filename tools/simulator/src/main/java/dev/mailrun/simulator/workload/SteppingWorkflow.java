@@ -67,6 +67,7 @@ public final class SteppingWorkflow {
   private final Map<ThreadedWorker, Long> lastFaultEndNanos = new HashMap<>();
   private final Set<String> usedKeys = new HashSet<>();
   private boolean lethalRunFixed;
+  private final List<Boolean> lethalAttemptKills = new ArrayList<>();
 
   public SteppingWorkflow(Scheduler scheduler, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -87,6 +88,11 @@ public final class SteppingWorkflow {
 
   public void fixLethalRun() {
     lethalRunFixed = true;
+  }
+
+  /** Returns a live list that tells, for each attempt of the lethal step, whether it killed. */
+  public List<Boolean> getLethalAttemptKills() {
+    return lethalAttemptKills;
   }
 
   private boolean run(ThreadedWorker worker, WorkflowContext context, boolean isLong) {
@@ -175,13 +181,18 @@ public final class SteppingWorkflow {
           index,
           "repeats without a failed attempt or a fault of " + execution.worker().getMachine());
     }
-    if (index != AT_MOST_ONCE_INDEX && random.nextInt(8) == 0) {
+    boolean fails = index != AT_MOST_ONCE_INDEX && random.nextInt(8) == 0;
+    boolean isLethal = runId.equals(LETHAL_RUN_ID) && !lethalRunFixed;
+    if (isLethal) {
+      lethalAttemptKills.add(!fails);
+    }
+    if (fails) {
       throw createFailure("the attempt fails");
     }
     int result = step.executions.size();
     step.executions.add(new Execution(worker, scheduler.getNowNanos()));
     scheduler.trace("STEP", runId, index, worker.getMachine());
-    if (runId.equals(LETHAL_RUN_ID) && !lethalRunFixed) {
+    if (isLethal) {
       recordWorkerFault(worker, Duration.ZERO);
       scheduler.schedule(Duration.ofMillis(20), worker::kill);
       worker.sleep(Duration.ofHours(1));

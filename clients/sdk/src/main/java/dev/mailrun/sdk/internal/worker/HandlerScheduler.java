@@ -162,7 +162,7 @@ final class HandlerScheduler {
   /** Returns whether the end of a task may let another one start or arrive. */
   boolean isConstrained() {
     return taskCount > maxRunningCount
-        || 2 * taskBytes > maxBytes
+        || isMemoryScarce()
         || !awaitingMemory.isEmpty()
         || !handlerHolders.isEmpty()
         || suspects.peek() != null;
@@ -377,8 +377,23 @@ final class HandlerScheduler {
             task ->
                 !task.handler.hasCommittedEntries()
                     || runningCount >= maxRunningCount
-                    || isAtLimit(task.workflow))
+                    || isAtLimit(task.workflow)
+                    || mustYieldMemory(task, nowNanos))
         .toList();
+  }
+
+  /**
+   * Returns whether {@code task} has used its time slice, and takes at least an even share of
+   * memory that is scarce. Credits in bytes would otherwise return only when a run waits or ends.
+   */
+  boolean mustYieldMemory(ActiveTask task, long nowNanos) {
+    return isMemoryScarce()
+        && task.hasUsedTimeSlice(nowNanos)
+        && (long) HistoryBlocks.computeExpandedSize(task.getTask()) * taskCount >= taskBytes;
+  }
+
+  private boolean isMemoryScarce() {
+    return 2 * taskBytes > maxBytes;
   }
 
   /** Returns the tasks whose announced step has waited too long for a handler. */

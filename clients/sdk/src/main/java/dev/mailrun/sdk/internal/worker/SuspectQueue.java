@@ -55,11 +55,8 @@ final class SuspectQueue {
   private final SequencedMap<ActiveTask, Long> overtakingTimes = new LinkedHashMap<>();
   private final Set<ActiveTask> overtakers = new HashSet<>();
 
-  /**
-   * A node withholds a last attempt from a new worker, so other suspects may have started before
-   * it. Once the interval cannot grow further, it waits here until it can execute alone.
-   */
-  private final SequencedSet<ActiveTask> lastAttempts = new LinkedHashSet<>();
+  /** The retries of runs that were parked for losses. They enter {@link #waiting} one at a time. */
+  private final SequencedSet<ActiveTask> exclusiveTasks = new LinkedHashSet<>();
 
   private long collectionEndNanos;
   private long lastStartNanos;
@@ -73,10 +70,8 @@ final class SuspectQueue {
   }
 
   void add(ActiveTask task, long nowNanos) {
-    if (task.getTask().getIsLastAttempt()
-        && task.getTask().getWorkerLossCount() >= MAX_LOSS_COUNT
-        && !started.isEmpty()) {
-      lastAttempts.add(task);
+    if (isExclusive(task) && !canAdmitExclusiveTask()) {
+      exclusiveTasks.add(task);
       return;
     }
     if (waiting.isEmpty() && started.isEmpty()) {
@@ -132,7 +127,7 @@ final class SuspectQueue {
   void remove(ActiveTask task) {
     if (task.getTask().getWorkerLossCount() == 0
         || overtakers.remove(task)
-        || lastAttempts.remove(task)) {
+        || exclusiveTasks.remove(task)) {
       return;
     }
     if (!started.remove(task)) {
@@ -140,13 +135,17 @@ final class SuspectQueue {
     } else if (started.size() == 1) {
       report(started.getFirst(), true);
     }
-    admitLastAttempt();
+    if (!exclusiveTasks.isEmpty() && canAdmitExclusiveTask()) {
+      waiting.add(exclusiveTasks.removeFirst());
+    }
   }
 
-  private void admitLastAttempt() {
-    if (started.isEmpty() && !lastAttempts.isEmpty()) {
-      waiting.add(lastAttempts.removeFirst());
-    }
+  private boolean canAdmitExclusiveTask() {
+    return started.isEmpty() && waiting.stream().noneMatch(SuspectQueue::isExclusive);
+  }
+
+  private static boolean isExclusive(ActiveTask task) {
+    return task.getTask().getExclusive() && task.getTask().getWorkerLossCount() >= MAX_LOSS_COUNT;
   }
 
   private void removeWaiting(ActiveTask task) {

@@ -315,7 +315,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private void requeue(ActiveTask task) {
     tasksAwaitingLease.remove(task);
     task.transitionTo(State.QUEUED);
-    if (!releaseIfIdle(task)) {
+    if (!task.hasUnrecordedWork() && scheduler.mustYieldMemory(task, loop.getNanoTime())) {
+      release(task);
+    } else if (!releaseIfIdle(task)) {
       scheduler.enqueue(task, loop.getNanoTime());
     }
   }

@@ -171,7 +171,7 @@ class CreditTest {
   }
 
   @Test
-  void lastAttemptOfASuspectWaitsForTheLongStepOfAnother() {
+  void exclusiveTaskWaitsForTheLongStepOfAnother() {
     List<Runnable> executions = new ArrayList<>();
     Workflow<Integer, ?> handler = (context, input) -> 0;
     startWorker(
@@ -184,13 +184,34 @@ class CreditTest {
     node.deliver(NodeFrame.newBuilder().addTasks(suspect));
     loop.advance(MILLISECONDS.toNanos(8_000));
 
-    node.deliver(NodeFrame.newBuilder().addTasks(suspect.setIsLastAttempt(true)));
+    node.deliver(NodeFrame.newBuilder().addTasks(suspect.setExclusive(true)));
     loop.advance(MILLISECONDS.toNanos(52_000));
 
     assertThat(executions).hasSize(1);
     executions.getFirst().run();
     loop.advance(MILLISECONDS.toNanos(200));
     assertThat(executions).hasSize(2);
+  }
+
+  @Test
+  void exclusiveTasksThatArriveTogetherExecuteOneAtATime() {
+    List<Runnable> executions = new ArrayList<>();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(executions::add, false, () -> 0, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    FakeNode node = nodes.getFirst();
+    node.endsTasks = true;
+    var retry = Task.newBuilder().setWorkflow(WORKFLOW).setWorkerLossCount(10).setExclusive(true);
+    loop.advance(MILLISECONDS.toNanos(100));
+
+    node.deliver(NodeFrame.newBuilder().addTasks(retry).addTasks(retry).addTasks(retry));
+
+    for (int count = 1; count <= 3; count++) {
+      loop.advance(MILLISECONDS.toNanos(60_000));
+      assertThat(executions).hasSize(count);
+      executions.getLast().run();
+    }
   }
 
   @Test

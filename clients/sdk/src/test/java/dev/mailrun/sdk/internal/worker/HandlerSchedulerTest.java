@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The worker has one handler, and a second task arrives while the first commits. */
 final class HandlerSchedulerTest {
@@ -85,7 +84,6 @@ final class HandlerSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/new-committing-tasks-exceed-byte-share.md")
   void taskThatHoldsAllMemoryBecomesOverdueAfterItsTimeSlice() {
     var input = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
     ActiveTask large = createTask(Task.newBuilder().setInput(input).build());
