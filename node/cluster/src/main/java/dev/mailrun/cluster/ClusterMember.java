@@ -60,6 +60,7 @@ public final class ClusterMember {
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private LoadSource loadSource = _ -> 0;
   private ClientProber clientProber = (_, _) -> () -> {};
+  private ClusterClock.UpperBoundListener upperBoundListener = (_, _) -> {};
   private @Nullable Topology topology;
   private @Nullable JoinedMember joined;
   private @Nullable ForwarderVerifier forwarderVerifier;
@@ -177,6 +178,16 @@ public final class ClusterMember {
         if (joined != null) {
           joined.getClock().onWorkerUptime(instanceId, uptimeNanos, maxAgeMillis);
         }
+      }
+
+      @Override
+      public void requestUpperBound(int nodeId, long round) {
+        Objects.requireNonNull(joined).getClock().requestUpperBound(nodeId, round);
+      }
+
+      @Override
+      public void setUpperBoundListener(UpperBoundListener newListener) {
+        upperBoundListener = newListener;
       }
 
       @Override
@@ -311,6 +322,9 @@ public final class ClusterMember {
             storedTopology,
             replicaManagerFactory,
             partitionFactory);
+    joined
+        .getClock()
+        .setUpperBoundListener((id, round) -> upperBoundListener.onUpperBound(id, round));
     joined.start(new PeerProbe(environment.loop(), seedClient, store, settings.seedAddresses()));
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
+import java.util.List;
 
 /** The local member of one Raft group, as its state machine sees it. Confined to the loop. */
 public interface Replica {
@@ -14,6 +15,9 @@ public interface Replica {
 
   /** Returns the node that leads the group or is being elected, or 0 if it is unknown. */
   int getLeaderNodeId();
+
+  /** Returns the voters of the applied configuration, without this node. */
+  List<Integer> listOtherVoterIds();
 
   /**
    * Appends an entry in the current term. {@link StateMachine#onAppend} follows before the entry is

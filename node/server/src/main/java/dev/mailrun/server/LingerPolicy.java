@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
  *
  * <p>The linger is that of full load, multiplied or divided by a power of two, and its periods
  * count from the epoch of cluster time. All leaders therefore propose at the same instants, and
- * their entries share a follower's fsyncs. Forwarded requests leave three eighths of a period
- * earlier, so that they reach their leader just before it proposes. See journal/turns.md.
+ * their entries share a follower's fsyncs. Forwarded requests and clock rounds leave three eighths
+ * of a period earlier, so that they and their answers reach a leader just before it proposes.
  */
 final class LingerPolicy {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);

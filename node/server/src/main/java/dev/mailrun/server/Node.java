@@ -20,6 +20,7 @@ import dev.mailrun.replication.host.ReplicaHost;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
 import dev.mailrun.server.partition.BackupSession;
+import dev.mailrun.server.partition.DeadlineConfirmer;
 import dev.mailrun.server.partition.IndexGauges;
 import dev.mailrun.server.partition.NodeTime;
 import dev.mailrun.server.partition.PartitionContext;
@@ -189,6 +190,7 @@ public final class Node {
         environment.loop(),
         turns,
         new NodeTime(environment.loop(), turns, environment.clocks().monotonicNanos()),
+        new DeadlineConfirmer(environment.loop(), forwardingTurns),
         environment.storage().store(),
         environment.storage().prefetcher(),
         environment.storage().scanner(),

@@ -2,11 +2,43 @@ package dev.mailrun.server;
 
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.MachineUptime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** A clock with the supplied intervals, and neither an epoch nor uptimes. */
-public record StubClusterClock(Supplier<ClusterClock.Interval> intervals) implements ClusterClock {
+public final class StubClusterClock implements ClusterClock {
+  /** A call of {@link #requestUpperBound}. */
+  public record UpperBoundRequest(int nodeId, long round) {}
+
+  public final List<UpperBoundRequest> requests = new ArrayList<>();
+  private final Supplier<Interval> intervals;
+  private UpperBoundListener listener;
+
+  public StubClusterClock(Supplier<Interval> intervals) {
+    this.intervals = intervals;
+  }
+
+  /** Answers and removes the requests to {@code nodeId}. */
+  public void answerRequests(int nodeId) {
+    for (UpperBoundRequest request : List.copyOf(requests)) {
+      if (request.nodeId == nodeId) {
+        requests.remove(request);
+        listener.onUpperBound(nodeId, request.round);
+      }
+    }
+  }
+
+  @Override
+  public void requestUpperBound(int nodeId, long round) {
+    requests.add(new UpperBoundRequest(nodeId, round));
+  }
+
+  @Override
+  public void setUpperBoundListener(UpperBoundListener listener) {
+    this.listener = listener;
+  }
+
   @Override
   public Interval getInterval() {
     return intervals.get();

@@ -1,16 +1,20 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Operation;
 import dev.mailrun.simulator.history.RunHistory;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.simulator.workload.ScriptedWorkflow;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Clock faults that random schedules rarely combine. */
 final class ClockScenarios {
@@ -71,6 +75,52 @@ final class ClockScenarios {
           () -> simulation.faults.inject(kind, node, duration));
     }
     runWorkload(simulation);
+  }
+
+  /**
+   * Both clocks of one node and of all workers stop at times, as on one virtual machine, while runs
+   * open one short timeout after another. No packet of a peer reveals a stop at once.
+   */
+  static void runStoppedClocks(Simulation simulation) {
+    for (int runCount = 0; runCount < 20; runCount++) {
+      List<Operation> script = new ArrayList<>();
+      for (int waitCount = 0; waitCount < 20; waitCount++) {
+        Duration timeout = Duration.ofMillis(simulation.random.nextInt(1, 400));
+        script.add(Operation.Wait.of("never", WaitOptions.timeout(timeout)));
+      }
+      simulation.clients.start(simulation.history.addRun(script), ScriptedWorkflow.NAME);
+    }
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    SimulatedNode node = nodes.get(simulation.random.nextInt(nodes.size()));
+    Duration wallError = Duration.ZERO;
+    for (int stopCount = 0; stopCount < 4; stopCount++) {
+      simulation.scheduler.runFor(Duration.ofMillis(simulation.random.nextInt(300, 900)));
+      Duration duration = Duration.ofMillis(1L << simulation.random.nextInt(2, 9));
+      wallError = wallError.minus(duration);
+      setWallErrorDuringSuspension(simulation, node, duration, wallError);
+    }
+    simulation.heal();
+  }
+
+  private static void setWallErrorDuringSuspension(
+      Simulation simulation, SimulatedNode node, Duration duration, Duration wallError) {
+    List<SimulatedProcess> processes = new ArrayList<>();
+    List<Machine> machines = new ArrayList<>(List.of(node.getMachine()));
+    processes.add(Objects.requireNonNull(node.getProcess()));
+    for (SimulatedWorker worker : simulation.cluster.getWorkers()) {
+      processes.add(Objects.requireNonNull(worker.getProcess()));
+      machines.add(worker.getMachine());
+    }
+    List<Machine> peers = new ArrayList<>();
+    simulation.cluster.getNodes().forEach(peer -> peers.add(peer.getMachine()));
+    peers.remove(node.getMachine());
+    Runnable reconnect = simulation.cluster.getNetwork().partition(machines, peers);
+    processes.forEach(process -> process.pause(/* stopMonotonicClock= */ true));
+    simulation.scheduler.runFor(duration);
+    setWallError(List.of(node), wallError);
+    processes.forEach(SimulatedProcess::resume);
+    simulation.scheduler.runFor(Duration.ofMillis(simulation.random.nextInt(100)));
+    reconnect.run();
   }
 
   static void restartWithWallError(Simulation simulation, Duration error) {

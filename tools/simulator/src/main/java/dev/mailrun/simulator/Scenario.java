@@ -35,6 +35,7 @@ enum Scenario {
   WRONG_CLOCKS(ClockScenarios::runWrongMinority, ClusterShape::drawAnySize),
   CORRECTED_CLOCKS(ClockScenarios::runCorrectedClocks),
   SUSPENDED_SURVIVOR(ClockScenarios::runSuspendedSurvivor),
+  STOPPED_CLOCKS(ClockScenarios::runStoppedClocks),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   MISSED_SPLIT(RecoveryScenarios::recoverAfterMissedSplit, ClusterShape::drawMedium),
   PARTIAL_REPAIR(RecoveryScenarios::recoverAfterPartialRepair, ClusterShape::drawMedium),

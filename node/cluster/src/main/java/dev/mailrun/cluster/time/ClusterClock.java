@@ -27,6 +27,23 @@ public interface ClusterClock {
   List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos);
 
   /**
+   * Asks {@code nodeId} for its upper bound of true time. The answer, which may never arrive, is
+   * reported to the listener with {@code round}, a positive number that does not decrease.
+   */
+  void requestUpperBound(int nodeId, long round);
+
+  void setUpperBoundListener(UpperBoundListener listener);
+
+  /** Receives the answers to {@link #requestUpperBound}. */
+  interface UpperBoundListener {
+    /**
+     * For the next 3 s, each interval with its possible lag reaches a bound that {@code nodeId} has
+     * read since the request.
+     */
+    void onUpperBound(int nodeId, long round);
+  }
+
+  /**
    * Takes a worker's bounds. By themselves they move nothing: they have the interval confirmed
    * again, or support this node's wall clock.
    */

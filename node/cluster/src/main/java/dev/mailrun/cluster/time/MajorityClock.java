@@ -88,6 +88,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private long unconfirmedOffset;
 
   private long witnessExpiryTime;
+  private final PeerUpperBounds peerBounds;
+
+  /** Sessions count up from this value. Requests for upper bounds subtract their round from it. */
+  private final long firstSession;
+
+  private long lastRound;
+  private UpperBoundListener upperBoundListener = (_, _) -> {};
 
   /** Creates a clock that is unconfirmed until started. */
   public MajorityClock(
@@ -105,7 +112,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     this.steadyClock = new SteadyClock(clocks, settings);
     this.samples = new PeerSamples(selfNodeId, settings);
     this.poller = new ClockPoller(selfNodeId, messenger);
-    this.session = 31 * clocks.wallMillis().getAsLong() + loop.getNanoTime();
+    this.peerBounds = new PeerUpperBounds(settings);
+    this.firstSession = 31 * clocks.wallMillis().getAsLong() + loop.getNanoTime();
+    this.session = firstSession;
   }
 
   /** Starts sampling. The members must be known by now, or this node's clock is trusted alone. */
@@ -128,17 +137,32 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     long lag = agreement.possibleLag();
     boolean isLagLikely = steadyClock.mayLag() || steadyClock.isAheadOf(range);
     long coveredLag = isLagLikely && lag <= Agreement.MAX_SHORT_LAG_NANOS ? lag : 0;
+    long maxLag =
+        Math.max(lag, Math.max(computeWorkerLag(range, now), peerBounds.computeLag(range, now)));
+    // A difference within the clocks' resolution is no lag that log entries need to track.
+    coveredLag = SteadyClock.isStep(maxLag - coveredLag) ? coveredLag : maxLag;
     return new Interval(
         Math.floorDiv(now + range.lower(), NANOS_PER_MILLI),
         Math.ceilDiv(now + range.upper() + coveredLag, NANOS_PER_MILLI),
-        Math.ceilDiv(
-            Math.max(lag, computeUnconfirmedLag(range, now)) - coveredLag, NANOS_PER_MILLI));
+        Math.ceilDiv(maxLag - coveredLag, NANOS_PER_MILLI));
   }
 
   /** Wall clocks that stopped with their machines may later be set to the time of the witness. */
-  private long computeUnconfirmedLag(OffsetRange range, long now) {
+  private long computeWorkerLag(OffsetRange range, long now) {
     long lag = unconfirmedOffset - range.upper();
     return now < witnessExpiryTime && lag > 0 ? lag + steadyClock.getWitnessTolerance(lag) : 0;
+  }
+
+  @Override
+  public void requestUpperBound(int nodeId, long round) {
+    lastRound = round;
+    messenger.sendNow(
+        nodeId, PeerChannel.CLOCK, createRequest().setSession(firstSession - round).build());
+  }
+
+  @Override
+  public void setUpperBoundListener(UpperBoundListener listener) {
+    upperBoundListener = listener;
   }
 
   @Override
@@ -308,13 +332,17 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       resample();
     }
     uptimes.recordReading(nodeId, message, members.get());
+    long round = firstSession - message.getSession();
     if (!message.getReply()) {
       onRequest(nodeId, message);
+    } else if (round > 0 && round <= lastRound) {
+      onUpperBound(nodeId, round, message, now);
     } else if (message.getSession() == session
         && now - message.getRequestTimeNanos() <= settings.getSampleLifetimeNanos()) {
       if (message.getPoll()) {
         onPollResult(message);
       } else {
+        peerBounds.updateBound(nodeId, message, now);
         onReply(nodeId, message, PeerSample.fromReply(message, now));
       }
     }
@@ -351,6 +379,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       reply.setAgreement(agreement.toMessage(now, now));
     }
     messenger.sendNow(nodeId, PeerChannel.CLOCK, reply.build());
+  }
+
+  private void onUpperBound(int nodeId, long round, ClockMessage reply, long now) {
+    if (reply.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED) {
+      peerBounds.recordBound(nodeId, reply, now);
+      upperBoundListener.onUpperBound(nodeId, round);
+    }
   }
 
   private void onPollResult(ClockMessage result) {

@@ -244,6 +244,26 @@ final class ClockSimulation {
       }
     }
 
+    /**
+     * Asserts that each interval after the answer of {@code peerId} covers the time of this call.
+     */
+    void assertUpperBoundConfirmedBy(int peerId) {
+      long callNanos = getTrueNanos();
+      List<Long> upperBounds = new ArrayList<>();
+      List<Integer> answeringIds = new ArrayList<>();
+      clock.setUpperBoundListener((nodeId, _) -> answeringIds.add(nodeId));
+      clock.requestUpperBound(peerId, 1);
+      for (int stepCount = 0; stepCount < 1_000; stepCount++) {
+        advance(Duration.ofNanos(100_000));
+        Interval interval = answeringIds.isEmpty() ? null : clock.getInterval();
+        if (interval != null) {
+          upperBounds.add((interval.latest() + interval.possibleLagMillis()) * NANOS_PER_MILLI);
+        }
+      }
+      assertThat(answeringIds).containsExactly(peerId);
+      assertThat(upperBounds).isNotEmpty().allMatch(upperBound -> upperBound >= callNanos);
+    }
+
     void assertSafe() {
       Interval interval = clock.getInterval();
       if (interval == null) {

@@ -83,7 +83,7 @@ class WitnessTest {
   @Test
   void nodeWhoseClocksBothStoppedHasNoStaleIntervalAfterAWorkersFrame() {
     var cluster = new ClockSimulation(3, 1).startAll();
-    stopBothClocks(cluster.getNode(0));
+    stopBothClocks(cluster.getNode(0), ofMillis(300));
 
     cluster.getNode(0).receiveWitnessedTime(ZERO);
 
@@ -91,13 +91,37 @@ class WitnessTest {
     cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
   }
 
-  @Test
-  @ExpectedToFail("The interval is stale until the next clock message if the worker stopped too")
-  void nodeWhoseClocksBothStoppedHasNoStaleIntervalWithoutAWitness() {
+  @ParameterizedTest
+  @ValueSource(longs = {3, 15, 300, 10_000})
+  void nodeWhoseClocksBothStoppedHasNoStaleUpperBoundOnceAPeerHasAnswered(long stopMillis) {
     var cluster = new ClockSimulation(3, 1).startAll();
-    stopBothClocks(cluster.getNode(0));
+    Node node = cluster.getNode(0);
+    stopBothClocks(node, ofMillis(stopMillis));
 
-    cluster.assertSafeFor(ofSeconds(2));
+    node.assertUpperBoundConfirmedBy(1);
+  }
+
+  @Test
+  void upperBoundOfAPeerThatWasSuspendedTooIncludesItsPossibleLag() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.suspend(cluster.nodes.subList(0, 2), ofMillis(300));
+    cluster.getNode(0).stepWallClock(ofMillis(-300));
+
+    cluster.getNode(0).assertUpperBoundConfirmedBy(1);
+  }
+
+  @Test
+  void upperBoundOfAPeerWhoseClocksJumpedAheadMovesNoInterval() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(1).stepWallClock(ofHours(1));
+    cluster.getNode(1).stepMonotonicClock(ofHours(1));
+
+    cluster.getNode(0).assertUpperBoundConfirmedBy(1);
+
+    cluster.assertSafeFor(ofMillis(150));
+    cluster.assertAccurateFor(ofSeconds(7), TIGHT_MILLIS);
+    assertThat(cluster.getNode(0).clock.getInterval().possibleLagMillis()).isZero();
   }
 
   @ParameterizedTest
@@ -320,10 +344,10 @@ class WitnessTest {
     return cluster;
   }
 
-  private static void stopBothClocks(Node node) {
+  private static void stopBothClocks(Node node, Duration duration) {
     node.isolated = true;
-    node.suspend(ofMillis(300));
-    node.stepWallClock(ofMillis(-300));
+    node.suspend(duration);
+    node.stepWallClock(duration.negated());
     node.isolated = false;
   }
 

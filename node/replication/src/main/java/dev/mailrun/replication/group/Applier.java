@@ -17,6 +17,7 @@ import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.GroupOutline;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,13 @@ public final class Applier implements Replica {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  @Override
+  public List<Integer> listOtherVoterIds() {
+    List<Integer> voterIds = new ArrayList<>(membership.voters());
+    voterIds.remove(Integer.valueOf(context.nodeId));
+    return voterIds;
   }
 
   public GroupOutline getOutline() {

@@ -194,13 +194,11 @@ final class AssignmentTable {
       callback.accept(OK);
     } else {
       transition(assignment, State.COMMITTING);
-      if (assignment.isExpedited(getNanoTime())) {
-        leadership.expediteProposal();
-      }
       assignment.build.onCommand(command);
       CommitSummary commit = CommitSummary.of(worker, request);
       leadership.submit(
           FailureCommands.addDecodeFailureBuild(command, worker.hello),
+          assignment.isExpedited(getNanoTime()),
           result -> {
             onCommandResult(assignment, commit, result);
             callback.accept(result);

@@ -139,6 +139,11 @@ public final class Leadership {
 
   /** Proposes a valid command. The callback runs exactly once. */
   public void submit(Command command, Consumer<CommandResult> callback) {
+    submit(command, /* isExpedited= */ false, callback);
+  }
+
+  /** With {@code isExpedited}, this partition's commands are proposed without a linger. */
+  public void submit(Command command, boolean isExpedited, Consumer<CommandResult> callback) {
     if (!active) {
       callback.accept(NodeResults.NOT_LEADER);
     } else if (isAwaitingRestore() && !command.hasRestore()) {
@@ -146,8 +151,15 @@ public final class Leadership {
     } else if (isForkUnverified()) {
       callback.accept(NodeResults.FORK_UNVERIFIED);
     } else {
-      proposer.enqueue(command, callback);
+      context.confirmer().submitCommand(this, command, isExpedited, callback);
     }
+  }
+
+  void enqueueCommand(Command command, boolean isExpedited, Consumer<CommandResult> callback) {
+    if (isExpedited) {
+      context.turns().requestAwaitedTurn(this::proposeIfActive);
+    }
+    proposer.enqueue(command, callback);
   }
 
   /** Returns why no query, task or due work may touch the runs now, or null if they may. */
@@ -170,11 +182,6 @@ public final class Leadership {
   private boolean isAwaitingRestore() {
     return context.policy().get().getAwaitingRestore()
         && !Policies.isOlder(context.policy().get(), engine.getPolicy());
-  }
-
-  /** Proposes this partition's commands without a linger. */
-  public void expediteProposal() {
-    context.turns().requestAwaitedTurn(this::proposeIfActive);
   }
 
   private void proposeIfActive() {
@@ -309,6 +316,7 @@ public final class Leadership {
   void end() {
     active = false;
     services.forEach(Service::onEnd);
+    context.confirmer().abortCommits(this);
     proposer.abort();
     reader.abort();
   }

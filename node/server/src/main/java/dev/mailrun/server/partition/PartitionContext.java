@@ -23,6 +23,7 @@ public record PartitionContext(
     EventLoop loop,
     TurnScheduler turns,
     NodeTime time,
+    DeadlineConfirmer confirmer,
     StateStore store,
     Executor prefetchExecutor,
     Executor scanExecutor,

@@ -73,6 +73,7 @@ public final class Partitions implements StateMachine.Factory {
           leadership.addService(new FormatSweep(leadership));
           new ForkVerifier(leadership, router).verifyRemainingDependencies();
         });
+    context.confirmer().start(clock);
     context.turns().addStage(Phase.APPLY, () -> context.time().sample(clock));
     context.turns().addStage(Phase.PROPOSE, () -> pollLeaderships(clock));
     context.turns().addStage(Phase.SEND, loader::startRead);

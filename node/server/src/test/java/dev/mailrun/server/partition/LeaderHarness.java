@@ -84,6 +84,11 @@ public final class LeaderHarness implements Replica {
   private long term = 1;
   private boolean checkpointInFlight;
 
+  List<Integer> otherVoterIds = List.of();
+  final StubClusterClock clock =
+      new StubClusterClock(
+          () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis));
+
   public LeaderHarness() {
     var metrics = new NodeMetrics(new CompositeMeterRegistry());
     partitions =
@@ -92,6 +97,7 @@ public final class LeaderHarness implements Replica {
                 loop,
                 turns,
                 new NodeTime(loop, turns, loop::getNanoTime),
+                new DeadlineConfirmer(loop, turns),
                 store,
                 loop,
                 task -> scanExecutor.execute(task),
@@ -102,14 +108,16 @@ public final class LeaderHarness implements Replica {
             1 << 16);
     dispatcher = new Dispatcher(loop, turns, metrics);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
-    partitions.start(
-        new StubClusterClock(
-            () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis)),
-        router);
+    partitions.start(clock, router);
     turns.setLingerNanos(MILLISECONDS.toNanos(1));
     machine = partitions.create(this, ByteString.EMPTY);
     machine.onLeadershipStart(term);
     scheduleCheckpoints();
+  }
+
+  @Override
+  public List<Integer> listOtherVoterIds() {
+    return otherVoterIds;
   }
 
   public long getTime() {

@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
 public final class MachineClock {
   private static final long MAX_HEALTHY_ERROR_NANOS = 200_000;
   private static final double MAX_MONOTONIC_DRIFT = 200e-6;
-  private static final long MIN_DETECTABLE_GAIN_NANOS = 3_000_000;
 
   private final Scheduler scheduler;
   private final long healthyErrorNanos;
@@ -22,7 +21,6 @@ public final class MachineClock {
   private int sleepCount;
   private long sleptNanos;
   private long monotonicOriginNanos;
-  private long lastReadOffsetNanos;
   private long wallErrorNanos;
   private double wallDrift;
   private long wallDriftStartNanos;
@@ -37,7 +35,6 @@ public final class MachineClock {
   }
 
   public long getWallMillis() {
-    lastReadOffsetNanos = getWallNanos() - getMonotonicNanos();
     return getWallNanos() / 1_000_000;
   }
 
@@ -71,16 +68,8 @@ public final class MachineClock {
     return (long) ((double) nanos / (1 + monotonicDrift)) + 2;
   }
 
-  /**
-   * Removes a suspension, which has just ended, from the monotonic clock. One that a backward step
-   * of the wall clock cancels exactly is undetectable, and remains a pause.
-   */
+  /** Removes a suspension, which has just ended, from the monotonic clock. */
   void skipSuspension(long durationNanos) {
-    long stepNanos = getWallNanos() - getMonotonicNanos() - lastReadOffsetNanos;
-    if (stepNanos < -MIN_DETECTABLE_GAIN_NANOS / 2
-        && Math.abs(stepNanos + durationNanos) < MIN_DETECTABLE_GAIN_NANOS) {
-      return;
-    }
     long skippedNanos = durationNanos + (long) ((double) durationNanos * monotonicDrift) - 2;
     monotonicOriginNanos -= skippedNanos;
     sleptNanos += sleepCount > 0 ? skippedNanos : 0;

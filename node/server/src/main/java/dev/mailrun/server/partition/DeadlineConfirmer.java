@@ -1,0 +1,202 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.TurnScheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds each commit that opens a relative timeout until a majority of its partition's voters have
+ * read their clocks after its arrival.
+ *
+ * <p>A leader extrapolates its upper bound of true time, so the bound is too low after both of its
+ * clocks have stopped, and nothing on its machine shows that. A peer's answer raises the bound. The
+ * handler asked for the wait before the round, so a later stop cannot make the timeout early.
+ *
+ * <p>One round serves all partitions of the node, and other commands pass the held ones. A task has
+ * at most one commit in flight, and the dispatcher bounds their bytes.
+ */
+public final class DeadlineConfirmer {
+  /** A round asks only as many voters as it needs. After this long, all are asked. */
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final long MAX_HELD_NANOS = SECONDS.toNanos(2);
+
+  /** The commit needs answers to {@code round} or a later one. */
+  private record HeldCommit(
+      Command command,
+      Consumer<CommandResult> callback,
+      boolean isExpedited,
+      long round,
+      long arrivalNanos) {}
+
+  /** A peer's answer to {@code round}, which was the {@code ordinal}th answer of any peer. */
+  private record Answer(long round, long ordinal) {}
+
+  private static final Answer NO_ANSWER = new Answer(0, 0);
+  private static final Comparator<Answer> MOST_RESPONSIVE_FIRST =
+      Comparator.comparingLong(Answer::round).reversed().thenComparingLong(Answer::ordinal);
+
+  private final EventLoop loop;
+  private final TurnScheduler roundTurns;
+  private final Map<Leadership, ArrayDeque<HeldCommit>> commitsByLeadership = new LinkedHashMap<>();
+  private final Map<Integer, Answer> answersByNodeId = new HashMap<>();
+  private @Nullable ClusterClock clock;
+  private long lastRound;
+  private long answerCount;
+  private boolean isRetryScheduled;
+  private boolean isRoundExpedited;
+
+  /**
+   * Creates a confirmer that holds nothing.
+   *
+   * @param roundTurns paces the rounds; under load, its turns shortly precede those that propose
+   */
+  public DeadlineConfirmer(EventLoop loop, TurnScheduler roundTurns) {
+    this.loop = loop;
+    this.roundTurns = roundTurns;
+  }
+
+  void start(ClusterClock clock) {
+    this.clock = clock;
+    clock.setUpperBoundListener(this::onAnswer);
+    roundTurns.addStage(TurnScheduler.Phase.SEND, () -> startRound(/* isRetry= */ false));
+  }
+
+  /** Passes {@code command} to the proposer of {@code leadership}, once it may be stamped. */
+  void submitCommand(
+      Leadership leadership,
+      Command command,
+      boolean isExpedited,
+      Consumer<CommandResult> callback) {
+    if (!opensRelativeTimeout(command.getCommit()) || countRequiredPeers(leadership) == 0) {
+      leadership.enqueueCommand(command, isExpedited, callback);
+      return;
+    }
+    commitsByLeadership
+        .computeIfAbsent(leadership, _ -> new ArrayDeque<>())
+        .add(new HeldCommit(command, callback, isExpedited, lastRound + 1, loop.getNanoTime()));
+    if (isExpedited) {
+      expediteRound();
+    } else {
+      roundTurns.requestTurn();
+    }
+    scheduleRetry();
+  }
+
+  /** Refuses the held commits of a leadership that has ended. */
+  void abortCommits(Leadership leadership) {
+    ArrayDeque<HeldCommit> commits = commitsByLeadership.remove(leadership);
+    if (commits != null) {
+      commits.forEach(commit -> commit.callback.accept(NodeResults.NOT_LEADER));
+    }
+  }
+
+  /** Only the last entry of a commit can be a wait. */
+  private static boolean opensRelativeTimeout(CommitTask commit) {
+    int entryCount = commit.getEntriesCount();
+    return entryCount > 0 && commit.getEntries(entryCount - 1).getWait().getTimeoutMs() > 0;
+  }
+
+  private static int countRequiredPeers(Leadership leadership) {
+    return Math.ceilDiv(leadership.getReplica().listOtherVoterIds().size(), 2);
+  }
+
+  private void expediteRound() {
+    if (!isRoundExpedited) {
+      isRoundExpedited = true;
+      loop.execute(
+          () -> {
+            isRoundExpedited = false;
+            startRound(/* isRetry= */ false);
+          });
+    }
+  }
+
+  private void startRound(boolean isRetry) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    commitsByLeadership.forEach(
+        (leadership, commits) -> {
+          if (isRetry && getHeldNanos(commits.getFirst()) >= RETRY_NANOS) {
+            nodeIds.addAll(leadership.getReplica().listOtherVoterIds());
+          } else if (commits.getLast().round > lastRound) {
+            nodeIds.addAll(selectPeers(leadership));
+          }
+        });
+    if (!nodeIds.isEmpty()) {
+      lastRound++;
+      nodeIds.forEach(id -> Objects.requireNonNull(clock).requestUpperBound(id, lastRound));
+    }
+  }
+
+  /** Returns the most responsive voters that form a majority with the leader. */
+  private List<Integer> selectPeers(Leadership leadership) {
+    List<Integer> voterIds = new ArrayList<>(leadership.getReplica().listOtherVoterIds());
+    voterIds.sort(Comparator.comparing(this::getAnswer, MOST_RESPONSIVE_FIRST));
+    return voterIds.subList(0, countRequiredPeers(leadership));
+  }
+
+  private Answer getAnswer(int nodeId) {
+    return answersByNodeId.getOrDefault(nodeId, NO_ANSWER);
+  }
+
+  private void onAnswer(int nodeId, long round) {
+    if (round > getAnswer(nodeId).round) {
+      answersByNodeId.put(nodeId, new Answer(round, ++answerCount));
+      releaseCommits();
+    }
+  }
+
+  private void releaseCommits() {
+    for (Leadership leadership : List.copyOf(commitsByLeadership.keySet())) {
+      List<Integer> peerIds = selectPeers(leadership);
+      long confirmedRound = peerIds.isEmpty() ? Long.MAX_VALUE : getAnswer(peerIds.getLast()).round;
+      ArrayDeque<HeldCommit> commits = Objects.requireNonNull(commitsByLeadership.get(leadership));
+      while (!commits.isEmpty() && commits.getFirst().round <= confirmedRound) {
+        HeldCommit commit = commits.removeFirst();
+        leadership.enqueueCommand(commit.command, commit.isExpedited, commit.callback);
+      }
+      while (!commits.isEmpty() && getHeldNanos(commits.getFirst()) > MAX_HELD_NANOS) {
+        commits.removeFirst().callback.accept(NodeResults.UNAVAILABLE);
+      }
+      if (commits.isEmpty()) {
+        commitsByLeadership.remove(leadership);
+      }
+    }
+  }
+
+  private long getHeldNanos(HeldCommit commit) {
+    return loop.getNanoTime() - commit.arrivalNanos;
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled && !commitsByLeadership.isEmpty()) {
+      isRetryScheduled = true;
+      loop.schedule(RETRY_NANOS, this::retryRound);
+    }
+  }
+
+  private void retryRound() {
+    isRetryScheduled = false;
+    releaseCommits();
+    startRound(/* isRetry= */ true);
+    scheduleRetry();
+  }
+}
