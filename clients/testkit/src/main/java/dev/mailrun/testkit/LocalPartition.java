@@ -98,11 +98,17 @@ final class LocalPartition {
     if (!query.hasListRuns() && !query.hasListDeadLetters()) {
       return callPinned(query.getRunId(), run -> engine.query(run, query));
     }
+    return Listings.list(
+        storeChanges(), SlotRange.ALL, Listings.addTime(query, time), engine.getContext());
+  }
+
+  /** Makes a checkpoint, and returns the store. */
+  SortedMapStore storeChanges() {
     var batch = new WriteBatch();
     engine.drainWrites(batch);
     store.write(batch);
     engine.onWritesStored();
-    return Listings.list(store, SlotRange.ALL, Listings.addTime(query, time), engine.getContext());
+    return store;
   }
 
   String getWorkflow(String runId) {

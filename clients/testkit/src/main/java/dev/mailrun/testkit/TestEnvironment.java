@@ -128,4 +128,8 @@ public final class TestEnvironment {
   public String exportHistory(String runId) {
     return node.readHistory(runId).toJson();
   }
+
+  LocalPartition getPartition() {
+    return partition;
+  }
 }

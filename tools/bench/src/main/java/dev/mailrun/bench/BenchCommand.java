@@ -1,11 +1,15 @@
 package dev.mailrun.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.bench.load.BenchException;
 import dev.mailrun.bench.load.HttpSender;
 import dev.mailrun.bench.load.Sender;
 import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.PreloadManifest;
 import dev.mailrun.bench.model.SavedState;
 import dev.mailrun.bench.model.WorkloadKind;
+import dev.mailrun.bench.report.LocalNodeMeter;
 import dev.mailrun.bench.report.Report;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.bench.report.UsageMeter;
@@ -45,6 +49,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private LoadOptions load = new LoadOptions();
+  @Mixin private PreloadOptions preload = new PreloadOptions();
 
   @Option(
       names = "--timeout",
@@ -73,6 +78,14 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    preload.validate(load, cluster.dataDirectories);
+    if (preload.preloads) {
+      load.validate();
+      preload
+          .preloadRuns(load, cluster.dataDirectories, spec.commandLine().getErr())
+          .write(requireNonNull(preload.manifestFile));
+      return 0;
+    }
     Summary summary = mergedFiles.isEmpty() ? measureCluster() : Report.mergeFiles(mergedFiles);
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
@@ -88,12 +101,14 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Summary measureCluster() throws IOException {
+    PreloadManifest manifest = readManifest();
     validateOptions();
     var findings = new Findings();
     var summary = new Summary();
     try (MailrunClient client = cluster.createClient()) {
       var context =
-          new Benchmark.Context(client, timeout, spec.commandLine().getErr(), findings, summary);
+          new Benchmark.Context(
+              client, timeout, spec.commandLine().getErr(), findings, summary, manifest);
       if (verifyOnly && stateFile != null) {
         Benchmark.verifyState(context, SavedState.read(stateFile));
       } else {
@@ -106,6 +121,17 @@ public final class BenchCommand implements Callable<Integer> {
     summary.addCount("check.unchecked", findings.getIncompleteCheckCount());
     summary.addFindings(findings.getExamples());
     return summary;
+  }
+
+  /** Lets the manifest, if there is one, replace the options that describe the runs. */
+  private @Nullable PreloadManifest readManifest() throws IOException {
+    if (preload.manifestFile == null) {
+      return null;
+    }
+    PreloadManifest manifest = PreloadManifest.read(preload.manifestFile);
+    load.kind = manifest.kind();
+    load.liveRunCount = manifest.workload().preloadedRunCount();
+    return manifest;
   }
 
   private void validateOptions() {
@@ -140,7 +166,8 @@ public final class BenchCommand implements Callable<Integer> {
       var meters = new HashMap<>(UsageMeter.ofDisks(cluster.diskStatFiles));
       meters.put("cpu.servers", serverCpu);
       meters.put("cpu.workers", UsageMeter.ofProcesses(cluster.workerPids));
-      new Benchmark(context, load, sender).run(meters, stateFile);
+      new Benchmark(context, load, sender)
+          .run(meters, new LocalNodeMeter(cluster.serverPids, cluster.dataDirectories), stateFile);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.mailrun.bench;
 
 import dev.mailrun.bench.check.EarlyChecker;
+import dev.mailrun.bench.check.PreloadVerifier;
 import dev.mailrun.bench.check.RunExpiry;
 import dev.mailrun.bench.check.RunSample;
 import dev.mailrun.bench.check.Verifier;
@@ -16,12 +17,15 @@ import dev.mailrun.bench.load.TrackingPopulation;
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.model.JourneyTotals;
 import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.PreloadManifest;
 import dev.mailrun.bench.model.SavedState;
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.Storm;
 import dev.mailrun.bench.model.TrackingLedger;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.bench.model.WorkloadKind;
+import dev.mailrun.bench.report.AgedFigures;
+import dev.mailrun.bench.report.LocalNodeMeter;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.bench.report.Timeline;
 import dev.mailrun.bench.report.UsageMeter;
@@ -34,6 +38,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
@@ -45,18 +50,21 @@ final class Benchmark {
    * What all phases use.
    *
    * @param timeout how long a phase may make no progress
+   * @param manifest the preloaded runs, if there are any
    */
   record Context(
       MailrunClient client,
       Duration timeout,
       PrintWriter log,
       Findings findings,
-      Summary summary) {}
+      Summary summary,
+      @Nullable PreloadManifest manifest) {}
 
   /** The storm's runs may take this many times as long to start as the live runs did, per run. */
   private static final int STORM_SETUP_MARGIN = 2;
 
   private static final long STORM_SETUP_EXTRA_MILLIS = 3_000;
+  private static final int SAMPLED_UNCHANGED_RUNS = 30_000;
 
   private final Context context;
   private final LoadOptions options;
@@ -81,8 +89,8 @@ final class Benchmark {
     this.options = options;
     this.sender = sender;
     plan = options.createPlan();
-    workload = options.createWorkload();
-    liveRunCount = options.computeShare(options.liveRunCount);
+    workload = context.manifest == null ? options.createWorkload() : context.manifest.workload();
+    liveRunCount = options.computeShare(options.getLiveRunCount());
     stormRunCount = options.computeShare(options.stormRunCount);
     ledger = new ShipmentLedger((int) options.estimateRunCount());
     dispatcher = new Dispatcher(context.client, sender, context.findings);
@@ -100,7 +108,9 @@ final class Benchmark {
     hotTimeline = new Timeline(plan.getTotalSeconds());
   }
 
-  void run(Map<String, UsageMeter> clusterMeters, @Nullable Path stateFile) throws IOException {
+  void run(
+      Map<String, UsageMeter> clusterMeters, LocalNodeMeter nodeMeter, @Nullable Path stateFile)
+      throws IOException {
     PhaseClock clock = prepareRuns();
     var expiry = new RunExpiry(options.runRetention, clock, InstantSource.system());
     var verifier =
@@ -110,20 +120,33 @@ final class Benchmark {
             context.findings,
             new OutcomeRecorder(ledger, clock, plan.warmupSeconds(), timeline, context.summary),
             context.timeout);
+    Optional<PreloadVerifier> preload = createPreloadVerifier(context, verifier);
+    Runnable load =
+        () -> {
+          generateLoad(clock, clusterMeters, nodeMeter);
+          long originMillis = clock.originEpochMicros() / 1_000;
+          preload.ifPresent(
+              checks ->
+                  checks.measureRetention(
+                      originMillis + plan.warmupSeconds() * 1_000L,
+                      originMillis + plan.getTotalSeconds() * 1_000L));
+        };
     if (options.kind != WorkloadKind.SHORT) {
       try (ExecutorService checks = Executors.newVirtualThreadPerTaskExecutor()) {
         journeys.beginLoad(
             clock, totals -> checks.execute(() -> verifier.checkJourneyAfterDelay(totals)));
-        generateLoad(clock, clusterMeters);
+        load.run();
       }
     } else if (options.checkDelay == null) {
-      generateLoad(clock, clusterMeters);
+      load.run();
     } else {
       try (var earlyChecker = new EarlyChecker(verifier, ledger, options.checkDelay)) {
         shipments.setFinishListener(earlyChecker::scheduleCheck);
-        generateLoad(clock, clusterMeters);
+        load.run();
       }
     }
+    preload.ifPresent(PreloadVerifier::checkClosedRuns);
+    skipUnsampledShipments();
     List<JourneyTotals> lastJourneys = journeys.finishRuns(context.timeout);
     if (stateFile != null) {
       saveState(stateFile, lastJourneys);
@@ -137,7 +160,8 @@ final class Benchmark {
 
   private PhaseClock prepareRuns() {
     trackingRuns.startRuns(context.timeout);
-    double millisPerRequest = startLiveRuns();
+    PreloadManifest manifest = context.manifest;
+    double millisPerRequest = manifest == null ? startLiveRuns() : adoptLiveRuns(manifest);
     long startMillis = options.startAtMillis;
     List<Integer> stormSeconds = options.listStormSeconds();
     int unrelatedCount = options.computeShare(options.unrelatedTimeoutCount);
@@ -147,6 +171,13 @@ final class Benchmark {
               * millisPerRequest
               * ((double) stormRunCount * stormSeconds.size() + unrelatedCount);
       startMillis = System.currentTimeMillis() + (long) setupMillis + STORM_SETUP_EXTRA_MILLIS;
+    }
+    if (options.startAtMillis == 0 && manifest != null) {
+      // Retention must be removing runs when the measured phase begins.
+      long earliestMillis = manifest.closedRuns().computeWindowStart() - options.warmup.toMillis();
+      if (earliestMillis > Math.max(startMillis, System.currentTimeMillis() + 1_000)) {
+        startMillis = earliestMillis;
+      }
     }
     for (int second : stormSeconds) {
       startStorm(startMillis, plan.warmupSeconds() + second);
@@ -186,6 +217,33 @@ final class Benchmark {
     return options.steadyState ? millisPerRun / 2 : millisPerRun;
   }
 
+  /** Returns a guess of what {@link #startLiveRuns} measures. */
+  private double adoptLiveRuns(PreloadManifest manifest) {
+    if (options.kind == WorkloadKind.SHORT) {
+      shipments.adoptPreloadedRuns();
+    } else {
+      journeys.adoptPreloadedRuns(options.kind);
+    }
+    context.summary.addCount("setup.liveRuns", liveRunCount);
+    AgedFigures.addPreload(context.summary, manifest, options.computeClosingRate());
+    return 1_000 / Math.max(options.rate, 1_000);
+  }
+
+  /** Applies {@code --check-every}, and samples the preloaded runs that the load did not reach. */
+  private void skipUnsampledShipments() {
+    for (int index = 0; index < ledger.getRunCount(); index++) {
+      boolean unchanged =
+          index < workload.preloadedRunCount()
+              && ledger.getEventCount(index) == workload.countPreloadedEvents(index);
+      int interval = unchanged ? 1 + liveRunCount / SAMPLED_UNCHANGED_RUNS : options.checkInterval;
+      // Three consecutive preloaded runs have the three ages, so each sample includes all.
+      if (index / ShipmentLedger.EVENTS_PER_RUN % interval != 0
+          && !ledger.hasFlag(index, ShipmentLedger.Flag.IN_FLIGHT)) {
+        ledger.setFlag(index, ShipmentLedger.Flag.CHECKED, true);
+      }
+    }
+  }
+
   private void startStorm(long startMillis, int deadlineSecond) {
     int stormIndex = stormMeters.size();
     var storm =
@@ -210,7 +268,8 @@ final class Benchmark {
     stormMeters.add(meter);
   }
 
-  private void generateLoad(PhaseClock clock, Map<String, UsageMeter> clusterMeters) {
+  private void generateLoad(
+      PhaseClock clock, Map<String, UsageMeter> clusterMeters, LocalNodeMeter nodeMeter) {
     UsageMeter generatorCpu = UsageMeter.ofProcesses(List.of(ProcessHandle.current().pid()));
     List<UsageMeter> meters = new ArrayList<>(clusterMeters.values());
     meters.add(generatorCpu);
@@ -225,14 +284,17 @@ final class Benchmark {
         second -> {
           if (second == plan.warmupSeconds()) {
             meters.forEach(UsageMeter::start);
+            nodeMeter.start();
             warmupQueuedCount = sender.getQueuedCount();
           } else if (second == cpuEndSecond) {
             meters.forEach(UsageMeter::stop);
+            nodeMeter.stop();
           }
           printLoadProgress(second, generator.getOpenCount());
         });
     generator.drainRequests(context.timeout);
     clusterMeters.forEach((name, meter) -> context.summary.addMaximum(name, meter.getUsage()));
+    nodeMeter.addUsage(context.summary);
     context.summary.addCount("cpu.generator", generatorCpu.getUsage());
     context.summary.addCount("unknownAttempts", dispatcher.getUnknownCount());
     if (dispatcher.getUnknownCount() > 0) {
@@ -287,10 +349,17 @@ final class Benchmark {
   static void verifyState(Context context, SavedState state) {
     var expectations = Verifier.Expectations.of(state);
     Verifier verifier = createUntimedVerifier(context, expectations);
+    createPreloadVerifier(context, verifier).ifPresent(PreloadVerifier::checkClosedRuns);
     verifier.checkJourneys(state.journeys());
     verifier.recheckTrackingRuns(state.trackingRuns());
     verifier.checkShipments(
         new Progress(context.log, "Checking runs", expectations.ledger().getRunCount()));
+  }
+
+  private static Optional<PreloadVerifier> createPreloadVerifier(
+      Context context, Verifier verifier) {
+    return Optional.ofNullable(context.manifest)
+        .map(manifest -> new PreloadVerifier(context.client, manifest, verifier, context.summary));
   }
 
   private static Verifier createUntimedVerifier(

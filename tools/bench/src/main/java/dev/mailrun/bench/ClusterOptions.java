@@ -77,6 +77,13 @@ final class ClusterOptions {
       description = "Report the I/O of local disks, from files such as /sys/block/vda/stat.")
   List<Path> diskStatFiles = new ArrayList<>();
 
+  @Option(
+      names = "--data-dirs",
+      split = ",",
+      paramLabel = "DIR",
+      description = "The data directories of local nodes, whose size is reported.")
+  List<Path> dataDirectories = new ArrayList<>();
+
   MailrunClient createClient() throws IOException {
     return MailrunClient.builder(
             new ConnectionOptions(addresses, access.readToken(), access.getCaFile()))

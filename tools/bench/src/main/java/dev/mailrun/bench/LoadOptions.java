@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
   private static final Duration MAX_PHASE = Duration.ofHours(5);
   private static final int MAX_RUN_COUNT = 200_000_000;
+  private static final int DEFAULT_LIVE_RUN_COUNT = 100_000;
   private static final int MAX_RATE = 10_000_000;
 
   @Option(
@@ -26,8 +27,8 @@ final class LoadOptions {
   @Option(
       names = "--runs",
       paramLabel = "N",
-      description = "Live runs (default: ${DEFAULT-VALUE}).")
-  int liveRunCount = 100_000;
+      description = "Live runs (default: " + DEFAULT_LIVE_RUN_COUNT + ").")
+  @Nullable Integer liveRunCount;
 
   @Option(
       names = "--rate",
@@ -186,6 +187,12 @@ final class LoadOptions {
   @Nullable Duration checkDelay;
 
   @Option(
+      names = "--check-every",
+      paramLabel = "N",
+      description = "Of the shipments that are left at the end, read only each Nth (default: 1).")
+  int checkInterval = 1;
+
+  @Option(
       names = "--run-retention",
       paramLabel = "TIME",
       description = "The nodes' setting. A missing run that finished this long ago is unchecked.")
@@ -224,12 +231,13 @@ final class LoadOptions {
   void validate() {
     requireRange("--shards", shardCount, 1, 10_000);
     requireRange("--shard", shardIndex, 0, shardCount - 1);
-    requireRange("--runs", liveRunCount, shardCount, Integer.MAX_VALUE);
+    requireRange("--runs", getLiveRunCount(), shardCount, Integer.MAX_VALUE);
     requireRange("--storm-runs", stormRunCount, 0, Integer.MAX_VALUE);
     requireRange("--unrelated-timeouts", unrelatedTimeoutCount, 0, 10_000);
     for (Duration spread : stormSpreads) {
       requireRange("--storm-spread in seconds", spread.toSeconds(), 0, duration.toSeconds());
     }
+    requireRange("--check-every", checkInterval, 1, 1_000);
     requireRange("--busy-runs", busyRunCount, 1, 10_000);
     requireRange("--rate", rate, 0, MAX_RATE);
     requireRange("--hot-run-rate", hotRunRate, 0, MAX_RATE);
@@ -269,6 +277,15 @@ final class LoadOptions {
     }
   }
 
+  int getLiveRunCount() {
+    return liveRunCount == null ? DEFAULT_LIVE_RUN_COUNT : liveRunCount;
+  }
+
+  /** Returns the runs that the load closes each second in the steady state. */
+  double computeClosingRate() {
+    return rate * (1 - duplicateFraction) * (1 - createPlan().skew()) / kind.getMeanEventCount();
+  }
+
   /** Returns the deadline of each storm, from the start of the measured phase. */
   List<Integer> listStormSeconds() {
     return stormRunCount == 0
@@ -297,7 +314,7 @@ final class LoadOptions {
             ? sendCount / 2
             : sendCount;
     long initialCount =
-        computeShare(liveRunCount) + (long) computeShare(stormRunCount) * stormOffsets.size();
+        computeShare(getLiveRunCount()) + (long) computeShare(stormRunCount) * stormOffsets.size();
     return initialCount + (noReplacement ? 0 : (long) (1.1 * replacementCount) + 1_000);
   }
 

@@ -11,7 +11,7 @@ import dev.mailrun.protocol.Slots;
  * eighth of the time and of the temporary space, so each family can merge many more flushes at
  * once.
  */
-final class ColumnFamilies {
+public final class ColumnFamilies {
   static final int INDEXES = 0;
   private static final int SHARD_COUNT = 8;
   static final int COUNT = 1 + SHARD_COUNT;
@@ -23,7 +23,7 @@ final class ColumnFamilies {
   }
 
   /** Returns the family of {@code key}. Within a table, a greater key has no lesser family. */
-  static int findFamily(Table table, byte[] key) {
+  public static int findFamily(Table table, byte[] key) {
     return switch (table) {
       case RUNS, OVERFLOW, PAYLOADS -> {
         int slotBound = key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]) << Byte.SIZE;

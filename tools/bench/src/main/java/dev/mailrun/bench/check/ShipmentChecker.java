@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one shipment run with its entry in the ledger. */
@@ -91,7 +92,7 @@ public final class ShipmentChecker {
       throw Mismatch.createPending("the run timed out between two reads");
     }
     requireEqual("the number of steps", milestones.size(), eventCount);
-    checkEvents(run.runId(), milestones);
+    checkEvents(runIndex, milestones);
     return new Outcome(milestones, null);
   }
 
@@ -103,16 +104,21 @@ public final class ShipmentChecker {
     if (readCount > run.eventCount()) {
       throw Mismatch.createWrongAnswer("the handler read " + readCount + " of " + run.eventCount());
     }
-    checkEvents(run.runId(), milestones.subList(0, readCount));
+    checkEvents(runIndex, milestones.subList(0, readCount));
     requireEqual("the outcome", result.outcome(), OUTCOMES_BY_EVENT_COUNT.get(readCount));
     requireEqual("timedOut", timedOut, readCount < ShipmentLedger.EVENTS_PER_RUN);
     requireEqual("deadLetterCount", run.deadLetterCount(), run.eventCount() - readCount);
     return new Outcome(milestones, timedOut ? checkTimeout(runIndex, run, milestones) : null);
   }
 
-  private void checkEvents(String runId, List<Milestone> milestones) throws Mismatch {
+  private void checkEvents(int runIndex, List<Milestone> milestones) throws Mismatch {
+    checkEvents(workload, milestones, index -> workload.computeShipmentEventSeed(runIndex, index));
+  }
+
+  static void checkEvents(
+      Workload workload, List<Milestone> milestones, IntToLongFunction eventSeeds) throws Mismatch {
     for (int index = 0; index < milestones.size(); index++) {
-      long eventSeed = workload.computeEventSeed(runId, index);
+      long eventSeed = eventSeeds.applyAsLong(index);
       var expected =
           new Milestone(
               Workload.SHIPMENT_EVENTS.get(index).name(),

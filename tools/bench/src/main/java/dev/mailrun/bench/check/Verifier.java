@@ -38,7 +38,7 @@ public final class Verifier {
     void onJourney(Journey journey);
   }
 
-  private interface Check {
+  interface Check {
     void run() throws Mismatch;
   }
 
@@ -177,7 +177,7 @@ public final class Verifier {
     }
   }
 
-  private void repeatUntilSettled(String runId, Check check) {
+  void repeatUntilSettled(String runId, Check check) {
     while (!attemptCheck(runId, check)) {
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
@@ -218,7 +218,7 @@ public final class Verifier {
     lastProgressNanos = System.nanoTime();
   }
 
-  private void runConcurrently(int count, IntConsumer action) {
+  void runConcurrently(int count, IntConsumer action) {
     resetTimeout();
     var nextIndex = new AtomicInteger();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

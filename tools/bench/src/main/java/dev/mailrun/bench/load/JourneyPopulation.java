@@ -3,12 +3,12 @@ package dev.mailrun.bench.load;
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.model.JourneyTotals;
 import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.RunScript;
 import dev.mailrun.bench.model.ScanPayloads;
 import dev.mailrun.bench.model.Workload;
-import dev.mailrun.examples.JourneyWorkflow;
+import dev.mailrun.bench.model.WorkloadKind;
 import dev.mailrun.examples.Scan;
 import dev.mailrun.sdk.ErrorCode;
-import dev.mailrun.sdk.EventKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * geometric, and so are the ages in steady state. A finished run is replaced.
  */
 public final class JourneyPopulation implements Population {
-  private static final int MEAN_EVENT_COUNT = 50;
+  private static final int MEAN_EVENT_COUNT = WorkloadKind.LONG.getMeanEventCount();
   private static final double ZIPF_FRACTION = 0.1;
 
   /** One event in this many has its latency reported in the handler's result. */
@@ -37,8 +38,6 @@ public final class JourneyPopulation implements Population {
   private static final int IDLE_CHECK_INTERVAL = 1_024;
   private static final int PREPARATION_WINDOW = 4_096;
   private static final int MAX_SELECTION_ATTEMPTS = 256;
-  private static final EventKey<byte[]> ENCODED_SCAN =
-      EventKey.of(JourneyWorkflow.SCAN.name(), byte[].class);
 
   private final Workload workload;
   private final String workflow;
@@ -85,6 +84,23 @@ public final class JourneyPopulation implements Population {
       ageingRuns = olderRuns;
     }
     dispatcher.requireOpenCount(0, timeout);
+  }
+
+  /** Takes the preloaded runs as the live ones. */
+  public void adoptPreloadedRuns(WorkloadKind kind) {
+    List<JourneyTotals> templates =
+        IntStream.range(0, workload.templateCount())
+            .mapToObj(index -> RunScript.createLive(kind, workload, index).computeTotals(""))
+            .toList();
+    for (int index = 0; index < workload.preloadedRunCount(); index++) {
+      JourneyTotals totals = templates.get(index % templates.size());
+      var run = new LiveRun(index, workload.formatJourneyId(startedCount++));
+      run.started = true;
+      run.scanCount = totals.scanCount();
+      run.weightGrams = totals.weightGrams();
+      run.digest = totals.digest();
+      liveRuns.add(run);
+    }
   }
 
   /** Returns the number of events, which is less than a whole burst once the run has its age. */
@@ -153,7 +169,7 @@ public final class JourneyPopulation implements Population {
   }
 
   private LiveRun startRun(int liveIndex) {
-    var run = new LiveRun(liveIndex, workload.prefix() + "-journey-" + startedCount++);
+    var run = new LiveRun(liveIndex, workload.formatJourneyId(startedCount++));
     dispatcher.start(run.runId, workflow, null, () -> run.started = true);
     return run;
   }
@@ -182,7 +198,8 @@ public final class JourneyPopulation implements Population {
       String referenceId = new UUID(random.nextLong(), random.nextLong()).toString();
       openEventCount++;
       var content =
-          new Event.Content(runId, ENCODED_SCAN, referenceId, ScanPayloads.encodeScan(scan));
+          new Event.Content(
+              runId, ScanPayloads.ENCODED_SCAN, referenceId, ScanPayloads.encodeScan(scan));
       return new Event(content, sendTick, new ScanOwner(this, scan), findings);
     }
   }

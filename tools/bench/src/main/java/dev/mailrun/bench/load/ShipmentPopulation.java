@@ -43,8 +43,7 @@ public final class ShipmentPopulation implements Population {
     this.dispatcher = dispatcher;
     this.findings = findings;
     this.liveRunIndexes = new int[liveRunCount];
-    long timeoutMillis = workload.waitTimeoutMillis();
-    this.order = new ShipmentOrder(timeoutMillis, null, timeoutMillis, timeoutMillis);
+    this.order = workload.createOrder();
   }
 
   /** Sets who receives the index of each run that will get no further event. */
@@ -65,6 +64,17 @@ public final class ShipmentPopulation implements Population {
           int eventCount = steadyState ? index % ShipmentLedger.EVENTS_PER_RUN : 0;
           liveRunIndexes[index] = startRun(order, () -> advanceRun(index, eventCount));
         });
+  }
+
+  /** Takes the preloaded runs as the live ones. */
+  public void adoptPreloadedRuns() {
+    for (int index = 0; index < liveRunIndexes.length; index++) {
+      liveRunIndexes[index] = ledger.addRun();
+      ledger.setFlag(index, Flag.STARTED, true);
+      while (ledger.getEventCount(index) < workload.countPreloadedEvents(index)) {
+        ledger.addEvent(index, PhaseClock.UNTIMED);
+      }
+    }
   }
 
   private void advanceRun(int liveIndex, int eventCount) {

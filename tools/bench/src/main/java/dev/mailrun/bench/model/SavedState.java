@@ -15,7 +15,7 @@ public record SavedState(
     byte[] shipmentStates,
     List<TrackingLedger.Totals> trackingRuns,
     List<JourneyTotals> journeys) {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   public static SavedState read(Path file) throws IOException {
     SavedState state = new ObjectMapper().readValue(Files.readAllBytes(file), SavedState.class);

@@ -2,7 +2,9 @@ package dev.mailrun.bench.model;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import dev.mailrun.examples.JourneyWorkflow;
 import dev.mailrun.examples.Scan;
+import dev.mailrun.sdk.EventKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -12,6 +14,9 @@ import java.util.random.RandomGenerator;
 
 /** Generates the events of long runs: JSON that compresses to about a third of its size. */
 public final class ScanPayloads {
+  public static final EventKey<byte[]> ENCODED_SCAN =
+      EventKey.of(JourneyWorkflow.SCAN.name(), byte[].class);
+
   private static final ObjectWriter WRITER = new ObjectMapper().writerFor(Scan.class);
   private static final int ENVELOPE_BYTES = 48;
   private static final double PARCEL_BYTES = 108;

@@ -6,17 +6,19 @@ import java.util.Locale;
 
 /** The standard workloads, which docs/benchmark.md describes. */
 public enum WorkloadKind {
-  SHORT(ShipmentWorkflow.NAME, 256),
-  LONG(JourneyWorkflow.NAME, 1_000),
-  LONG_PLAIN(JourneyWorkflow.PLAIN_NAME, 1_000),
-  WEBHOOK(JourneyWorkflow.NAME, 1_500);
+  SHORT(ShipmentWorkflow.NAME, 256, ShipmentLedger.EVENTS_PER_RUN),
+  LONG(JourneyWorkflow.NAME, 1_000, 50),
+  LONG_PLAIN(JourneyWorkflow.PLAIN_NAME, 1_000, 50),
+  WEBHOOK(JourneyWorkflow.NAME, 1_500, 50);
 
   private final String workflow;
   private final int payloadBytes;
+  private final int meanEventCount;
 
-  WorkloadKind(String workflow, int payloadBytes) {
+  WorkloadKind(String workflow, int payloadBytes, int meanEventCount) {
     this.workflow = workflow;
     this.payloadBytes = payloadBytes;
+    this.meanEventCount = meanEventCount;
   }
 
   public String getWorkflow() {
@@ -25,6 +27,10 @@ public enum WorkloadKind {
 
   public int getPayloadBytes() {
     return payloadBytes;
+  }
+
+  public int getMeanEventCount() {
+    return meanEventCount;
   }
 
   @Override

@@ -17,6 +17,9 @@ public final class Report {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String DATA_FIELD = "data";
 
+  /** A group of threads that uses less has no row. */
+  private static final long MIN_THREAD_NANOS_PER_SEND = 200;
+
   private final Summary summary;
   private final Summary.Data data;
   private final ObjectNode figures = MAPPER.createObjectNode();
@@ -41,8 +44,12 @@ public final class Report {
       addLatency("timeouts.deadlineToHandlerMs", "timeout.handled");
       addLatency("unrelatedTimeouts.deadlineToCloseMs", "unrelated.closed");
       addClockOffset();
+      AgedFigures.addRows(summary, figures);
     }
     addCounts("check", "runs", "events", "timeouts", "unchecked", "wrongAnswers");
+    if (summary.getCount("check.closedRuns") > 0) {
+      addCounts("check", "closedRuns");
+    }
   }
 
   /** Merges files that hold the output of {@link #printJson}. */
@@ -158,6 +165,42 @@ public final class Report {
           .put("readBytesPerSend", 512 * summary.getMaximum("disk.readSectors") / ackedCount)
           .put("writtenBytesPerSend", 512 * summary.getMaximum("disk.writtenSectors") / ackedCount);
     }
+    if (ackedCount > 0) {
+      addLocalNodes(ackedCount);
+    }
+  }
+
+  private void addLocalNodes(long ackedCount) {
+    if (summary.getMaximum("nodes" + LocalNodeMeter.WRITTEN_BYTES) > 0) {
+      addIoBytes(figures.putObject("nodes"), "nodes", ackedCount);
+    }
+    long storedBytes = summary.getMaximum("nodes.lastStoredBytes");
+    if (storedBytes > 0) {
+      long growthBytes = storedBytes - summary.getMaximum("nodes.firstStoredBytes");
+      figures
+          .withObjectProperty("nodes")
+          .put("storedMiB", storedBytes >> 20)
+          .put("growthBytesPerSend", growthBytes / ackedCount);
+    }
+    data.maxima()
+        .forEach(
+            (name, nanos) -> {
+              if (name.endsWith(LocalNodeMeter.CPU_NANOS)
+                  && nanos >= MIN_THREAD_NANOS_PER_SEND * ackedCount) {
+                String row = name.substring(0, name.length() - LocalNodeMeter.CPU_NANOS.length());
+                figures
+                    .putObject(row)
+                    .put("microsPerSend", round(nanos / 1e3 / (double) ackedCount));
+                addIoBytes(figures.withObjectProperty(row), row, ackedCount);
+              }
+            });
+  }
+
+  private void addIoBytes(ObjectNode row, String prefix, long ackedCount) {
+    row.put("readBytesPerSend", summary.getMaximum(prefix + LocalNodeMeter.READ_BYTES) / ackedCount)
+        .put(
+            "writtenBytesPerSend",
+            summary.getMaximum(prefix + LocalNodeMeter.WRITTEN_BYTES) / ackedCount);
   }
 
   private boolean hasPart(int index) {
@@ -194,7 +237,7 @@ public final class Report {
     }
   }
 
-  private static double round(double value) {
+  static double round(double value) {
     return Math.round(value * 100) / 100.0;
   }
 }

@@ -1,0 +1,124 @@
+package dev.mailrun.bench.preload;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.recordlog.RecordLogStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The stores of the stopped nodes of a new cluster, in which every node has every partition. */
+final class NodeStores {
+  /** The part of the record log's index that a run takes, with its share of unused capacity. */
+  private static final int INDEX_BYTES_PER_RUN = 115;
+
+  /** The keys of REPLICAS from this one on describe the store itself. */
+  private static final byte[] REPLICA_END_KEY = {-1, -1, -1, -1};
+
+  private final StoreSettings settings;
+  private final Map<Path, WriteBatch> replicaRowsByStore = new LinkedHashMap<>();
+
+  /** Reads the nodes' replicas, and refuses stores that a preload would damage. */
+  NodeStores(List<Path> dataDirectories, StoreSettings nodeSettings) {
+    settings =
+        new StoreSettings(
+            nodeSettings.recordIndexBytes(),
+            StoreSettings.DEFAULT.blockCacheBytes(),
+            StoreSettings.DEFAULT.memtableBytes());
+    for (Path dataDirectory : dataDirectories) {
+      Path directory = dataDirectory.resolve("store");
+      replicaRowsByStore.put(directory, readReplicaRows(directory));
+    }
+    if (replicaRowsByStore.values().stream().map(NodeStores::listKeys).distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "--preload requires the same partitions on all nodes, but they differ in "
+              + dataDirectories);
+    }
+  }
+
+  /** Returns about how many runs a node keeps outside its ordered store. */
+  int estimateResidentRunCount() {
+    return (int) (settings.recordIndexBytes() / INDEX_BYTES_PER_RUN);
+  }
+
+  /** Opens the store in {@code directory} like a node, and creates it if there is none. */
+  StateStore openStore(Path directory) {
+    return RecordLogStore.openOnRocksDb(directory, settings, () -> true);
+  }
+
+  /** Replaces each node's store by a copy of the one in {@code source}, with its own replicas. */
+  void installCopies(Path source) {
+    replicaRowsByStore.entrySet().parallelStream()
+        .forEach(
+            node -> {
+              deleteDirectory(node.getKey());
+              copyStore(source, node.getKey());
+              try (StateStore store = openStore(node.getKey())) {
+                store.write(node.getValue());
+                store.flush();
+              }
+            });
+  }
+
+  static void deleteDirectory(Path directory) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private WriteBatch readReplicaRows(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      throw new IllegalArgumentException("--preload requires a node's store in " + directory);
+    }
+    var rows = new WriteBatch();
+    try (StateStore store = RecordLogStore.openOnRocksDb(directory, settings, () -> false);
+        var runs = store.openCursor(Table.RUNS, Slots.encodeKeyPrefix(Slots.COUNT));
+        var replicas = store.openCursor(Table.REPLICAS, REPLICA_END_KEY)) {
+      if (runs.seek(Slots.encodeKeyPrefix(0))) {
+        throw new IllegalArgumentException("--preload would delete the runs in " + directory);
+      }
+      for (boolean hasKey = replicas.seek(new byte[0]); hasKey; hasKey = replicas.next()) {
+        rows.put(Table.REPLICAS, replicas.getKey(), replicas.getValue());
+      }
+    }
+    if (rows.getMutations().isEmpty()) {
+      throw new IllegalArgumentException(
+          "--preload requires a formed cluster, but " + directory + " has no replica");
+    }
+    return rows;
+  }
+
+  private static List<ByteBuffer> listKeys(WriteBatch rows) {
+    return rows.getMutations().stream().map(row -> ByteBuffer.wrap(row.key())).toList();
+  }
+
+  /** RocksDB never changes a table or blob file, so the nodes can share them by hard links. */
+  private static void copyStore(Path source, Path target) {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Path copy = target.resolve(source.relativize(path));
+        if (path.toString().endsWith(".sst") || path.toString().endsWith(".blob")) {
+          Files.createLink(copy, path);
+        } else {
+          Files.copy(path, copy);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
