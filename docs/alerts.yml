@@ -17,6 +17,12 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: Some partitions have fewer current replicas than configured}
+      - alert: MailrunCriticalHost
+        expr: mailrun_host_critical_groups > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Losing the machine of {{ $labels.instance }} would leave {{ $value }} groups without a majority"
       - alert: MailrunSlowAcknowledgements
         expr: histogram_quantile(0.99, sum by (le) (rate(mailrun_send_ack_seconds_bucket[5m]))) > 0.05
         for: 10m

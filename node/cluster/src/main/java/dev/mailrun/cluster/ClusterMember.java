@@ -372,7 +372,9 @@ public final class ClusterMember {
       MemberSettings settings, int stateMachineVersion, ClusterSettings initialSettings) {
     return NodeInfo.newBuilder()
         .setName(settings.name())
-        .setZone(settings.zone())
+        .setZone(settings.location().zone())
+        .setHostId(settings.location().hostId())
+        .setBootId(settings.location().bootId())
         .setPeerAddress(settings.peerAddress())
         .setClientAddress(settings.clientAddress())
         .setHttpAddress(settings.httpAddress())

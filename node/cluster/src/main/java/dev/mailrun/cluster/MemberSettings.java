@@ -9,12 +9,11 @@ import java.util.stream.Stream;
  * peerListenAddress} are advertised to other nodes and to clients.
  *
  * @param name identifies the node after its data directory was emptied
- * @param zone the failure domain, or empty
  * @param seedAddresses peer addresses, equal on all founding nodes; empty means only this node
  */
 public record MemberSettings(
     String name,
-    String zone,
+    NodeLocation location,
     String peerListenAddress,
     String peerAddress,
     String clientAddress,
@@ -26,10 +25,11 @@ public record MemberSettings(
     if (name.isEmpty()) {
       throw new IllegalArgumentException("The node name must not be empty");
     }
-    if (!Stream.of(name, zone, peerAddress, clientAddress, httpAddress)
+    if (!Stream.of(
+            name, location.zone(), location.hostId(), peerAddress, clientAddress, httpAddress)
         .allMatch(NodeLabels::isValid)) {
       throw new IllegalArgumentException(
-          "The node's name, zone and addresses must each have " + NodeLabels.RULE);
+          "The node's name, zone, host ID and addresses must each have " + NodeLabels.RULE);
     }
     seedAddresses = seedAddresses.isEmpty() ? List.of(peerAddress) : List.copyOf(seedAddresses);
   }

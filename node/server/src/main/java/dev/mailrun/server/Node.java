@@ -6,11 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.map.FailureDomains;
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.SettingsReport;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostExecutors;
@@ -91,6 +94,12 @@ public final class Node {
             "1 while the cluster's timeouts are held",
             () -> policy.getTimeoutsHeld() ? 1 : 0);
     member = createMember(partitions);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.host.critical.groups",
+            "Groups that have no majority without this node's host",
+            this::countGroupsThatNeedThisHost);
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
@@ -183,6 +192,21 @@ public final class Node {
 
   public ClusterMember getClusterMember() {
     return member;
+  }
+
+  private int countGroupsThatNeedThisHost() {
+    ClusterMap map = member.getMap();
+    if (map == null) {
+      return 0;
+    }
+    var topology = new Topology(map);
+    var domains = new FailureDomains(map.getNodesList());
+    NodeInfo self = topology.findNode(member.getNodeId());
+    return self == null
+        ? 0
+        : domains
+            .countGroupsByCriticalHost(topology.listGroups())
+            .getOrDefault(domains.getHost(self), 0);
   }
 
   private PartitionContext createPartitionContext() {

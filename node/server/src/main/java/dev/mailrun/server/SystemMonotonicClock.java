@@ -71,7 +71,7 @@ public final class SystemMonotonicClock implements LongSupplier {
   }
 
   /** Containers share the ID and the monotonic clock of their host. */
-  private static long readBootId() {
+  public static long readBootId() {
     try {
       return UUID.fromString(String.join("", Files.readAllLines(BOOT_ID_FILE)))
           .getLeastSignificantBits();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.NodeLocation;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.engine.PartitionEngine;
@@ -166,7 +167,7 @@ public final class WarmUp {
     return new NodeConfig(
         new MemberSettings(
             "warm-up",
-            "",
+            NodeLocation.UNKNOWN,
             PEER_ADDRESS,
             PEER_ADDRESS,
             CLIENT_ADDRESS,

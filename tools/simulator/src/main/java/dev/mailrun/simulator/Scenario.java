@@ -17,6 +17,7 @@ enum Scenario {
   MIXED(RandomScenarios::runMixed, ClusterShape::drawWithQuota),
   RECONFIGURATION(RandomScenarios::runReconfiguration),
   LARGE_CLUSTER(RandomScenarios::runLargeCluster, ClusterShape::drawLarge),
+  HOST_LOSS(HostLossScenario::run, ClusterShape::drawWithSharedHosts),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
   DEAD_LETTERS(AccountingScenarios::runDeadLetters),
   CHILD_REUSE(AccountingScenarios::runChildReuse, RetentionScenario::drawShape),

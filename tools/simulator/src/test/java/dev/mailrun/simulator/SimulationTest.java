@@ -12,7 +12,6 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SimulationTest {
@@ -111,7 +110,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/new-recovered-partition-needs-both-voters.md")
   void recoveredPartitionServesAfterItsSecondVoterFails() {
     assertThatNoException()
         .isThrownBy(() -> Simulation.run(Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 9_100_236, null));

@@ -3,6 +3,7 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The text form of the cluster's status. */
 final class ClusterText {
@@ -24,6 +25,7 @@ final class ClusterText {
         .add(
             "Partitions",
             _ -> (partitions.size() - unhealthy.size()) + " of " + partitions.size() + " healthy")
+        .add("Critical hosts", ClusterText::formatCriticalHosts)
         .printRecord(output, status);
     output.println();
     printNodes(status.path("nodes"), output);
@@ -43,11 +45,25 @@ final class ClusterText {
     return status.path("settled").asBoolean() ? "settled" : "changing or degraded";
   }
 
+  private static String formatCriticalHosts(JsonNode status) {
+    int groupCount = status.path("partitions").size() + 1;
+    return status
+        .path("criticalHosts")
+        .valueStream()
+        .map(
+            row ->
+                "losing %s leaves %d of %d groups without a majority"
+                    .formatted(
+                        row.path("host").asText(), row.path("groupCount").asInt(), groupCount))
+        .collect(Collectors.joining("; "));
+  }
+
   private static void printNodes(JsonNode nodes, PrintWriter output) {
     new Columns()
         .addField("ID", "id")
         .addField("NAME", "name")
         .addField("ZONE", "zone")
+        .addField("HOST", "host")
         .addField("STATE", "state")
         .addField("HTTP ADDRESS", "httpAddress")
         .addField("REPLICAS", "replicaCount")

@@ -2,7 +2,9 @@ package dev.mailrun.cli.process;
 
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.NodeLocation;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
+import dev.mailrun.server.SystemMonotonicClock;
 import dev.mailrun.transport.netty.Addresses;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -34,8 +36,14 @@ final class NetworkOptions extends ListenOptions {
       description = "Identifies the node, also with an empty disk. Default: its peer address.")
   private @Nullable String name;
 
-  @Option(names = "--zone", paramLabel = "ZONE", description = "The node's failure domain.")
+  @Option(names = "--zone", paramLabel = "ZONE", description = "The node's availability zone.")
   private String zone = "";
+
+  @Option(
+      names = "--host-id",
+      paramLabel = "NAME",
+      description = "Names the node's machine, for replica placement. Default: detected.")
+  private String hostId = "";
 
   String getClientListenAddress() {
     return formatAddress(listenHost, CLIENT_PORT_OFFSET);
@@ -66,7 +74,7 @@ final class NetworkOptions extends ListenOptions {
     }
     return new MemberSettings(
         name == null ? advertised.peer() : name,
-        zone,
+        new NodeLocation(zone, hostId, SystemMonotonicClock.readBootId()),
         formatAddress(listenHost, PEER_PORT_OFFSET),
         advertised.peer(),
         advertised.client(),

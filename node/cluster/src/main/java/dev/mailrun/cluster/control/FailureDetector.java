@@ -1,11 +1,13 @@
 package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.cluster.map.FailureDomains;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,7 +19,8 @@ import java.util.stream.Collectors;
 final class FailureDetector {
   /**
    * When this many nodes, and this fraction of all, are dead at once, the likely cause is a network
-   * or power fault that will end. Copying their data would only load the remaining nodes.
+   * or power fault that will end. Copying their data would only load the remaining nodes. The nodes
+   * of one host among several are a single failure.
    */
   private static final int MASS_FAILURE_NODE_COUNT = 3;
 
@@ -56,19 +59,30 @@ final class FailureDetector {
     return deathTicksByNodeId.getOrDefault(nodeId, Long.MAX_VALUE) <= tickCount;
   }
 
-  /** Returns the dead nodes whose replicas are due to be rebuilt. */
+  /** Returns the dead nodes that are given up, and whose replicas are due to be rebuilt. */
   Set<Integer> findLostNodeIds(ClusterMap map) {
-    Set<Integer> deadHolderIds = new HashSet<>(map.getControllerNodeIdsList());
-    map.getPartitionsList().forEach(p -> deadHolderIds.addAll(p.getReplicaNodeIdsList()));
-    deadHolderIds.removeIf(nodeId -> !isDead(nodeId));
-    if (deadHolderIds.size()
-        >= Math.max(MASS_FAILURE_NODE_COUNT, MASS_FAILURE_FRACTION * map.getNodesCount())) {
+    Set<Integer> holderIds = new HashSet<>(map.getControllerNodeIdsList());
+    map.getPartitionsList().forEach(p -> holderIds.addAll(p.getReplicaNodeIdsList()));
+    List<NodeInfo> deadNodes = map.getNodesList().stream().filter(n -> isDead(n.getId())).toList();
+    if (isMassFailure(
+        map, deadNodes.stream().filter(n -> holderIds.contains(n.getId())).toList())) {
       // When the fault ends, the last nodes report some seconds after the first.
       massFailureEndTick = tickCount + 2 * timeoutTicks;
     }
     long delayTicks =
         repairDelayTicks * (tickCount < massFailureEndTick ? MASS_FAILURE_DELAY_FACTOR : 1);
-    deadHolderIds.removeIf(id -> tickCount - deathTicksByNodeId.getOrDefault(id, 0L) < delayTicks);
-    return deadHolderIds;
+    return deadNodes.stream()
+        .map(NodeInfo::getId)
+        .filter(id -> tickCount - deathTicksByNodeId.getOrDefault(id, 0L) >= delayTicks)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isMassFailure(ClusterMap map, List<NodeInfo> deadHolders) {
+    if (deadHolders.size()
+        < Math.max(MASS_FAILURE_NODE_COUNT, MASS_FAILURE_FRACTION * map.getNodesCount())) {
+      return false;
+    }
+    var domains = new FailureDomains(map.getNodesList());
+    return domains.countHosts(deadHolders) > 1 || domains.countHosts(map.getNodesList()) == 1;
   }
 }

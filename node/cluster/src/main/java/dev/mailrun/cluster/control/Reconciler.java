@@ -3,6 +3,7 @@ package dev.mailrun.cluster.control;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.RemovalConfirmation;
+import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
@@ -19,9 +20,7 @@ import java.util.Map;
  * deletes data: only the group's leader can confirm that a replica has been removed.
  */
 final class Reconciler {
-  /** The state machine version from which every node decodes a joint configuration. */
   private final ControlContext context;
-
   private final ControlChannel channel;
   private final ReportRoute route;
   private final ReplicaManager replicas;
@@ -52,21 +51,13 @@ final class Reconciler {
   }
 
   private void advanceMove(ReplicaStatus leader, PartitionInfo group) {
-    int nodeId = context.getNodeId();
-    List<Integer> desired = Topology.getDesiredNodeIds(group);
-    if (group.getReplicaNodeIdsCount() > 1 || leader.voters().size() > 1 || desired.size() < 3) {
-      Reconfiguration.chooseNext(leader, nodeId, desired)
-          .ifPresent(step -> executeStep(group.getId(), step));
-      return;
-    }
-    // A group that grows from one voter skips two, which would not survive the loss of either.
-    List<Integer> newIds = desired.stream().filter(id -> id != nodeId).toList();
-    newIds.stream()
-        .filter(id -> !leader.learners().contains(id))
-        .findFirst()
-        .ifPresentOrElse(
-            id -> replicas.addLearner(group.getId(), id),
-            () -> replicas.promoteLearners(group.getId(), newIds));
+    long servingNodeCount =
+        context.getTopology().getMap().getNodesList().stream()
+            .filter(node -> node.getState() == NodeState.NODE_STATE_ACTIVE)
+            .count();
+    Reconfiguration.chooseNext(
+            leader, context.getNodeId(), Topology.getDesiredNodeIds(group), servingNodeCount)
+        .ifPresent(step -> executeStep(group.getId(), step));
   }
 
   /**
@@ -144,12 +135,14 @@ final class Reconciler {
     switch (step.action()) {
       case ADD_LEARNER -> replicas.addLearner(groupId, step.nodeId());
       case PROMOTE_LEARNER -> {
-        if (step.replacedId() != 0) {
-          replicas.replaceVoter(groupId, step.nodeId(), step.replacedId());
+        if (step.otherId() != 0) {
+          replicas.replaceVoter(groupId, step.nodeId(), step.otherId());
         } else {
           replicas.promoteLearner(groupId, step.nodeId());
         }
       }
+      case PROMOTE_TWO_LEARNERS ->
+          replicas.promoteLearners(groupId, List.of(step.nodeId(), step.otherId()));
       case REMOVE_MEMBER -> replicas.removeMember(groupId, step.nodeId());
     }
   }

@@ -9,19 +9,21 @@ import java.util.Optional;
  * removed, so a move never lowers the number of copies. A leader that is to leave waits until
  * {@link LeaderPreference} has replaced it.
  *
- * @param replacedId for a promotion, the voter to replace in a joint configuration, or 0. The two
- *     are usually in one zone, whose loss would leave no majority of the combined voters.
+ * @param otherId the second of two learners. For one, the voter to replace in a joint
+ *     configuration, or 0. The two are usually in one failure domain, whose loss would leave no
+ *     majority of the combined voters.
  */
-record Reconfiguration(Action action, int nodeId, int replacedId) {
+record Reconfiguration(Action action, int nodeId, int otherId) {
   enum Action {
     ADD_LEARNER,
     PROMOTE_LEARNER,
+    PROMOTE_TWO_LEARNERS,
     REMOVE_MEMBER
   }
 
   /** Returns the step that {@code leader} can take now toward the {@code desired} members. */
   static Optional<Reconfiguration> chooseNext(
-      ReplicaStatus leader, int leaderNodeId, List<Integer> desired) {
+      ReplicaStatus leader, int leaderNodeId, List<Integer> desired, long servingNodeCount) {
     if (leader.changePending()) {
       return Optional.empty();
     }
@@ -33,11 +35,24 @@ record Reconfiguration(Action action, int nodeId, int replacedId) {
     if (!leader.jointVoters().isEmpty() && !isOneRemovalLeft) {
       return leaveJointConfiguration(leader, leaderNodeId, surplus);
     }
+    // An even number of voters needs a larger majority than one fewer, and tolerates no further
+    // failure. So a group grows by two if it can. A dead member of desired is about to be replaced.
+    int voterCount = leader.voters().size();
+    boolean growsByTwo =
+        voterCount % 2 == 1 && voterCount + 2 <= Math.min(desired.size(), servingNodeCount);
+    List<Integer> promotable =
+        leader.learners().stream()
+            .filter(id -> desired.contains(id) && isCaughtUp(leader, id))
+            .toList();
+    if (growsByTwo && voterCount == 1 && promotable.size() >= 2) {
+      return Optional.of(
+          new Reconfiguration(Action.PROMOTE_TWO_LEARNERS, promotable.get(0), promotable.get(1)));
+    }
     for (int learner : leader.learners()) {
       if (!desired.contains(learner)) {
         return create(Action.REMOVE_MEMBER, learner);
       }
-      if (isCaughtUp(leader, learner)) {
+      if (promotable.contains(learner) && (!growsByTwo || promotable.size() >= 2)) {
         // With an even number of voters, a joint configuration would need more of them, not fewer.
         boolean replaces =
             surplus.size() == 1

@@ -4,7 +4,7 @@ import dev.mailrun.protocol.NodeInfo;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Checks names, zones and addresses, which are copied into every map and into logs. */
+/** Checks names, failure domains and addresses, which are copied into every map and into logs. */
 public final class NodeLabels {
   public static final String RULE = "at most 255 printable ASCII characters without spaces";
 
@@ -21,6 +21,7 @@ public final class NodeLabels {
         && Stream.of(
                 node.getName(),
                 node.getZone(),
+                node.getHostId(),
                 node.getPeerAddress(),
                 node.getClientAddress(),
                 node.getHttpAddress())

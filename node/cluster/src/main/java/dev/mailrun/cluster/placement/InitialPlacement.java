@@ -1,45 +1,67 @@
 package dev.mailrun.cluster.placement;
 
+import dev.mailrun.cluster.map.FailureDomains;
 import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.Slots;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
- * Builds the first map of a cluster. The nodes form a ring that alternates between zones. Each node
- * leads an equal share of the partitions, all on one copyset: itself and its nearest suitable
- * successors. With equal zones, a node thus has 2 × (replication factor − 1) peers at any size.
+ * Builds the first map of a cluster. The nodes form a ring that alternates between failure domains.
+ * Each node leads an equal share of the partitions, all on one copyset: itself and its nearest
+ * suitable successors. With equal domains, a node thus has 2 × (replication factor − 1) peers at
+ * any size.
  */
 public final class InitialPlacement {
-  private final List<NodeInfo> ring;
-  private final int zoneCount;
+  private final List<NodeInfo> ring = new ArrayList<>();
+  private final List<List<String>> paths;
+  private final SpreadRule spreadRule;
 
   private InitialPlacement(List<NodeInfo> nodes) {
-    Map<String, Queue<NodeInfo>> nodesByZone = new TreeMap<>();
-    nodes.stream()
-        .sorted(Comparator.comparing(NodeInfo::getName))
-        .forEach(n -> nodesByZone.computeIfAbsent(n.getZone(), _ -> new ArrayDeque<>()).add(n));
-    zoneCount = nodesByZone.size();
-    ring = new ArrayList<>();
-    while (ring.size() < nodes.size()) {
-      for (Queue<NodeInfo> zoneNodes : nodesByZone.values()) {
-        if (!zoneNodes.isEmpty()) {
-          NodeInfo.Builder node = zoneNodes.remove().toBuilder();
-          ring.add(node.setId(ring.size() + 1).setState(NodeState.NODE_STATE_ACTIVE).build());
+    var domains = new FailureDomains(nodes);
+    List<NodeInfo> sorted =
+        nodes.stream()
+            .sorted(Comparator.comparing(NodeInfo::getZone).thenComparing(NodeInfo::getName))
+            .toList();
+    for (NodeInfo node : interleaveDomains(sorted, domains, 0)) {
+      ring.add(
+          node.toBuilder().setId(ring.size() + 1).setState(NodeState.NODE_STATE_ACTIVE).build());
+    }
+    paths = ring.stream().map(domains::getPath).toList();
+    spreadRule = new SpreadRule(paths);
+  }
+
+  /** Takes a node from each domain at {@code depth} in turn, and does the same within each. */
+  private static List<NodeInfo> interleaveDomains(
+      List<NodeInfo> nodes, FailureDomains domains, int depth) {
+    if (depth == FailureDomains.Level.values().length) {
+      return nodes;
+    }
+    Map<String, List<NodeInfo>> nodesByDomain = new LinkedHashMap<>();
+    for (NodeInfo node : nodes) {
+      nodesByDomain
+          .computeIfAbsent(domains.getPath(node).get(depth), _ -> new ArrayList<>())
+          .add(node);
+    }
+    nodesByDomain.replaceAll((_, members) -> interleaveDomains(members, domains, depth + 1));
+    List<NodeInfo> interleaved = new ArrayList<>();
+    for (int index = 0; interleaved.size() < nodes.size(); index++) {
+      for (List<NodeInfo> members : nodesByDomain.values()) {
+        if (index < members.size()) {
+          interleaved.add(members.get(index));
         }
       }
     }
+    return interleaved;
   }
 
   /** Assigns IDs to {@code nodes}, whose names must be distinct. */
@@ -88,11 +110,10 @@ public final class InitialPlacement {
     for (int index = 0; index < ring.size(); index++) {
       copysets.add(new ArrayList<>(List.of(index + 1)));
     }
-    int zoneLimit = PlacementRules.getZoneLimit(replicaCount, zoneCount);
     int[] followerCounts = new int[ring.size()];
     for (int round = 1; round < replicaCount; round++) {
       for (List<Integer> copyset : copysets) {
-        int index = chooseFollowerIndex(copyset, followerCounts, zoneLimit);
+        int index = chooseFollowerIndex(copyset, followerCounts, replicaCount);
         followerCounts[index]++;
         copyset.add(index + 1);
       }
@@ -100,9 +121,8 @@ public final class InitialPlacement {
     return copysets;
   }
 
-  /** Takes the first nodes that keep the zone limit and, if possible, the overlap limit. */
+  /** Takes the first nodes that spread best and, if possible, keep the overlap limit. */
   private List<Integer> chooseControllers(int count, List<List<Integer>> copysets) {
-    int zoneLimit = PlacementRules.getZoneLimit(count, zoneCount);
     int overlapLimit =
         PlacementRules.getControllerOverlapLimit(copysets.getFirst().size(), count, ring.size());
     List<Integer> nodeIds = new ArrayList<>();
@@ -115,8 +135,8 @@ public final class InitialPlacement {
           ring.stream()
               .filter(node -> !nodeIds.contains(node.getId()))
               .min(
-                  Comparator.<NodeInfo, Boolean>comparing(
-                          node -> countInZone(nodeIds, node.getZone()) >= zoneLimit)
+                  Comparator.<NodeInfo>comparingInt(
+                          node -> computePenalty(count, nodeIds, node.getId()))
                       .thenComparing(node -> overlappingIds.contains(node.getId()))
                       .thenComparingInt(NodeInfo::getId))
               .orElseThrow();
@@ -125,14 +145,14 @@ public final class InitialPlacement {
     return nodeIds;
   }
 
-  /** Prefers a zone below its limit, then the fewest copysets, then the nearest successor. */
-  private int chooseFollowerIndex(List<Integer> copyset, int[] followerCounts, int zoneLimit) {
+  /** Prefers the best spread, then the fewest copysets, then the nearest successor. */
+  private int chooseFollowerIndex(List<Integer> copyset, int[] followerCounts, int replicaCount) {
     int bestIndex = -1;
     long bestCost = Long.MAX_VALUE;
     for (int distance = 1; distance < ring.size(); distance++) {
       int index = (copyset.getFirst() - 1 + distance) % ring.size();
-      long excess = Math.max(0, countInZone(copyset, ring.get(index).getZone()) + 1 - zoneLimit);
-      long cost = (excess << Integer.SIZE) + followerCounts[index];
+      long penalty = computePenalty(replicaCount, copyset, index + 1);
+      long cost = (penalty << Integer.SIZE) + followerCounts[index];
       if (cost < bestCost && !copyset.contains(index + 1)) {
         bestIndex = index;
         bestCost = cost;
@@ -141,11 +161,7 @@ public final class InitialPlacement {
     return bestIndex;
   }
 
-  private int countInZone(List<Integer> nodeIds, String zone) {
-    int count = 0;
-    for (int nodeId : nodeIds) {
-      count += ring.get(nodeId - 1).getZone().equals(zone) ? 1 : 0;
-    }
-    return count;
+  private int computePenalty(int replicaCount, List<Integer> nodeIds, int addedId) {
+    return spreadRule.computePenalty(replicaCount, nodeIds, null, addedId, id -> paths.get(id - 1));
   }
 }

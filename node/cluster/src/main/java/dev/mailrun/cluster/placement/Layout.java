@@ -1,8 +1,10 @@
 package dev.mailrun.cluster.placement;
 
+import dev.mailrun.cluster.map.FailureDomains;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,7 +25,7 @@ final class Layout {
   private final Map<Integer, PlannedGroup> groupsById = new LinkedHashMap<>();
   private final Map<Integer, PartitionInfo> childrenByParentId = new LinkedHashMap<>();
   private final List<PlannedNode> servingNodes;
-  private final int zoneCount;
+  private final SpreadRule spreadRule;
   private final int controllerCount;
   private final int stayingNodeCount;
   private final double meanReplicaWeight;
@@ -34,12 +36,14 @@ final class Layout {
     this.topology = topology;
     this.observations = observations;
     this.lastPartitionId = topology.getLastPartitionId();
-    topology
-        .getMap()
-        .getNodesList()
-        .forEach(node -> nodesById.put(node.getId(), new PlannedNode(node, observations)));
+    List<NodeInfo> nodes = topology.getMap().getNodesList();
+    var domains = new FailureDomains(nodes);
+    nodes.forEach(
+        node ->
+            nodesById.put(
+                node.getId(), new PlannedNode(node, domains.getPath(node), observations)));
     this.servingNodes = nodesById.values().stream().filter(PlannedNode::isServing).toList();
-    this.zoneCount = (int) Math.max(1, servingNodes.stream().map(n -> n.zone).distinct().count());
+    this.spreadRule = new SpreadRule(servingNodes.stream().map(node -> node.path).toList());
     this.stayingNodeCount = (int) nodesById.values().stream().filter(n -> !n.leaving).count();
     List<Integer> controllerIds = Topology.getDesiredNodeIds(topology.getControllerGroup());
     this.controllerCount = controllerIds.size();
@@ -50,6 +54,10 @@ final class Layout {
 
   List<PlannedNode> listServingNodes() {
     return servingNodes;
+  }
+
+  List<PlannedNode> listAwaitedNodes() {
+    return nodesById.values().stream().filter(PlannedNode::isAwaited).toList();
   }
 
   /** Returns the controller group, followed by the partitions. */
@@ -92,22 +100,29 @@ final class Layout {
 
   /**
    * Returns 0 if {@code added} may take the place of {@code removed} in {@code group}, and
-   * otherwise how badly it would break the limits. The zone limit outweighs that on controller
+   * otherwise how badly it would break the limits. Failure domains outweigh the limit on controller
    * nodes.
    */
   int computeViolation(PlannedGroup group, @Nullable PlannedNode removed, PlannedNode added) {
-    int zoneMates = 0;
     int controllers = 0;
     for (PlannedNode member : group.members) {
-      zoneMates += member != removed && member.zone.equals(added.zone) ? 1 : 0;
       controllers += member != removed && member.controller ? 1 : 0;
     }
-    int size = group.members.size() + (removed == null ? 1 : 0);
-    int zoneExcess = Math.max(0, zoneMates + 1 - PlacementRules.getZoneLimit(size, zoneCount));
+    int size = countMembersAfterMove(group, removed);
     int overlapLimit =
         PlacementRules.getControllerOverlapLimit(size, controllerCount, stayingNodeCount);
     boolean overlaps = !group.isController() && added.controller && controllers >= overlapLimit;
-    return 2 * zoneExcess + (overlaps ? 1 : 0);
+    return 2 * computeSpreadPenalty(group, removed, added) + (overlaps ? 1 : 0);
+  }
+
+  /** Returns the part of {@link #computeViolation} that stems from the {@link SpreadRule}. */
+  int computeSpreadPenalty(PlannedGroup group, @Nullable PlannedNode removed, PlannedNode added) {
+    return spreadRule.computePenalty(
+        countMembersAfterMove(group, removed), group.members, removed, added, node -> node.path);
+  }
+
+  private static int countMembersAfterMove(PlannedGroup group, @Nullable PlannedNode removed) {
+    return group.members.size() + (removed == null ? 1 : 0);
   }
 
   /** Starts a move, or changes its target. Either node may be null, to grow or shrink the group. */

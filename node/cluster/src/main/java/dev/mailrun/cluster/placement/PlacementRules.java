@@ -42,14 +42,6 @@ public final class PlacementRules {
     return separable ? Math.max(1, (replicaCount - 1) / 2) : replicaCount;
   }
 
-  /**
-   * Returns how many replicas of one group may share a zone: a minority if there are enough zones,
-   * and otherwise as few as possible. Allowing any minority lets unequal zones balance their load.
-   */
-  static int getZoneLimit(int replicaCount, int zoneCount) {
-    return Math.max((replicaCount - 1) / 2, Math.ceilDiv(replicaCount, zoneCount));
-  }
-
   /** Returns the number of other nodes with which balancing lets one node share partitions. */
   static int getPeerLimit(int replicationFactor) {
     return 8 * (replicationFactor - 1);

@@ -11,7 +11,10 @@ import java.util.Map;
 /** A node in a {@link Layout}. Its totals count every move as already finished. */
 final class PlannedNode {
   final int id;
-  final String zone;
+
+  /** The failure domains, from the outermost. */
+  final List<String> path;
+
   final boolean alive;
   final boolean leaving;
   final boolean lost;
@@ -27,9 +30,9 @@ final class PlannedNode {
   private final Map<Integer, Integer> sharedPartitionCounts = new HashMap<>();
   private long dataBytes;
 
-  PlannedNode(NodeInfo info, Observations observations) {
+  PlannedNode(NodeInfo info, List<String> path, Observations observations) {
     this.id = info.getId();
-    this.zone = info.getZone();
+    this.path = path;
     this.alive = info.getState() != NodeState.NODE_STATE_DEAD;
     this.leaving = info.getIntent() != NodeIntent.NODE_INTENT_SERVE;
     this.lost = observations.lostNodeIds().contains(id);
@@ -39,6 +42,11 @@ final class PlannedNode {
 
   boolean isServing() {
     return alive && !leaving;
+  }
+
+  /** Returns whether the node is to stay, and is down or silent but not yet given up. */
+  boolean isAwaited() {
+    return !leaving && !lost && !(alive && hasReported());
   }
 
   boolean hasReported() {

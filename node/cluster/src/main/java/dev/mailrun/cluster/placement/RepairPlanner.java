@@ -1,16 +1,22 @@
 package dev.mailrun.cluster.placement;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the moves that a group needs: off lost and leaving nodes, to its proper size, and back
- * within the limits per zone and on controller nodes. Groups with the fewest live members come
- * first.
+ * within the limits per failure domain and on controller nodes. Groups with the fewest live members
+ * come first.
  */
 final class RepairPlanner {
-  /** Keeps the first node of a new zone from receiving a replica of every partition. */
+  /**
+   * Keeps the first node of a new zone from receiving a replica of every partition. It does not
+   * limit a move that takes two replicas off one host.
+   */
   private static final double MAX_FIX_WEIGHT_RATIO = 2;
 
   private final Layout layout;
@@ -71,20 +77,40 @@ final class RepairPlanner {
             .filter(member -> member.lost || member.leaving)
             .min(Comparator.comparing(member -> member.alive))
             .orElse(null);
-    if (group.members.size() > properSize && (unwanted != null || group.isStable())) {
-      layout.replaceMember(group, unwanted != null ? unwanted : group.members.getLast(), null);
+    int size = group.members.size();
+    if (size > properSize && (unwanted != null || group.isStable())) {
+      shrinkGroup(group, properSize);
     } else if (unwanted == null
-        && group.members.size() == 1
-        && layout.listServingNodes().size() > 2) {
+        && size % 2 == 1
+        && size + 2 <= Math.min(properSize, layout.listServingNodes().size())) {
       addTwoMembers(group);
-    } else if (unwanted != null || group.members.size() < properSize) {
+    } else if (unwanted != null || size < properSize) {
       startMove(findBestMove(group, unwanted));
     } else {
       fixViolation(group);
     }
   }
 
-  /** Waits until two destinations are available, so that the group never has just two voters. */
+  /**
+   * Removes the members that are lost or leaving, and then those that share the most domains. Among
+   * equal ones, the preferred leader stays.
+   */
+  private void shrinkGroup(PlannedGroup group, int properSize) {
+    while (group.members.size() > properSize) {
+      PlannedNode worst =
+          Collections.max(
+              group.members.reversed(),
+              Comparator.<PlannedNode, Boolean>comparing(member -> member.lost || member.leaving)
+                  .thenComparing(member -> !member.alive)
+                  .thenComparingInt(member -> layout.computeViolation(group, member, member)));
+      layout.replaceMember(group, worst, null);
+    }
+  }
+
+  /**
+   * Waits until two destinations are available. An even number of voters needs a larger majority
+   * than one fewer, and tolerates no further failure.
+   */
   private void addTwoMembers(PlannedGroup group) {
     if (layout.listServingNodes().stream().allMatch(n -> n.hasReported() && !n.isBusyReceiving())) {
       startMove(findBestMove(group, null));
@@ -93,45 +119,80 @@ final class RepairPlanner {
   }
 
   private void fixViolation(PlannedGroup group) {
-    PlannedNode source =
-        group.members.stream()
-            .filter(member -> layout.computeViolation(group, member, member) > 0)
-            .max(
-                Comparator.<PlannedNode>comparingInt(
-                        member -> layout.computeViolation(group, member, member))
-                    .thenComparingDouble(member -> member.replicaWeight))
-            .orElse(null);
-    Move move = source == null || !group.isStable() ? null : findBestMove(group, source);
-    if (move != null
-        && source != null
-        && !move.destination().impaired
-        && computeViolation(move) < layout.computeViolation(group, source, source)
-        && move.destination().replicaWeight <= MAX_FIX_WEIGHT_RATIO * meanWeight) {
-      startMove(move);
+    if (group.isStable()) {
+      group.members.stream()
+          .filter(member -> layout.computeViolation(group, member, member) > 0)
+          .sorted(
+              Comparator.<PlannedNode>comparingInt(
+                      member -> layout.computeViolation(group, member, member))
+                  .thenComparingDouble(member -> member.replicaWeight)
+                  .reversed())
+          .map(source -> findFix(group, source))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .filter(move -> !move.destination().impaired && !move.destination().isBusyReceiving())
+          .ifPresent(this::startMove);
     }
   }
 
+  private @Nullable Move findFix(PlannedGroup group, PlannedNode source) {
+    int violation = layout.computeViolation(group, source, source);
+    int hostPenalty = computeHostPenalty(group, source, source);
+    return findPreferredMove(
+        group,
+        source,
+        node ->
+            layout.computeViolation(group, source, node) < violation
+                && (node.replicaWeight <= MAX_FIX_WEIGHT_RATIO * meanWeight
+                    || computeHostPenalty(group, source, node) < hostPenalty));
+  }
+
+  private int computeHostPenalty(PlannedGroup group, PlannedNode source, PlannedNode destination) {
+    return SpreadRule.getHostPenalty(layout.computeSpreadPenalty(group, source, destination));
+  }
+
   /**
-   * Returns the best destination, or null if it is busy: waiting for a node in the right zone costs
-   * less than moving the replica twice.
+   * Returns the best destination, or null if it is busy: waiting for a node in the right domain
+   * costs less than moving the replica twice.
    */
   private @Nullable Move findBestMove(PlannedGroup group, @Nullable PlannedNode source) {
+    Move best = findPreferredMove(group, source, _ -> true);
+    return best == null || best.destination().isBusyReceiving() || isPremature(best) ? null : best;
+  }
+
+  /**
+   * Returns whether {@code move} would give up a live replica for one that shares more domains,
+   * although a better destination is only restarting.
+   */
+  private boolean isPremature(Move move) {
+    PlannedGroup group = move.group();
+    PlannedNode source = move.source();
+    if (source == null || !source.alive || group.isNewMember(source)) {
+      return false;
+    }
+    int penalty = layout.computeSpreadPenalty(group, source, move.destination());
+    return penalty > layout.computeSpreadPenalty(group, source, source)
+        && layout.listAwaitedNodes().stream()
+            .filter(node -> !group.members.contains(node))
+            .anyMatch(node -> layout.computeSpreadPenalty(group, source, node) < penalty);
+  }
+
+  private @Nullable Move findPreferredMove(
+      PlannedGroup group, @Nullable PlannedNode source, Predicate<PlannedNode> isDestination) {
     int peerLimit = PlacementRules.getPeerLimit(replicationFactor);
-    Move best =
-        layout.listServingNodes().stream()
-            .filter(node -> node.hasRoomFor(group))
-            .map(node -> new Move(group, source, node))
-            .min(
-                Comparator.comparingInt(this::computeViolation)
-                    .thenComparing(Move::pairsControllers)
-                    .thenComparing(move -> move.destination().impaired)
-                    .thenComparing(move -> move.destination().isBusyReceiving())
-                    .thenComparing(move -> move.exceedsPeerLimit(peerLimit))
-                    .thenComparing(move -> move.destination().replicaWeight > meanWeight)
-                    .thenComparingInt(Move::countNewPeerLinks)
-                    .thenComparingDouble(move -> move.destination().replicaWeight))
-            .orElse(null);
-    return best == null || best.destination().isBusyReceiving() ? null : best;
+    return layout.listServingNodes().stream()
+        .filter(node -> node.hasRoomFor(group) && isDestination.test(node))
+        .map(node -> new Move(group, source, node))
+        .min(
+            Comparator.comparingInt(this::computeViolation)
+                .thenComparing(Move::pairsControllers)
+                .thenComparing(move -> move.destination().impaired)
+                .thenComparing(move -> move.destination().isBusyReceiving())
+                .thenComparing(move -> move.exceedsPeerLimit(peerLimit))
+                .thenComparing(move -> move.destination().replicaWeight > meanWeight)
+                .thenComparingInt(Move::countNewPeerLinks)
+                .thenComparingDouble(move -> move.destination().replicaWeight))
+        .orElse(null);
   }
 
   private int computeViolation(Move move) {

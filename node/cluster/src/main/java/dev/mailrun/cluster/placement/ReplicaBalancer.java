@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves replicas from heavy nodes to light ones. Every move lowers the sum of squared weights, so
- * balancing ends. It never worsens a group's zones, and prefers nodes that are peers already.
+ * balancing ends. It never worsens a group's spread, and prefers nodes that are peers already.
  */
 final class ReplicaBalancer {
   /** Bounds a round: each search examines up to one candidate per replica in the cluster. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReconfigurationTest {
   private static final int LEADER_ID = 1;
+  private static final int SERVING_NODE_COUNT = 5;
 
   /** Each digit is a node ID. Node 1 leads. */
   @ParameterizedTest
@@ -32,6 +33,16 @@ class ReconfigurationTest {
           1234,   '',       2,       124,     none
           12345,  '',       3,       145,     REMOVE_MEMBER 3
           1,      2,        2,       123,     ADD_LEARNER 3
+          1,      2,        '',      123,     ADD_LEARNER 3
+          1,      23,       3,       123,     none
+          1,      23,       3,       124,     REMOVE_MEMBER 3
+          1,      23,       '',      123,     PROMOTE_TWO_LEARNERS 2 for 3
+          1,      2345,     24,      12345,   PROMOTE_TWO_LEARNERS 3 for 5
+          1,      2,        '',      12,      PROMOTE_LEARNER 2
+          123,    45,       5,       12345,   none
+          123,    45,       '',      12345,   PROMOTE_LEARNER 4
+          1234,   5,        '',      12345,   PROMOTE_LEARNER 5
+          12345,  67,       7,       1234567, PROMOTE_LEARNER 6
           """)
   void choosesTheNextSafeStep(
       String voters, String learners, String lagging, String desired, String expected) {
@@ -85,13 +96,13 @@ class ReconfigurationTest {
             0,
             followers);
 
-    return Reconfiguration.chooseNext(leader, LEADER_ID, parseIds(desired))
+    return Reconfiguration.chooseNext(leader, LEADER_ID, parseIds(desired), SERVING_NODE_COUNT)
         .map(
             next ->
                 next.action()
                     + " "
                     + next.nodeId()
-                    + (next.replacedId() == 0 ? "" : " for " + next.replacedId()))
+                    + (next.otherId() == 0 ? "" : " for " + next.otherId()))
         .orElse("none");
   }
 

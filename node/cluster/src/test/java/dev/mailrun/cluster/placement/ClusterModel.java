@@ -17,8 +17,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A cluster that carries out each plan before the next round, and checks the plan's limits. */
@@ -32,24 +34,39 @@ final class ClusterModel {
   final Set<Integer> silentNodeIds = new HashSet<>();
   final Set<Integer> stalledGroupIds = new HashSet<>();
 
+  Consumer<ClusterMap> planCheck = _ -> {};
   ClusterMap map;
   int moveCount;
   int roundCount;
 
-  private final int zoneCount;
+  private int zoneCount = 1;
 
   ClusterModel(int nodeCount, int zoneCount, int replicationFactor) {
+    this(
+        IntStream.range(0, nodeCount).mapToObj(index -> createNode(index, zoneCount)).toList(),
+        replicationFactor);
     this.zoneCount = zoneCount;
-    List<NodeInfo> nodes = IntStream.range(0, nodeCount).mapToObj(this::createNode).toList();
-    map = InitialPlacement.createMap("test", nodes, replicationFactor, 4 * nodeCount);
+  }
+
+  ClusterModel(List<NodeInfo> nodes, int replicationFactor) {
+    map = InitialPlacement.createMap("test", nodes, replicationFactor, 4 * nodes.size());
     Arrays.fill(slotLoads, 0, Slots.COUNT, 100);
   }
 
   void addNodes(int count) {
-    for (int index = 0; index < count; index++) {
-      int id = map.getLastNodeId() + 1;
-      NodeInfo.Builder node = createNode(id - 1).toBuilder().setId(id);
-      map = map.toBuilder().setLastNodeId(id).addNodes(node).build();
+    IntStream.range(0, count).forEach(_ -> addNode(createNode(map.getLastNodeId(), zoneCount)));
+  }
+
+  void addNode(NodeInfo node) {
+    int id = map.getLastNodeId() + 1;
+    map = map.toBuilder().setLastNodeId(id).addNodes(node.toBuilder().setId(id)).build();
+  }
+
+  /** Gives each partition a load within 5% of the initial one. */
+  void drawLoadNoise(RandomGenerator random) {
+    for (PartitionInfo partition : map.getPartitionsList()) {
+      Arrays.fill(
+          slotLoads, partition.getFirstSlot(), partition.getEndSlot(), random.nextDouble(95, 105));
     }
   }
 
@@ -68,6 +85,7 @@ final class ClusterModel {
       assertThat(roundCount).as("rounds until settled").isLessThan(MAX_ROUNDS);
       ClusterMap planned = planRound();
       checkPlan(planned);
+      planCheck.accept(planned);
       idleRounds = planned.equals(map) ? idleRounds + 1 : 0;
       map = completeChanges(planned);
     }
@@ -226,9 +244,10 @@ final class ClusterModel {
     map = map.toBuilder().setNodes(nodeId - 1, node).build();
   }
 
-  private NodeInfo createNode(int index) {
+  private static NodeInfo createNode(int index, int zoneCount) {
     return NodeInfo.newBuilder()
         .setName("node-%04d".formatted(index))
+        .setPeerAddress("node-%04d:7422".formatted(index))
         .setZone("zone-" + index % zoneCount)
         .build();
   }

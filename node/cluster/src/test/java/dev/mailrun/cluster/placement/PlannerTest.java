@@ -68,11 +68,7 @@ class PlannerTest {
     var random = new SplittableRandom(1);
 
     for (int round = 0; round < 200; round++) {
-      for (PartitionInfo partition : cluster.map.getPartitionsList()) {
-        double load = random.nextDouble(95, 105);
-        IntStream.range(partition.getFirstSlot(), partition.getEndSlot())
-            .forEach(slot -> cluster.slotLoads[slot] = load);
-      }
+      cluster.drawLoadNoise(random);
       assertThat(cluster.planRound()).isEqualTo(cluster.map);
     }
   }

@@ -1,14 +1,17 @@
 package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.cluster.map.FailureDomains;
 import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.RecoveryReport;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.PartitionInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The JSON form of the cluster's status. Each method writes fields into the current object. */
 final class ClusterJson {
@@ -31,7 +34,11 @@ final class ClusterJson {
       json.writeNumberField("runQuotaBytes", status.getSettings().getRunQuotaBytes());
       json.writeEndObject();
     }
-    Json.writeList(json, "nodes", status.getNodesList(), ClusterJson::writeNode);
+    var domains =
+        new FailureDomains(status.getNodesList().stream().map(NodeStatus::getInfo).toList());
+    writeCriticalHosts(json, status, domains);
+    Json.writeList(
+        json, "nodes", status.getNodesList(), (element, node) -> writeNode(element, node, domains));
     Json.writeList(json, "partitions", status.getPartitionsList(), ClusterJson::writePartition);
     json.writeObjectFieldStart("controller");
     writePartition(json, status.getController());
@@ -58,11 +65,29 @@ final class ClusterJson {
     json.writeBooleanField("executed", report.getExecuted());
   }
 
-  private static void writeNode(JsonGenerator json, NodeStatus node) throws IOException {
+  private static void writeCriticalHosts(
+      JsonGenerator json, ClusterStatus status, FailureDomains domains) throws IOException {
+    List<PartitionInfo> groups =
+        Stream.concat(Stream.of(status.getController()), status.getPartitionsList().stream())
+            .map(PartitionStatus::getInfo)
+            .toList();
+    Json.writeList(
+        json,
+        "criticalHosts",
+        List.copyOf(domains.countGroupsByCriticalHost(groups).entrySet()),
+        (element, entry) -> {
+          element.writeStringField("host", entry.getKey());
+          element.writeNumberField("groupCount", entry.getValue());
+        });
+  }
+
+  private static void writeNode(JsonGenerator json, NodeStatus node, FailureDomains domains)
+      throws IOException {
     NodeInfo info = node.getInfo();
     json.writeNumberField("id", info.getId());
     json.writeStringField("name", info.getName());
     json.writeStringField("zone", info.getZone());
+    json.writeStringField("host", domains.getHost(info));
     Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");
     Json.writeEnum(json, "intent", info.getIntent(), "NODE_INTENT_");
     Json.writeEnum(json, "fitness", node.getFitness(), "FITNESS_");

@@ -1075,6 +1075,7 @@ components:
         id: {type: integer}
         name: {type: string}
         zone: {type: string}
+        host: {type: string}
         state: {type: string, enum: [active, draining, dead]}
         intent: {type: string, enum: [serve, drain, remove]}
         httpAddress: {type: string}
@@ -1128,6 +1129,15 @@ components:
           description: The age of the oldest report of a node that is not dead.
         timeoutsHeld: {type: boolean}
         awaitingRestore: {type: boolean}
+        criticalHosts:
+          type: array
+          description: The hosts without which some partitions, or the controller group, lack a majority.
+          items:
+            type: object
+            required: [host, groupCount]
+            properties:
+              host: {type: string}
+              groupCount: {type: integer}
         settings: {$ref: "#/components/schemas/ClusterSettings"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}

@@ -3,6 +3,9 @@ package dev.mailrun.simulator.cluster;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.simulator.runtime.Latency;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param spareCount the machines that may join later
  * @param zoneCount 0 or 3
+ * @param hostIds the host of each node and spare, or empty if each has its own
  * @param specializedWorkers whether each worker hosts only one of the workflows
  * @param smallBuffers whether log segments and retained logs are so small that checkpoints and
  *     snapshots happen within seconds
@@ -18,6 +22,7 @@ public record ClusterShape(
     int nodeCount,
     int spareCount,
     int zoneCount,
+    List<Integer> hostIds,
     int replicationFactor,
     int partitionCount,
     int workerCount,
@@ -53,11 +58,33 @@ public record ClusterShape(
     return draw(random).withLimits(DrawnLimits.PRODUCTION);
   }
 
+  /**
+   * Draws 3 to 5 hosts of 1 to 4 nodes, without zones. The spares are on a further host and on the
+   * first.
+   */
+  public static ClusterShape drawWithSharedHosts(RandomGenerator random) {
+    int hostCount = random.nextInt(3, 6);
+    List<Integer> hostIds = new ArrayList<>();
+    for (int hostId = 1; hostId <= hostCount; hostId++) {
+      hostIds.addAll(Collections.nCopies(random.nextInt(1, 5), hostId));
+    }
+    int nodeCount = hostIds.size();
+    hostIds.addAll(List.of(hostCount + 1, 1));
+    int replicationFactor = hostCount == 5 && random.nextBoolean() ? 5 : 3;
+    ClusterShape shape = draw(random, nodeCount, replicationFactor, PartitionEngine.DEFAULT_POLICY);
+    return shape.copyWith(0, List.copyOf(hostIds), shape.limits);
+  }
+
   public ClusterShape withLimits(DrawnLimits newLimits) {
+    return copyWith(zoneCount, hostIds, newLimits);
+  }
+
+  private ClusterShape copyWith(int newZoneCount, List<Integer> newHostIds, DrawnLimits newLimits) {
     return new ClusterShape(
         nodeCount,
         spareCount,
-        zoneCount,
+        newZoneCount,
+        newHostIds,
         replicationFactor,
         partitionCount,
         workerCount,
@@ -94,6 +121,7 @@ public record ClusterShape(
         nodeCount,
         2,
         large && random.nextInt(4) != 0 ? 3 : 0,
+        List.of(),
         replicationFactor,
         large ? nodeCount : 1 + random.nextInt(4),
         large ? random.nextInt(3, 7) : 1 + random.nextInt(3),

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.NodeLocation;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
@@ -44,7 +45,10 @@ final class NodeConfigs {
     var member =
         new MemberSettings(
             name,
-            shape.zoneCount() == 0 ? "" : "zone" + index % shape.zoneCount(),
+            new NodeLocation(
+                shape.zoneCount() == 0 ? "" : "zone" + index % shape.zoneCount(),
+                "",
+                shape.hostIds().isEmpty() ? 0 : shape.hostIds().get(index)),
             peerAddress,
             peerAddress,
             clientAddress,

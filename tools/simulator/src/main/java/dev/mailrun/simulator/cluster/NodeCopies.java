@@ -53,7 +53,7 @@ public final class NodeCopies {
     var renamedMember =
         new MemberSettings(
             NodeConfigs.getNodeName(index),
-            member.zone(),
+            member.location(),
             member.peerListenAddress(),
             member.peerAddress(),
             member.clientAddress(),

@@ -1,10 +1,13 @@
 package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
 import dev.mailrun.server.NodeConfig;
@@ -106,7 +109,20 @@ public final class SimulatedNode {
 
   /** Returns the empty string in a cluster without zones. */
   public String getZone() {
-    return config.member().zone();
+    return config.member().location().zone();
+  }
+
+  /** Returns whether the node runs, and its own map has it as a member that is not leaving. */
+  public boolean isServing() {
+    ClusterMember member = getMember();
+    ClusterMap map = member == null ? null : member.getMap();
+    NodeInfo self = map == null ? null : new Topology(map).findNode(getLastNodeId());
+    return self != null && self.getIntent() == NodeIntent.NODE_INTENT_SERVE;
+  }
+
+  /** Returns the ID that the nodes of one host share, or 0 if each node has its own host. */
+  public long getHostBootId() {
+    return config.member().location().bootId();
   }
 
   boolean isPaused() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.NodeLocation;
 import dev.mailrun.cluster.ReplicaManagerFactory;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
@@ -92,7 +93,7 @@ final class MemberNode {
     var settings =
         new MemberSettings(
             name,
-            zone,
+            new NodeLocation(zone, "", 0),
             getPeerAddress(),
             getPeerAddress(),
             machine + ":7421",

@@ -52,6 +52,7 @@ const NODE_COLUMNS = {
   Node: (node) => createName(node.name),
   State: (node) => createBadge(node.state),
   Zone: (node) => createName(node.zone),
+  Host: (node) => createName(node.host),
   Address: (node) => createName(node.httpAddress),
   Replicas: (node) => formatNumber(node.replicaCount),
   Leads: (node) => formatNumber(node.leaderCount),
